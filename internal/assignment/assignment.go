@@ -1,0 +1,40 @@
+// Package assignment holds the rules of the node protocol that schedulers and
+// workers must compute identically.
+package assignment
+
+import pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+
+const (
+	// ProtocolVersion is the version that this build sends in Hello and Welcome.
+	ProtocolVersion = 1
+	// MinProtocolVersion is the oldest version that this build accepts from a peer.
+	MinProtocolVersion = 1
+	// MaxReportEntries limits each list of a worker report.
+	MaxReportEntries = 2048
+)
+
+// HashEntry returns one entry's term of the assignment checksum, which is the
+// sum of these terms modulo 2^64.
+func HashEntry(version uint64, state pb.ReplicaState, replaced bool) uint64 {
+	if state == pb.ReplicaState_REPLICA_STATE_UNSPECIFIED {
+		return 0
+	}
+	// Version IDs have 53 bits, so the packing is injective. The rest is the
+	// SplitMix64 finalizer.
+	hash := version<<8 | uint64(state)<<1
+	if replaced {
+		hash |= 1
+	}
+	hash = (hash ^ hash>>30) * 0xbf58476d1ce4e5b9
+	hash = (hash ^ hash>>27) * 0x94d049bb133111eb
+	return hash ^ hash>>31
+}
+
+// GetPriority returns the rank of a download; a lower rank preempts a higher one.
+// Repairs and changes share a rank, so that neither starves the other.
+func GetPriority(reason pb.Reason) int {
+	if reason == pb.Reason_REASON_CHANGE {
+		return int(pb.Reason_REASON_REPAIR)
+	}
+	return int(reason)
+}
