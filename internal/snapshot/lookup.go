@@ -1,0 +1,100 @@
+package snapshot
+
+import (
+	"iter"
+	"math"
+)
+
+// Lookup returns the visible chunk of the dataset that contains key, or nil.
+func (s *Snapshot) Lookup(dataset string, key int64) *Chunk {
+	if index := s.Dataset(dataset); index != nil {
+		return index.Lookup(key)
+	}
+	return nil
+}
+
+// Lookup returns the visible chunk that contains key, or nil.
+func (d *Dataset) Lookup(key int64) *Chunk {
+	if chunk := d.findFloor(key); chunk != nil && key < chunk.End {
+		return chunk
+	}
+	return nil
+}
+
+// findFloor returns the visible chunk with the highest Start <= key, or nil.
+func (d *Dataset) findFloor(key int64) (floor *Chunk) {
+	d.visible.Descend(key, func(_ int64, chunk *Chunk) bool {
+		floor = chunk
+		return false
+	})
+	return floor
+}
+
+// Chunks returns the visible chunks of the dataset that overlap [from, to), in key order.
+func (s *Snapshot) Chunks(dataset string, from, to int64) iter.Seq[*Chunk] {
+	return func(yield func(*Chunk) bool) {
+		if index := s.Dataset(dataset); index != nil {
+			index.scanVisible(from, to, yield)
+		}
+	}
+}
+
+func (d *Dataset) scanVisible(from, to int64, yield func(*Chunk) bool) {
+	if from >= to {
+		return
+	}
+	if first := d.Lookup(from); first != nil {
+		if !yield(first) || first.End >= to {
+			return
+		}
+	}
+	d.visible.Ascend(from+1, func(start int64, chunk *Chunk) bool { return start < to && yield(chunk) })
+}
+
+// ChunksAsOf returns the chunks that Chunks returned in the earlier snapshot
+// `number`, with their current replicas. ok is false unless number is in
+// [HistoryStart, Number].
+func (s *Snapshot) ChunksAsOf(number uint64, dataset string, from, to int64) (chunks iter.Seq[*Chunk], ok bool) {
+	if number < s.historyStart || number > s.number {
+		return nil, false
+	}
+	index := s.Dataset(dataset)
+	if number == s.number || index == nil || from >= to {
+		return s.Chunks(dataset, from, to), true
+	}
+	return func(yield func(*Chunk) bool) {
+		// The chunks of one snapshot are disjoint, so the order by End is their key order.
+		replaced := index.replaced.Iter()
+		defer replaced.Release()
+		valid := replaced.Seek(&Chunk{End: from + 1})
+		yieldReplacedThrough := func(end int64) bool {
+			for ; valid && replaced.Item().End <= end; valid = replaced.Next() {
+				chunk := replaced.Item()
+				if chunk.VisibleFrom <= number && number < chunk.ReplacedAt && (chunk.Start >= to || !yield(chunk)) {
+					return false
+				}
+			}
+			return true
+		}
+		running := true
+		index.scanVisible(from, to, func(chunk *Chunk) bool {
+			running = chunk.VisibleFrom > number || yieldReplacedThrough(chunk.End) && yield(chunk)
+			return running
+		})
+		if running {
+			yieldReplacedThrough(math.MaxInt64)
+		}
+	}, true
+}
+
+// FindGap returns the first range within [from, to) that no visible chunk of
+// the dataset covers. found is false if there is none.
+func (s *Snapshot) FindGap(dataset string, from, to int64) (start, end int64, found bool) {
+	for chunk := range s.Chunks(dataset, from, to) {
+		if chunk.Start > from {
+			return from, chunk.Start, true
+		}
+		from = chunk.End
+	}
+	return from, to, from < to
+}
