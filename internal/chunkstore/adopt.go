@@ -1,0 +1,153 @@
+package chunkstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// adoptionStepSize is the number of bytes hashed between checks for cancellation.
+const adoptionStepSize = 16 << 20
+
+// Adopter turns files of another directory into complete copies, by symbolic
+// links. It opens the originals for reading only.
+type Adopter struct {
+	store *Store
+	// filesBySize is constant after NewAdopter.
+	filesBySize map[int64][]*foreignFile
+	// mutex guards the hashes, and lets only one file be read at a time.
+	mutex sync.Mutex
+}
+
+type foreignFile struct {
+	path string
+	// sha256 is empty until the file has been read.
+	sha256 string
+}
+
+// NewAdopter lists the regular files below directory, except those of the store.
+func (s *Store) NewAdopter(directory string) (*Adopter, error) {
+	adopter := &Adopter{store: s, filesBySize: map[int64][]*foreignFile{}}
+	if err := adopter.listFiles(directory); err != nil {
+		return nil, fmt.Errorf("list directory to adopt %s: %w", directory, err)
+	}
+	return adopter, nil
+}
+
+func (a *Adopter) listFiles(directory string) error {
+	root, err := filepath.Abs(directory)
+	if err == nil {
+		root, err = filepath.EvalSymlinks(root)
+	}
+	if err != nil {
+		return err
+	}
+	storeRoot, err := filepath.EvalSymlinks(a.store.directory)
+	if err != nil {
+		return err
+	}
+	if relative, err := filepath.Rel(storeRoot, root); err == nil && filepath.IsLocal(relative) {
+		return fmt.Errorf("it is inside the data directory %s", a.store.directory)
+	}
+	return filepath.WalkDir(root, func(path string, file fs.DirEntry, err error) error {
+		if err != nil && path == root {
+			return err
+		}
+		// An unreadable subdirectory, such as lost+found, only means more downloads.
+		if err != nil || path == storeRoot {
+			return filepath.SkipDir
+		}
+		if info, err := file.Info(); err == nil && info.Mode().IsRegular() {
+			a.filesBySize[info.Size()] = append(a.filesBySize[info.Size()], &foreignFile{path: path})
+		}
+		return nil
+	})
+}
+
+// Adopt makes a file with the size and hash of chunk the complete copy of
+// version, and reports whether it found one. Invalid rows give ErrInvalidObject.
+func (a *Adopter) Adopt(ctx context.Context, version uint64, chunk *pb.ChunkSpec, keyField string) (bool, error) {
+	if len(a.filesBySize[chunk.GetSize()]) == 0 {
+		return false, nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, file := range a.listCandidates(chunk) {
+		digest := newDigest(chunk, keyField)
+		if err := digestFile(ctx, file.path, digest); err != nil {
+			if ctx.Err() != nil {
+				return false, ctx.Err()
+			}
+			continue
+		}
+		if file.sha256 = digest.getSHA256(); !strings.EqualFold(file.sha256, chunk.GetSha256()) {
+			continue
+		}
+		metadata, err := digest.buildMetadata(version)
+		if err == nil {
+			err = a.store.DeletePartial(version)
+		}
+		if err == nil {
+			err = a.store.publishCopy(metadata, func() error { return syncOriginal(file.path) }, func(path string) error { return os.Symlink(file.path, path) })
+		}
+		return err == nil, err
+	}
+	return false, nil
+}
+
+// listCandidates returns the files that can match chunk, the likely ones first.
+func (a *Adopter) listCandidates(chunk *pb.ChunkSpec) []*foreignFile {
+	var likely, others []*foreignFile
+	hash := strings.ToLower(chunk.GetSha256())
+	for _, file := range a.filesBySize[chunk.GetSize()] {
+		name := filepath.Base(file.path)
+		switch {
+		case file.sha256 != "" && file.sha256 != hash:
+		case file.sha256 == hash || name == path.Base(chunk.GetUrl()) || strings.Contains(name, hash):
+			likely = append(likely, file)
+		default:
+			others = append(others, file)
+		}
+	}
+	return append(likely, others...)
+}
+
+func digestFile(ctx context.Context, path string, digest *digest) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() != digest.chunk.GetSize() {
+		return fmt.Errorf("%s has %d bytes, expected %d", path, info.Size(), digest.chunk.GetSize())
+	}
+	for err == nil && digest.size < info.Size() {
+		if err = ctx.Err(); err == nil {
+			err = digest.consumeFile(file, min(info.Size(), digest.size+adoptionStepSize))
+		}
+	}
+	return err
+}
+
+// syncOriginal flushes a file that may have been copied into place moments ago.
+// A read-only file system has nothing to flush, and may refuse the call.
+func syncOriginal(path string) error {
+	err := errors.Join(syncPath(path), syncPath(filepath.Dir(path)))
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
+}

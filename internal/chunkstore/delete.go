@@ -1,0 +1,73 @@
+package chunkstore
+
+import "context"
+
+// Delete durably deletes the complete copy of version, if there is one. It
+// refuses new pins at once, and waits for the existing ones. After an error the
+// copy stays unreadable, and Delete can be called again. Of an adopted file it
+// deletes only the link.
+func (s *Store) Delete(ctx context.Context, version uint64) error {
+	_, err := s.deleteCopy(ctx, version, false)
+	return err
+}
+
+// DeleteCorrupt is Delete for a copy that a read or the scrub has found corrupt.
+// It reports whether there was one, so a late call spares a new, good copy.
+func (s *Store) DeleteCorrupt(ctx context.Context, version uint64) (bool, error) {
+	return s.deleteCopy(ctx, version, true)
+}
+
+func (s *Store) deleteCopy(ctx context.Context, version uint64, onlyIfCorrupt bool) (bool, error) {
+	entry := s.beginDelete(version, onlyIfCorrupt)
+	if entry == nil {
+		return false, nil
+	}
+	select {
+	case <-entry.unpinned:
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	entry.fileMutex.Lock()
+	defer entry.fileMutex.Unlock()
+	s.mutex.Lock()
+	isCurrent := s.entries[version] == entry
+	s.mutex.Unlock()
+	if !isCurrent {
+		// A concurrent call has finished, and the paths may hold a newer copy.
+		return true, nil
+	}
+	if err := s.removeFiles(version); err != nil {
+		return false, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.entries, version)
+	return true, nil
+}
+
+func (s *Store) beginDelete(version uint64, onlyIfCorrupt bool) *entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry := s.entries[version]
+	if entry == nil || onlyIfCorrupt && entry.corruption == nil {
+		return nil
+	}
+	if entry.unpinned == nil {
+		entry.unpinned = make(chan struct{})
+		if entry.pinCount == 0 {
+			s.closeReader(entry)
+			close(entry.unpinned)
+		}
+	}
+	return entry
+}
+
+func (s *Store) removeFiles(version uint64) error {
+	if err := removeIfExists(s.getPath(chunksDirectory, version)); err != nil {
+		return err
+	}
+	if err := s.syncDirectory(chunksDirectory); err != nil {
+		return err
+	}
+	return removeIfExists(s.getPath(metadataDirectory, version))
+}

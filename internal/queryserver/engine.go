@@ -1,0 +1,118 @@
+package queryserver
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/chunkstore"
+	"github.com/fathom-archive/chunksched/internal/workerapi"
+)
+
+// The engine receives a POST with the client's body and Content-Type, and with
+// these query parameters besides from and to.
+const (
+	EnginePathParameter    = "path"
+	EngineVersionParameter = "version"
+)
+
+const (
+	// MaxQuerySize is the limit on the body of an engine query, in bytes.
+	MaxQuerySize = 4 << 20
+
+	maxEngineErrorSize    = 4 << 10
+	maxIdleEngineRequests = 64
+	engineIdleTimeout     = time.Minute
+)
+
+type engine struct {
+	url url.URL
+	// transport follows no redirect and uses no proxy: the request names a local path.
+	transport *http.Transport
+}
+
+func newEngine(text string) (*engine, error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, fmt.Errorf("invalid engine URL %q: expected an http or https URL, such as http://127.0.0.1:9000/query", text)
+	}
+	return &engine{*parsed, &http.Transport{MaxIdleConnsPerHost: maxIdleEngineRequests, IdleConnTimeout: engineIdleTimeout}}, nil
+}
+
+func (e *engine) buildURL(path string, version uint64, from, to int64) string {
+	target := e.url
+	parameters := target.Query()
+	parameters.Set(EnginePathParameter, path)
+	parameters.Set(EngineVersionParameter, strconv.FormatUint(version, 10))
+	parameters.Set(workerapi.FromParameter, strconv.FormatInt(from, 10))
+	parameters.Set(workerapi.ToParameter, strconv.FormatInt(to, 10))
+	target.RawQuery = parameters.Encode()
+	return target.String()
+}
+
+func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, version uint64) error {
+	if s.engine == nil {
+		return newStatusError(workerapi.StatusNoEngine, "the worker was started without --engine-url")
+	}
+	from, to, err := parseKeyRange(response.request.URL.Query())
+	if err != nil {
+		return err
+	}
+	body, err := readQuery(response)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := response.newContext()
+	defer cancel()
+	path, err := pin.GetVerifiedPath(ctx)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.engine.buildURL(path, version, from, to), bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{"Content-Type", "Accept"} {
+		request.Header[name] = response.request.Header[name]
+	}
+	answer, err := s.engine.transport.RoundTrip(request)
+	if err != nil {
+		return newStatusError(http.StatusBadGateway, "call the engine: %v", err)
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusOK && answer.StatusCode != http.StatusNoContent {
+		return convertEngineError(answer)
+	}
+	response.writer.Header()["Content-Type"] = answer.Header["Content-Type"]
+	_, err = io.Copy(response, answer.Body)
+	return err
+}
+
+func readQuery(response *response) ([]byte, error) {
+	// Only writers without a connection lack deadlines.
+	_ = http.NewResponseController(response.writer).SetReadDeadline(response.deadline)
+	body, err := io.ReadAll(http.MaxBytesReader(response.writer, response.request.Body, MaxQuerySize))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, newStatusError(http.StatusBadRequest, "the query exceeds the limit of %d MiB", MaxQuerySize>>20)
+	}
+	return body, err
+}
+
+// convertEngineError keeps the engine's statuses apart from those of workerapi,
+// where 404 and 410 are statements about the version.
+func convertEngineError(answer *http.Response) error {
+	status := http.StatusBadGateway
+	switch answer.StatusCode {
+	case http.StatusBadRequest, http.StatusUnprocessableEntity:
+		status = http.StatusBadRequest
+	case http.StatusTooManyRequests:
+		status = workerapi.StatusOverloaded
+	}
+	message, _ := io.ReadAll(io.LimitReader(answer.Body, maxEngineErrorSize))
+	return newStatusError(status, "the engine answered %s: %s", answer.Status, bytes.TrimSpace(message))
+}

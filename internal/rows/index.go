@@ -1,0 +1,135 @@
+package rows
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"sort"
+	"sync"
+)
+
+const (
+	// searchBufferSize covers the index interval of most chunks in one read.
+	searchBufferSize = 8 << 10
+	copyBufferSize   = 64 << 10
+)
+
+var searchBuffers = sync.Pool{New: func() any { return new([searchBufferSize]byte) }}
+
+// Position is the start of a line.
+type Position struct {
+	// FileOffset counts the bytes of the file.
+	FileOffset int64
+	// RowOffset counts the bytes of the preceding rows, with their line feeds.
+	RowOffset int64
+}
+
+// Entry locates one row.
+type Entry struct {
+	Key int64
+	Position
+}
+
+// Index is a sparse key index of a valid JSON Lines object. It is immutable.
+type Index struct {
+	KeyField string
+	// Entries are in file order, and start with the first row.
+	Entries  []Entry
+	End      Position
+	RowCount int64
+	LastKey  int64
+	// Normalized means that the file is exactly the concatenation of its rows,
+	// so a Span can be copied without WriteRows.
+	Normalized bool
+}
+
+// Span is a run of consecutive rows.
+type Span struct{ Start, End Position }
+
+// Size returns the number of bytes in the rows of the span.
+func (s Span) Size() int64 { return s.End.RowOffset - s.Start.RowOffset }
+
+// Locate returns the rows of file with keys in [from, to).
+func (x *Index) Locate(file io.ReaderAt, from, to int64) (Span, error) {
+	if from >= to {
+		return Span{}, nil
+	}
+	start, err := x.findFirstRow(file, from)
+	if err != nil {
+		return Span{}, err
+	}
+	end, err := x.findFirstRow(file, to)
+	return Span{start, end}, err
+}
+
+// findFirstRow returns the position of the first row whose key is at least key.
+func (x *Index) findFirstRow(file io.ReaderAt, key int64) (Position, error) {
+	if len(x.Entries) == 0 || key > x.LastKey {
+		return x.End, nil
+	}
+	next := sort.Search(len(x.Entries), func(i int) bool { return x.Entries[i].Key >= key })
+	if next == 0 {
+		return x.Entries[0].Position, nil
+	}
+	span := Span{x.Entries[next-1].Position, x.End}
+	if next < len(x.Entries) {
+		span.End = x.Entries[next].Position
+	}
+	buffer := searchBuffers.Get().(*[searchBufferSize]byte)
+	defer searchBuffers.Put(buffer)
+	result := span.End
+	err := scanRows(file, span, buffer[:], func(position Position, row []byte) (bool, error) {
+		rowKey, err := parseKey(row, x.KeyField, false)
+		if rowKey >= key {
+			result = position
+		}
+		return rowKey < key, err
+	})
+	return result, err
+}
+
+// WriteRows writes the rows of span to output, without their first skip bytes.
+func WriteRows(output io.Writer, file io.ReaderAt, span Span, skip int64) error {
+	writer := bufio.NewWriterSize(output, int(min(copyBufferSize, span.Size())))
+	buffer := make([]byte, min(copyBufferSize, span.End.FileOffset-span.Start.FileOffset+1))
+	err := scanRows(file, span, buffer, func(_ Position, row []byte) (bool, error) {
+		if skip > int64(len(row)) {
+			skip -= int64(len(row)) + 1
+			return true, nil
+		}
+		_, _ = writer.Write(row[skip:]) // WriteByte returns the same error.
+		skip = 0
+		return true, writer.WriteByte('\n')
+	})
+	if err != nil {
+		return err
+	}
+	return writer.Flush()
+}
+
+// scanRows calls visit with each trimmed row of span, until it returns false or an error.
+func scanRows(file io.ReaderAt, span Span, buffer []byte, visit func(Position, []byte) (bool, error)) error {
+	position := span.Start
+	scanner := bufio.NewScanner(io.NewSectionReader(file, position.FileOffset, span.End.FileOffset-position.FileOffset))
+	scanner.Buffer(buffer, MaxLineSize+1)
+	var lineSize int
+	scanner.Split(func(data []byte, atEOF bool) (advance int, line []byte, err error) {
+		// After a read error, the buffered remainder is not a whole line.
+		advance, line, err = bufio.ScanLines(data, atEOF && position.FileOffset+int64(len(data)) == span.End.FileOffset)
+		lineSize = advance
+		return advance, line, err
+	})
+	for scanner.Scan() {
+		if row := trimLine(scanner.Bytes()); len(row) > 0 {
+			if proceed, err := visit(position, row); err != nil || !proceed {
+				return err
+			}
+			position.RowOffset += int64(len(row)) + 1
+		}
+		position.FileOffset += int64(lineSize)
+	}
+	if scanner.Err() == nil && position != span.End {
+		return fmt.Errorf("rows end at %+v, expected %+v: %w", position, span.End, io.ErrUnexpectedEOF)
+	}
+	return scanner.Err()
+}
