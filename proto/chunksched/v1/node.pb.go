@@ -1226,6 +1226,148 @@ func (x *GetChunkSourcesResponse) GetPeers() []*RoutingWorker {
 	return nil
 }
 
+type FindVersionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Lower-case hexadecimal; at most assignment.MaxReportEntries.
+	Sha256        []string `protobuf:"bytes,1,rep,name=sha256,proto3" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindVersionsRequest) Reset() {
+	*x = FindVersionsRequest{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindVersionsRequest) ProtoMessage() {}
+
+func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
+func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FindVersionsRequest) GetSha256() []string {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+type FindVersionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Versions      []*FoundVersion        `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindVersionsResponse) Reset() {
+	*x = FindVersionsResponse{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindVersionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindVersionsResponse) ProtoMessage() {}
+
+func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
+func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+type FoundVersion struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Without reason and number.
+	Order         *DownloadOrder `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundVersion) Reset() {
+	*x = FoundVersion{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundVersion) ProtoMessage() {}
+
+func (x *FoundVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
+func (*FoundVersion) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FoundVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FoundVersion) GetOrder() *DownloadOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 type GatewayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Message:
@@ -1239,7 +1381,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1393,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1406,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -1322,7 +1464,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1476,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1489,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -1428,7 +1570,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1582,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1595,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -1515,7 +1657,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1669,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1682,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -1591,7 +1733,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1745,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1758,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -1730,7 +1872,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1884,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1897,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -1806,7 +1948,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1960,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1973,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -1902,7 +2044,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2056,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2069,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -1962,7 +2104,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2116,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2129,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -2012,7 +2154,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2166,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2179,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -2131,7 +2273,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"_\n" +
 	"\x17GetChunkSourcesResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x122\n" +
-	"\x05peers\x18\x02 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\x05peers\"\x81\x01\n" +
+	"\x05peers\x18\x02 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\x05peers\"-\n" +
+	"\x13FindVersionsRequest\x12\x16\n" +
+	"\x06sha256\x18\x01 \x03(\tR\x06sha256\"O\n" +
+	"\x14FindVersionsResponse\x127\n" +
+	"\bversions\x18\x01 \x03(\v2\x1b.chunksched.v1.FoundVersionR\bversions\"\\\n" +
+	"\fFoundVersion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
+	"\x05order\x18\x02 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\x05order\"\x81\x01\n" +
 	"\x0eGatewayMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1c.chunksched.v1.GatewayReportH\x00R\x06reportB\t\n" +
@@ -2197,11 +2346,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\vFailureKind\x12\x1c\n" +
 	"\x18FAILURE_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13FAILURE_KIND_OBJECT\x10\x01\x12\x15\n" +
-	"\x11FAILURE_KIND_DISK\x10\x022\x90\x02\n" +
+	"\x11FAILURE_KIND_DISK\x10\x022\xe9\x02\n" +
 	"\vNodeService\x12M\n" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
-	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse2b\n" +
+	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse\x12W\n" +
+	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2b\n" +
 	"\vPeerService\x12S\n" +
 	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
@@ -2218,7 +2368,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: chunksched.v1.FailureKind
 	(*Hello)(nil),                   // 1: chunksched.v1.Hello
@@ -2236,28 +2386,31 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*DownloadProgress)(nil),        // 13: chunksched.v1.DownloadProgress
 	(*GetChunkSourcesRequest)(nil),  // 14: chunksched.v1.GetChunkSourcesRequest
 	(*GetChunkSourcesResponse)(nil), // 15: chunksched.v1.GetChunkSourcesResponse
-	(*GatewayMessage)(nil),          // 16: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 17: chunksched.v1.GatewayUpdate
-	(*GatewayReport)(nil),           // 18: chunksched.v1.GatewayReport
-	(*VersionReads)(nil),            // 19: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 20: chunksched.v1.SnapshotDelta
-	(*RoutingWorker)(nil),           // 21: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 22: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 23: chunksched.v1.ReportBatch
-	(*BatchID)(nil),                 // 24: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 25: chunksched.v1.ForwardReportsResponse
-	(*Settings)(nil),                // 26: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 27: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 28: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 29: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 30: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 31: chunksched.v1.WorkerSpec
-	(*durationpb.Duration)(nil),     // 32: google.protobuf.Duration
-	(*Dataset)(nil),                 // 33: chunksched.v1.Dataset
-	(Liveness)(0),                   // 34: chunksched.v1.Liveness
+	(*FindVersionsRequest)(nil),     // 16: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),    // 17: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),            // 18: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),          // 19: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),           // 20: chunksched.v1.GatewayUpdate
+	(*GatewayReport)(nil),           // 21: chunksched.v1.GatewayReport
+	(*VersionReads)(nil),            // 22: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 23: chunksched.v1.SnapshotDelta
+	(*RoutingWorker)(nil),           // 24: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 25: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 26: chunksched.v1.ReportBatch
+	(*BatchID)(nil),                 // 27: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 28: chunksched.v1.ForwardReportsResponse
+	(*Settings)(nil),                // 29: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 30: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 31: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 32: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 33: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 34: chunksched.v1.WorkerSpec
+	(*durationpb.Duration)(nil),     // 35: google.protobuf.Duration
+	(*Dataset)(nil),                 // 36: chunksched.v1.Dataset
+	(Liveness)(0),                   // 37: chunksched.v1.Liveness
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	26, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	29, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	1,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	10, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	2,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -2265,46 +2418,50 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	3,  // 5: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	6,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	8,  // 7: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	27, // 8: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	26, // 9: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	28, // 10: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	30, // 8: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	29, // 9: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	31, // 10: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	9,  // 11: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	29, // 12: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	30, // 13: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	31, // 14: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	32, // 12: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	33, // 13: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	34, // 14: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	11, // 15: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	12, // 16: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	13, // 17: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
 	0,  // 18: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	21, // 19: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	1,  // 20: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	18, // 21: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	2,  // 22: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	20, // 23: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	3,  // 24: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	19, // 25: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	32, // 26: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	26, // 27: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	33, // 28: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	21, // 29: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	22, // 30: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	34, // 31: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	24, // 32: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	10, // 33: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	18, // 34: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	4,  // 35: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	16, // 36: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	14, // 37: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	23, // 38: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	5,  // 39: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	17, // 40: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	15, // 41: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	25, // 42: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	39, // [39:43] is the sub-list for method output_type
-	35, // [35:39] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	24, // 19: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	18, // 20: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	9,  // 21: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	1,  // 22: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	21, // 23: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	2,  // 24: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	23, // 25: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	3,  // 26: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	22, // 27: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	35, // 28: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	29, // 29: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	36, // 30: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	24, // 31: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	25, // 32: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	37, // 33: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	27, // 34: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	10, // 35: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	21, // 36: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	4,  // 37: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	19, // 38: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	14, // 39: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	16, // 40: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	26, // 41: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	5,  // 42: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	20, // 43: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	15, // 44: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	17, // 45: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	28, // 46: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	42, // [42:47] is the sub-list for method output_type
+	37, // [37:42] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -2323,11 +2480,11 @@ func file_chunksched_v1_node_proto_init() {
 		(*WorkerUpdate_Heartbeat)(nil),
 		(*WorkerUpdate_Unregistered)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[15].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[18].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[16].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[19].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
@@ -2338,7 +2495,7 @@ func file_chunksched_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

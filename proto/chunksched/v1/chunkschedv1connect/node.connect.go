@@ -33,6 +33,8 @@ const (
 	// NodeServiceGetChunkSourcesProcedure is the procedure name of the NodeService's GetChunkSources
 	// RPC.
 	NodeServiceGetChunkSourcesProcedure = "/chunksched.v1.NodeService/GetChunkSources"
+	// NodeServiceFindVersionsProcedure is the procedure name of the NodeService's FindVersions RPC.
+	NodeServiceFindVersionsProcedure = "/chunksched.v1.NodeService/FindVersions"
 	// PeerServiceForwardReportsProcedure is the procedure name of the PeerService's ForwardReports RPC.
 	PeerServiceForwardReportsProcedure = "/chunksched.v1.PeerService/ForwardReports"
 )
@@ -59,6 +61,13 @@ var (
 			Procedure:  NodeServiceGetChunkSourcesProcedure,
 		}
 	})
+	nodeServiceFindVersionsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_node_proto.Services().ByName("NodeService").Methods().ByName("FindVersions"),
+			Procedure:  NodeServiceFindVersionsProcedure,
+		}
+	})
 )
 
 // NodeServiceClient is a client for the chunksched.v1.NodeService service.
@@ -67,6 +76,9 @@ type NodeServiceClient interface {
 	StreamGateway(context.Context) (NodeServiceStreamGatewayClientStream, error)
 	// GetChunkSources returns where a worker can download a version.
 	GetChunkSources(context.Context, *v1.GetChunkSourcesRequest) (*v1.GetChunkSourcesResponse, error)
+	// FindVersions returns the pending and visible versions that have one of the
+	// given hashes, so that a worker can offer files that it already has.
+	FindVersions(context.Context, *v1.FindVersionsRequest) (*v1.FindVersionsResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the chunksched.v1.NodeService service. Multiple
@@ -154,6 +166,9 @@ type NodeServiceHandler interface {
 	StreamGateway(context.Context, NodeServiceStreamGatewayServerStream) error
 	// GetChunkSources returns where a worker can download a version.
 	GetChunkSources(context.Context, *v1.GetChunkSourcesRequest) (*v1.GetChunkSourcesResponse, error)
+	// FindVersions returns the pending and visible versions that have one of the
+	// given hashes, so that a worker can offer files that it already has.
+	FindVersions(context.Context, *v1.FindVersionsRequest) (*v1.FindVersionsResponse, error)
 }
 
 // RegisterNodeServiceHandler registers svc as the chunksched.v1.NodeService implementation on
@@ -164,6 +179,7 @@ func RegisterNodeServiceHandler(server *connect.Server, svc NodeServiceHandler) 
 		connect.Method{Spec: nodeServiceStreamWorkerSpec(), Handler: adapter.streamWorker},
 		connect.Method{Spec: nodeServiceStreamGatewaySpec(), Handler: adapter.streamGateway},
 		connect.Method{Spec: nodeServiceGetChunkSourcesSpec(), Handler: adapter.getChunkSources},
+		connect.Method{Spec: nodeServiceFindVersionsSpec(), Handler: adapter.findVersions},
 	)
 }
 
@@ -231,6 +247,10 @@ func (UnimplementedNodeServiceHandler) GetChunkSources(context.Context, *v1.GetC
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.NodeService.GetChunkSources is not implemented")
 }
 
+func (UnimplementedNodeServiceHandler) FindVersions(context.Context, *v1.FindVersionsRequest) (*v1.FindVersionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.NodeService.FindVersions is not implemented")
+}
+
 type nodeServiceClient struct {
 	client *connect.Client
 }
@@ -259,6 +279,14 @@ func (c *nodeServiceClient) GetChunkSources(ctx context.Context, req *v1.GetChun
 	return &res, nil
 }
 
+func (c *nodeServiceClient) FindVersions(ctx context.Context, req *v1.FindVersionsRequest) (*v1.FindVersionsResponse, error) {
+	var res v1.FindVersionsResponse
+	if err := c.client.CallUnary(ctx, nodeServiceFindVersionsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 type nodeServiceHandler struct{ svc NodeServiceHandler }
 
 func (h nodeServiceHandler) streamWorker(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
@@ -275,6 +303,18 @@ func (h nodeServiceHandler) getChunkSources(ctx context.Context, _ connect.Spec,
 		return err
 	}
 	res, err := h.svc.GetChunkSources(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h nodeServiceHandler) findVersions(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.FindVersionsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FindVersions(ctx, &req)
 	if err != nil {
 		return err
 	}
