@@ -1,0 +1,169 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// query is a Query and the time at which it finished.
+type query struct {
+	Query
+	finished Time
+}
+
+func (q *query) describe() string {
+	return fmt.Sprintf("query of %s [%d, %d) at %s, snapshot %d", q.Dataset, q.From, q.To, q.Gateway, q.Snapshot)
+}
+
+// queryLog holds what the gateways served, and the queries that cannot be judged yet.
+type queryLog struct {
+	gateways map[string]*gatewayState
+	failures []query
+	// A gateway can serve a snapshot before the history shows it, and a version
+	// before the publisher has received the acknowledgement.
+	awaitingSnapshot []query
+	awaitingAck      map[int64][]query
+	awaitingListings []timedListing
+}
+
+type timedListing struct {
+	*Listing
+	finished Time
+}
+
+func newQueryLog() queryLog {
+	return queryLog{gateways: map[string]*gatewayState{}, awaitingAck: map[int64][]query{}}
+}
+
+func (c *Checker) addAnswers(answers *Answers, now Time) error {
+	if len(answers.Values)%AnswerWidth != 0 {
+		return fmt.Errorf("answers has %d values: expected a multiple of %d", len(answers.Values), AnswerWidth)
+	}
+	for values := range slices.Chunk(answers.Values, AnswerWidth) {
+		sent := now - Time(values[0])
+		c.addQuery(query{Query{
+			Served:  Served{Gateway: answers.Gateway, Sent: sent, Snapshot: uint64(values[2])},
+			Dataset: answers.Dataset, From: values[3], To: values[3] + values[4], Objects: values[5:],
+		}, sent + Time(values[1])})
+	}
+	return nil
+}
+
+func (c *Checker) addQuery(q query) {
+	c.result.Queries.Total++
+	if q.Snapshot != 0 {
+		c.addServed(q.Served, q.finished)
+	}
+	switch {
+	case q.Mismatch != "":
+		c.reportWrongAnswer(ruleWrongBytes, &q, q.Mismatch)
+	case q.Error != "":
+		c.failures = append(c.failures, q)
+	default:
+		c.checkAnswer(q)
+	}
+}
+
+func (c *Checker) reportWrongAnswer(rule Rule, q *query, detail string) {
+	c.result.Queries.Wrong++
+	c.report(rule, q.finished, "%s: %s", q.describe(), detail)
+}
+
+// checkAnswer checks that the received objects are the snapshot's chunks of the
+// range, each once and in order. Visible chunks are disjoint, so it suffices
+// that the objects are visible and adjacent.
+func (c *Checker) checkAnswer(q query) {
+	if q.Snapshot > c.getNewestNumber() {
+		c.awaitingSnapshot = append(c.awaitingSnapshot, q)
+		return
+	}
+	next := q.From
+	for index, id := range q.Objects {
+		object := c.objects[id]
+		if object == nil || object.dataset != q.Dataset {
+			c.reportWrongAnswer(ruleWrongVersion, &q, fmt.Sprintf("object %d was not submitted to this dataset", id))
+			return
+		}
+		if object.Start > next || object.End <= next || next >= q.To || (index > 0 && object.Start != next) {
+			c.reportWrongAnswer(ruleIncompleteAnswer, &q, fmt.Sprintf("object %d of [%d, %d) does not continue at key %d", id, object.Start, object.End, next))
+			return
+		}
+		if object.version == 0 && !c.ended {
+			c.awaitingAck[id] = append(c.awaitingAck[id], q)
+			return
+		}
+		if !c.isExpectedObject(object, &q) {
+			c.reportWrongAnswer(ruleWrongVersion, &q, fmt.Sprintf("received version %d (object %d)", object.version, id))
+			return
+		}
+		next = object.End
+	}
+	if next < q.To {
+		c.reportWrongAnswer(ruleIncompleteAnswer, &q, fmt.Sprintf("the answer ends at key %d", next))
+	}
+}
+
+func (c *Checker) isExpectedObject(object *objectState, q *query) bool {
+	if object.version == 0 {
+		// The version of an unacknowledged object is unknown, but it is no other object's.
+		chunks := c.findChunks(q.Dataset, object.Start, object.End, q.Snapshot)
+		return len(chunks) == 1 && c.objectsByVersion[chunks[0].Version] == nil
+	}
+	if q.Version != 0 {
+		return object.version == q.Version
+	}
+	version := c.versions[object.version]
+	return version != nil && version.isVisibleIn(q.Snapshot)
+}
+
+func (c *Checker) checkDeferredAnswers() {
+	queries, listings := c.awaitingSnapshot, c.awaitingListings
+	c.awaitingSnapshot, c.awaitingListings = nil, nil
+	for _, q := range queries {
+		c.checkAnswer(q)
+	}
+	for _, listing := range listings {
+		c.checkListing(listing)
+	}
+}
+
+func (c *Checker) checkAnswersOfObject(id int64) {
+	queries := c.awaitingAck[id]
+	delete(c.awaitingAck, id)
+	for _, q := range queries {
+		c.checkAnswer(q)
+	}
+}
+
+func (c *Checker) checkRemainingAnswers() {
+	for _, id := range slices.Sorted(maps.Keys(c.awaitingAck)) {
+		c.checkAnswersOfObject(id)
+	}
+	// checkGateways reports their snapshots as unpublished.
+	c.result.Queries.Wrong += int64(len(c.awaitingSnapshot))
+}
+
+func (c *Checker) addListing(listing *Listing, now Time) {
+	c.addServed(listing.Served, now)
+	c.checkListing(timedListing{listing, now})
+}
+
+// checkListing compares a gateway's view of a snapshot with the schedulers'.
+func (c *Checker) checkListing(listing timedListing) {
+	number := listing.Snapshot
+	if number > c.getNewestNumber() {
+		c.awaitingListings = append(c.awaitingListings, listing)
+		return
+	}
+	hasReplicas := c.findPublication(number).number == number
+	expected := c.findChunks(listing.Dataset, listing.From, listing.To, number)
+	isEqual := slices.EqualFunc(expected, listing.Chunks, func(version *versionState, chunk Chunk) bool {
+		return version.Version == chunk.Version && version.Start == chunk.Start && version.End == chunk.End && version.Size == chunk.Size &&
+			(!hasReplicas || slices.Equal(version.getReplicasIn(number), slices.Sorted(slices.Values(chunk.Replicas))))
+	})
+	if !isEqual {
+		c.report(ruleConflictingListing, listing.finished, "%s lists %v for %s [%d, %d), which differs from the published snapshot %d",
+			listing.Gateway, listing.Chunks, listing.Dataset, listing.From, listing.To, number)
+	}
+}

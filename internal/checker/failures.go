@@ -1,0 +1,112 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+)
+
+// faultInterval is the time during which a fault may have been in effect.
+type faultInterval struct {
+	*Fault
+	start, end Time
+}
+
+// faultLog holds the injected faults.
+type faultLog struct {
+	faultsByID   map[int]*faultInterval
+	faultsByNode map[string][]*faultInterval
+	// firstStateLoss is the start of the first fault that P9 names.
+	firstStateLoss Time
+}
+
+func newFaultLog() faultLog {
+	return faultLog{faultsByID: map[int]*faultInterval{}, faultsByNode: map[string][]*faultInterval{}, firstStateLoss: never}
+}
+
+func (c *Checker) addFault(fault *Fault, now Time) error {
+	if fault.Ended {
+		interval := c.faultsByID[fault.ID]
+		if interval == nil {
+			return fmt.Errorf("fault %d ends and has not started", fault.ID)
+		}
+		interval.end = now
+		return nil
+	}
+	switch fault.Effect {
+	case EffectDown, EffectDegraded:
+	case EffectDiskLoss, EffectClockStep:
+		c.firstStateLoss = min(c.firstStateLoss, now)
+	case EffectCorruption:
+		c.getWorker(fault.Node).damageCopy(fault.Version, now)
+	default:
+		return fmt.Errorf("fault %d has the unknown effect %q", fault.ID, fault.Effect)
+	}
+	c.result.Observations["faults"]++
+	interval := &faultInterval{fault, now, never}
+	c.faultsByID[fault.ID] = interval
+	c.faultsByNode[fault.Node] = append(c.faultsByNode[fault.Node], interval)
+	return nil
+}
+
+// hasFault tells whether a fault with the effect overlaps [from, to] on the node.
+func (l *faultLog) hasFault(node, effect string, from, to Time) bool {
+	return slices.ContainsFunc(l.faultsByNode[node], func(fault *faultInterval) bool {
+		return fault.Effect == effect && fault.start <= to && fault.end >= from
+	})
+}
+
+// isCopyUsable tells whether no fault affected a worker's copy in [from, to].
+func (c *Checker) isCopyUsable(worker string, version uint64, from, to Time) bool {
+	state := c.getWorker(worker)
+	// Without scans, any copy may have been on a lost disk.
+	mayBeLost := !state.isScanned && c.hasFault(worker, EffectDiskLoss, 0, to)
+	return !mayBeLost && !c.hasFault(worker, EffectDown, from, to) && !state.isCopyDamaged(version, from, to)
+}
+
+func (c *Checker) classifyFailures() {
+	counts := &c.result.Queries
+	for _, q := range c.failures {
+		counts.Failed++
+		isAvoidable, isLimited := c.inspectFailure(&q)
+		switch {
+		case !isAvoidable:
+		case q.Overloaded && isLimited:
+			counts.FailedOverload++
+		default:
+			counts.FailedAvoidable++
+			c.report(ruleAvoidableFailure, q.finished, "%s, after %s: %s", q.describe(), (q.finished - q.Sent).Duration(), q.Error)
+		}
+	}
+}
+
+// inspectFailure tells whether the gateway was up with a covered snapshot and
+// each chunk had a usable listed copy, and whether for some chunk all of those
+// copies were on workers with a query capacity.
+func (c *Checker) inspectFailure(q *query) (isAvoidable, isLimited bool) {
+	if c.hasFault(q.Gateway, EffectDown, q.Sent, q.finished) {
+		return false, false
+	}
+	number := q.Snapshot
+	if number == 0 {
+		number = getOrCreate(c.gateways, q.Gateway).findServedBefore(q.finished)
+	}
+	if !c.isInGraceWindow(number, q.Sent) {
+		return false, false
+	}
+	// Queries name only ranges that were visible, so a gap excuses nothing.
+	chunks := c.findChunks(q.Dataset, q.From, q.To, number)
+	if version := c.versions[q.Version]; version != nil && !version.isVisibleIn(number) && version.ReplacedAt != 0 {
+		chunks, number = []*versionState{version}, version.ReplacedAt-1
+	}
+	for _, chunk := range chunks {
+		// The replicas of an unobserved snapshot are taken from the next observed one.
+		usable := slices.DeleteFunc(chunk.getReplicasIn(c.findPublication(number).number), func(worker string) bool {
+			return !c.isCopyUsable(worker, chunk.Version, q.Sent, q.finished)
+		})
+		if len(usable) == 0 {
+			return false, false
+		}
+		isLimited = isLimited || !slices.ContainsFunc(usable, func(worker string) bool { return c.getWorker(worker).QueryCapacity == 0 })
+	}
+	return true, isLimited
+}

@@ -1,0 +1,117 @@
+package checker
+
+import (
+	"fmt"
+	"io"
+	"strings"
+)
+
+// maxExamples limits the examples kept of each rule.
+const maxExamples = 5
+
+// Rule is one condition that a history must meet.
+type Rule struct {
+	// Promise is P1 to P8, or empty for avoidable failures, which are counted apart.
+	Promise string `json:"promise,omitempty"`
+	Name    string `json:"rule"`
+}
+
+var (
+	ruleDeletedInGraceWindow = Rule{"P1", "deleted_in_grace_window"}
+	ruleListedWithoutFile    = Rule{"P1", "listed_without_file"}
+	ruleProbeMissed          = Rule{"P1", "probe_missed"}
+	ruleStaleNotMarked       = Rule{"P1", "stale_not_marked"}
+	ruleOverlap              = Rule{"P2", "overlapping_versions"}
+	ruleGap                  = Rule{"P2", "replaced_without_successor"}
+	ruleRegression           = Rule{"P2", "snapshot_regression"}
+	ruleVisibleBelowFloor    = Rule{"P3", "visible_below_floor"}
+	ruleVisibleWithoutFile   = Rule{"P3", "visible_without_file"}
+	rulePartlyVisible        = Rule{"P3", "partly_visible_change"}
+	ruleConflictingSnapshots = Rule{"P4", "conflicting_snapshots"}
+	ruleRewrittenVersion     = Rule{"P4", "rewritten_version"}
+	ruleConflictingListing   = Rule{"P4", "conflicting_listing"}
+	ruleUnpublishedSnapshot  = Rule{"P4", "unpublished_snapshot"}
+	ruleBudget               = Rule{"P5", "budget_exceeded"}
+	ruleWrongBytes           = Rule{"P6", "wrong_bytes"}
+	ruleIncompleteAnswer     = Rule{"P6", "incomplete_answer"}
+	ruleWrongVersion         = Rule{"P6", "wrong_version"}
+	ruleDeletedInRetention   = Rule{"P6", "deleted_in_retention"}
+	ruleCapacity             = Rule{"P7", "capacity_exceeded"}
+	ruleAppliedTwice         = Rule{"P8", "applied_twice"}
+	ruleLostChange           = Rule{"P8", "lost_change"}
+	ruleReorderedChange      = Rule{"P8", "reordered_change"}
+	ruleAvoidableFailure     = Rule{"", "avoidable_failure"}
+)
+
+// Promises names the promises in order.
+var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9"}
+
+// Example is one violation or avoidable failure.
+type Example struct {
+	Rule
+	Seconds float64 `json:"seconds"`
+	Message string  `json:"message"`
+}
+
+// QueryCounts classifies the queries of a history.
+type QueryCounts struct {
+	Total           int64 `json:"total"`
+	Wrong           int64 `json:"wrong"`
+	Failed          int64 `json:"failed"`
+	FailedAvoidable int64 `json:"failed_avoidable"`
+	FailedOverload  int64 `json:"failed_overload"`
+}
+
+// Result is the verdict on a history.
+type Result struct {
+	// Violations has a count for each promise, or nil if the history has no
+	// observation that could violate it. P9 counts the violations of the other
+	// promises that follow the first disk or clock fault.
+	Violations map[string]*int64 `json:"violations"`
+	Queries    QueryCounts       `json:"queries"`
+	// MaxBudgetUse is the largest number of bytes that one worker requested in
+	// any n cycles, over n+1 budgets.
+	MaxBudgetUse float64 `json:"max_budget_use"`
+	// MaxDiskUse is the largest share of its capacity that one worker used.
+	MaxDiskUse float64 `json:"max_disk_use"`
+	// Observations counts the evidence by kind.
+	Observations map[string]int64 `json:"observations"`
+	Examples     []Example        `json:"examples"`
+}
+
+// Err returns an error that names the violated promises, if there are any.
+// Every wrong answer is a violation of P6.
+func (r *Result) Err() error {
+	var violated []string
+	for _, promise := range Promises {
+		if count := r.Violations[promise]; count != nil && *count > 0 {
+			violated = append(violated, fmt.Sprintf("%s (%d)", promise, *count))
+		}
+	}
+	if len(violated) == 0 {
+		return nil
+	}
+	return fmt.Errorf("violated promises: %s", strings.Join(violated, ", "))
+}
+
+// WriteText prints the counts and the examples.
+func (r *Result) WriteText(output io.Writer) {
+	for _, promise := range Promises {
+		if count := r.Violations[promise]; count != nil {
+			fmt.Fprintf(output, "%s: %d violations\n", promise, *count)
+		} else {
+			fmt.Fprintf(output, "%s: not checked, no relevant observation\n", promise)
+		}
+	}
+	fmt.Fprintf(output, "queries: %d total, %d wrong, %d failed (%d avoidable, %d overload)\n",
+		r.Queries.Total, r.Queries.Wrong, r.Queries.Failed, r.Queries.FailedAvoidable, r.Queries.FailedOverload)
+	fmt.Fprintf(output, "max budget use: %.3f, max disk use: %.3f\n", r.MaxBudgetUse, r.MaxDiskUse)
+	r.WriteExamples(output)
+}
+
+// WriteExamples prints one line for each example.
+func (r *Result) WriteExamples(output io.Writer) {
+	for _, example := range r.Examples {
+		fmt.Fprintf(output, "%9.3fs %s: %s\n", example.Seconds, strings.TrimSpace(example.Promise+" "+example.Name), example.Message)
+	}
+}
