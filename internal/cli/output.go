@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// addJSONFlag adds --json to a command that prints data.
+func addJSONFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("json", false, "print JSON")
+}
+
+// writeJSON prints one indented JSON value.
+func writeJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// convertMessage returns the JSON form of a message for scripts. Unlike protojson,
+// it has 64-bit integers as numbers (IDs are below 2^53) and short enum names.
+func convertMessage(message proto.Message) map[string]any {
+	reflected := message.ProtoReflect()
+	fields := reflected.Descriptor().Fields()
+	object := make(map[string]any, fields.Len())
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		value := reflected.Get(field)
+		if !field.IsList() {
+			object[string(field.Name())] = convertValue(field, value)
+			continue
+		}
+		items := make([]any, value.List().Len())
+		for itemIndex := range items {
+			items[itemIndex] = convertValue(field, value.List().Get(itemIndex))
+		}
+		object[string(field.Name())] = items
+	}
+	return object
+}
+
+// convertMessages returns a non-nil list, so that none prints as [].
+func convertMessages[Message proto.Message](messages []Message) []map[string]any {
+	objects := make([]map[string]any, len(messages))
+	for index, message := range messages {
+		objects[index] = convertMessage(message)
+	}
+	return objects
+}
+
+func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
+	switch field.Kind() {
+	case protoreflect.MessageKind:
+		return convertMessage(value.Message().Interface())
+	case protoreflect.EnumKind:
+		return formatEnumNumber(field.Enum(), value.Enum())
+	default:
+		return value.Interface()
+	}
+}
+
+// formatEnum returns a value's name in lower case, without the prefix of its type.
+func formatEnum(value protoreflect.Enum) string {
+	return formatEnumNumber(value.Descriptor(), value.Number())
+}
+
+func formatEnumNumber(enum protoreflect.EnumDescriptor, number protoreflect.EnumNumber) string {
+	value := enum.Values().ByNumber(number)
+	switch {
+	case value == nil:
+		return strconv.Itoa(int(number))
+	case number == 0 && enum == pb.ChangePriority(0).Descriptor():
+		return "normal"
+	case number == 0 && enum == pb.ChunkFormat(0).Descriptor():
+		return "auto"
+	}
+	prefix := strings.TrimSuffix(string(enum.Values().ByNumber(0).Name()), "UNSPECIFIED")
+	return strings.ToLower(strings.TrimPrefix(string(value.Name()), prefix))
+}
+
+// table prints aligned columns. Nothing is written before flush.
+type table struct{ writer *tabwriter.Writer }
+
+func newTable(output io.Writer, headings ...any) table {
+	t := table{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
+	if len(headings) > 0 {
+		t.addRow(headings...)
+	}
+	return t
+}
+
+func (t table) addRow(cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		texts[index] = replaceControlCharacters(fmt.Sprint(cell))
+	}
+	fmt.Fprintln(t.writer, strings.Join(texts, "\t"))
+}
+
+func (t table) flush() error { return t.writer.Flush() }
+
+// replaceControlCharacters keeps text that a volunteer's worker supplied from
+// acting on the terminal or breaking a table.
+func replaceControlCharacters(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsControl(character) {
+			return ' '
+		}
+		return character
+	}, text)
+}

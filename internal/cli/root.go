@@ -1,0 +1,101 @@
+// Package cli implements the chunksched command line.
+//
+// Each command has a constructor, newXCommand, that is listed in newRootCommand.
+// A command sets Example, writes data to OutOrStdout and progress to ErrOrStderr,
+// returns its error instead of printing it, and stops when its Context ends. Its
+// flags can also be set by variables and by a file, without further code.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Main runs a command line and returns the exit status.
+func Main(arguments []string) int {
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // nohup ignores it.
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
+	defer stop()
+	// A second signal ends the process at once.
+	context.AfterFunc(ctx, stop)
+
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "chunksched:", err)
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "chunksched",
+		Short: "Place, correct and query replicated chunks on a changing fleet of workers",
+		Example: `  chunksched dev --dir /tmp/cluster &
+  chunksched dataset create events
+  chunksched chunk put events rows.jsonl --range 0:100 --wait
+  chunksched query events --from 0 --to 100`,
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyFlagSources(command.Flags()) },
+	}
+	root.PersistentFlags().String(settingsFileFlag, "", "YAML `FILE` with values for this command's flags")
+	root.SetFlagErrorFunc(addUsageHint)
+
+	addSection(root, "Try and test",
+		newVersionCommand(),
+	)
+	return root
+}
+
+// addSection adds commands under one heading of the root's help.
+func addSection(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// newParentCommand returns a command that only holds subcommands. Its example is
+// the first subcommand's.
+func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use:     name,
+		Short:   summary,
+		Example: subcommands[0].Example,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return errors.New("missing subcommand\n\n" + command.UsageString())
+		},
+	}
+	parent.AddCommand(subcommands...)
+	return parent
+}
+
+// requireArguments checks the positional arguments against their names.
+func requireArguments(names ...string) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		switch {
+		case len(arguments) < len(names):
+			return addUsageHint(command, fmt.Errorf("missing argument %s", names[len(arguments)]))
+		case len(arguments) > len(names):
+			return addUsageHint(command, fmt.Errorf("unexpected argument %q", arguments[len(names)]))
+		}
+		return nil
+	}
+}
+
+func addUsageHint(command *cobra.Command, err error) error {
+	return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
+}
