@@ -214,6 +214,7 @@ func (e *editor) insertChunk(message *pb.RoutingChunk) error {
 		e.replicaChanges[id]++
 	}
 	e.entrySum += hashChunk(chunk)
+	e.lastChange = max(e.lastChange, chunk.VisibleFrom, chunk.ReplacedAt)
 	return nil
 }
 

@@ -90,6 +90,7 @@ type content struct {
 	entrySum     uint64
 	historyStart uint64
 	lastVersion  uint64
+	lastChange   uint64
 	config       *clusterConfig
 	datasets     *btree.Map[string, *Dataset]
 	workers      *btree.Map[uint32, *Worker]
@@ -138,6 +139,10 @@ func (s *Snapshot) HistoryStart() uint64 { return s.historyStart }
 
 // LastVersion returns the highest version ID issued.
 func (s *Snapshot) LastVersion() uint64 { return s.lastVersion }
+
+// LastChange returns the highest VisibleFrom or ReplacedAt that the snapshot has
+// held. It increases whenever a change becomes visible.
+func (s *Snapshot) LastChange() uint64 { return s.lastChange }
 
 // Dataset returns the named dataset, or nil.
 func (s *Snapshot) Dataset(name string) *Dataset {

@@ -1,0 +1,307 @@
+package gatewaycore
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/snapshot"
+)
+
+// The timeouts of a read, in heartbeat intervals.
+const (
+	// retryHeartbeats is how long a read starts new rounds after transient failures.
+	retryHeartbeats = 3
+	// attemptHeartbeats is how long one attempt may wait for its first byte.
+	attemptHeartbeats = 15
+)
+
+// Outcome is the result of an attempt, known at the first byte of the answer.
+type Outcome uint8
+
+const (
+	// Succeeded means that the worker is sending the answer.
+	Succeeded Outcome = iota
+	// Unreachable means that no connection could be established.
+	Unreachable
+	// Broken means that the connection or the worker failed during the attempt.
+	Broken
+	// Overloaded means that the worker asks for a later retry.
+	Overloaded
+	// Missing means that this worker cannot serve the request, and another may.
+	Missing
+	// Rejected means that no worker will serve the request.
+	Rejected
+)
+
+// AttemptKind is why an attempt was started.
+type AttemptKind uint8
+
+const (
+	// FirstAttempt starts a read.
+	FirstAttempt AttemptKind = iota
+	// RetryAttempt follows a failure.
+	RetryAttempt
+	// HedgeAttempt runs beside a slow attempt, within the hedge budget.
+	HedgeAttempt
+	// BypassAttempt runs beside a hung attempt, regardless of the budget.
+	BypassAttempt
+)
+
+// The errors of ReadOutput.FailRead.
+var (
+	ErrNoReplica = errors.New("no replica could serve the read")
+	ErrRejected  = errors.New("a worker rejected the read")
+	ErrDeadline  = errors.New("the query deadline passed")
+)
+
+// ReadOutput receives the actions of a Read. Its methods must not block or call back.
+type ReadOutput interface {
+	// StartAttempt sends the request to the worker. The driver answers with
+	// AttemptFinished. Attempts are numbered from zero.
+	StartAttempt(attempt int, worker *snapshot.Worker, kind AttemptKind)
+	// CancelAttempt abandons an attempt. A late answer to it is ignored.
+	CancelAttempt(attempt int)
+	// FailRead ends the read. No attempt is pending.
+	FailRead(err error)
+}
+
+// ReadRequest describes a read of one chunk version.
+type ReadRequest struct {
+	// Snapshot is the query's pinned snapshot, and Chunk one of its versions.
+	Snapshot *snapshot.Snapshot
+	Chunk    *snapshot.Chunk
+	// Deadline is the end of the query.
+	Deadline time.Duration
+	// Seed determines the random choices.
+	Seed uint64
+	// Engine marks a request whose duration says nothing about the worker. It is
+	// not hedged, has no attempt timeout, and gives no latency sample.
+	Engine bool
+}
+
+// Read is the state machine of one chunk read. It tries every replica before it
+// fails, and at most one attempt succeeds between calls of Resume.
+type Read struct {
+	selector *Selector
+	output   ReadOutput
+	request  ReadRequest
+	random   rand.PCG
+
+	candidates    []candidate
+	storage       [4]candidate
+	refreshedFrom *snapshot.Snapshot
+	attemptCount  int
+	// active is true while the read waits for an answer.
+	active bool
+	// winner is the index of the candidate that last succeeded.
+	winner int
+
+	// Each timer is Never unless it is running.
+	hedgeAt, bypassAt, retryAt time.Duration
+	// retryUntil is Never until the first transient failure since the last progress.
+	retryUntil time.Duration
+	roundCount int
+}
+
+// StartRead starts the first attempt of a read, or fails it if the version has no replica.
+func (s *Selector) StartRead(request ReadRequest, output ReadOutput, now time.Duration) *Read {
+	r := &Read{selector: s, output: output, request: request, active: true, hedgeAt: Never, bypassAt: Never, retryAt: Never, retryUntil: Never}
+	r.random.Seed(request.Seed, request.Chunk.Version)
+	r.candidates = r.storage[:0]
+	s.budget.creditRead()
+	r.continueRead(FirstAttempt, now)
+	return r
+}
+
+// continueRead tries the next replica. If this round has tried all, it schedules
+// another round or fails the read.
+func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
+	if now >= r.request.Deadline {
+		r.failRead(ErrDeadline)
+		return
+	}
+	if next, _ := r.chooseCandidate(now); next != nil {
+		r.startAttempt(next, kind, now)
+		return
+	}
+	switch {
+	case r.hasCandidate(candidateFailed) && now < r.retryUntil:
+		if r.retryAt == Never {
+			backoff := r.selector.getHeartbeatInterval() / 256 << min(r.roundCount, 6)
+			r.retryAt = now + backoff/2 + time.Duration(r.drawFraction()*float64(backoff))
+		}
+	case !r.hasCandidate(candidatePending):
+		r.failRead(ErrNoReplica)
+	}
+}
+
+func (r *Read) startAttempt(entry *candidate, kind AttemptKind, now time.Duration) {
+	entry.state, entry.attempt, entry.startedAt = candidatePending, r.attemptCount, now
+	r.attemptCount++
+	r.selector.addPending(entry.worker.ID, 1)
+	heartbeat, hedgeDelay := r.selector.getHeartbeatInterval(), r.selector.HedgeDelay()
+	if r.request.Engine {
+		r.bypassAt = now + retryHeartbeats*heartbeat
+	} else {
+		// The bypass delay grows with the fleet's latency, so that general
+		// overload does not multiply the reads.
+		r.hedgeAt, r.bypassAt = now+hedgeDelay, now+min(max(4*hedgeDelay, heartbeat/4), retryHeartbeats*heartbeat)
+	}
+	r.output.StartAttempt(entry.attempt, entry.worker, kind)
+}
+
+// AttemptFinished handles the outcome of an attempt. It returns true if the
+// attempt has won: the driver then streams its answer, and the others are cancelled.
+func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) bool {
+	for index := range r.candidates {
+		entry := &r.candidates[index]
+		if entry.state != candidatePending || entry.attempt != attempt {
+			continue
+		}
+		entry.state = candidateReady
+		r.selector.addPending(entry.worker.ID, -1)
+		switch outcome {
+		case Succeeded:
+			r.acceptWinner(index, now)
+			return true
+		case Rejected:
+			r.failRead(ErrRejected)
+		default:
+			r.recordFailure(entry, outcome, 0, now)
+			r.continueRead(RetryAttempt, now)
+		}
+		break
+	}
+	return false
+}
+
+func (r *Read) acceptWinner(index int, now time.Duration) {
+	r.winner = index
+	winner := &r.candidates[index]
+	var latency time.Duration
+	if !r.request.Engine {
+		latency = max(now-winner.startedAt, 1)
+		r.selector.latencies.addSample(latency)
+	}
+	r.selector.recordSuccess(winner.worker.ID, latency, now)
+	for _, entry := range r.candidates {
+		if entry.state == candidatePending && entry.attempt < winner.attempt {
+			r.selector.recordStrike(entry.worker.ID, now-entry.startedAt, now)
+		}
+	}
+	r.Cancel()
+}
+
+func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now time.Duration) {
+	entry.state = candidateFailed
+	switch outcome {
+	case Missing:
+		entry.state = candidateExcluded
+		return
+	case Unreachable:
+		r.selector.ejectWorker(entry.worker.ID, true, now)
+	case Overloaded:
+		r.selector.recordOverload(entry.worker.ID, now)
+	default:
+		r.selector.recordStrike(entry.worker.ID, elapsed, now)
+	}
+	r.retryUntil = min(r.retryUntil, now+retryHeartbeats*r.selector.getHeartbeatInterval())
+}
+
+// Resume continues on another replica after the winner's answer broke or
+// stalled. progressed says whether that answer delivered any bytes; without
+// progress the retry period keeps running, so a read cannot loop forever.
+func (r *Read) Resume(progressed bool, now time.Duration) {
+	r.active = true
+	if progressed {
+		r.retryUntil, r.roundCount = Never, 0
+	}
+	r.recordFailure(&r.candidates[r.winner], Broken, 0, now)
+	r.continueRead(RetryAttempt, now)
+}
+
+// StallTimeout returns how long the driver waits for more bytes of the winner's
+// answer before it calls Resume. It doubles with each round without progress.
+func (r *Read) StallTimeout() time.Duration {
+	return r.selector.getHeartbeatInterval() << min(r.roundCount, 3)
+}
+
+// Cancel abandons all pending attempts and stops the timers.
+func (r *Read) Cancel() {
+	r.active, r.hedgeAt, r.bypassAt, r.retryAt = false, Never, Never, Never
+	for index := range r.candidates {
+		if entry := &r.candidates[index]; entry.state == candidatePending {
+			r.cancelAttempt(entry)
+		}
+	}
+}
+
+func (r *Read) cancelAttempt(entry *candidate) {
+	entry.state = candidateReady
+	r.selector.addPending(entry.worker.ID, -1)
+	r.output.CancelAttempt(entry.attempt)
+}
+
+func (r *Read) failRead(err error) {
+	r.Cancel()
+	r.output.FailRead(err)
+}
+
+func (r *Read) getAttemptDeadline(entry *candidate) time.Duration {
+	if entry.state != candidatePending || r.request.Engine {
+		return Never
+	}
+	return entry.startedAt + attemptHeartbeats*r.selector.getHeartbeatInterval()
+}
+
+// NextDeadline returns the time at which Tick is next due, or Never.
+func (r *Read) NextDeadline() time.Duration {
+	if !r.active {
+		return Never
+	}
+	deadline := min(r.request.Deadline, r.hedgeAt, r.bypassAt, r.retryAt)
+	for index := range r.candidates {
+		deadline = min(deadline, r.getAttemptDeadline(&r.candidates[index]))
+	}
+	return deadline
+}
+
+// Tick runs the timers that are due.
+func (r *Read) Tick(now time.Duration) {
+	if !r.active {
+		return
+	}
+	mustContinue := now >= r.request.Deadline
+	if now >= r.retryAt {
+		r.retryAt, mustContinue = Never, true
+		r.roundCount++
+		for index := range r.candidates {
+			if entry := &r.candidates[index]; entry.state == candidateFailed {
+				entry.state = candidateReady
+			}
+		}
+		// Exclude again any worker that was revoked while its attempt was pending.
+		r.refreshedFrom = nil
+	}
+	for index := range r.candidates {
+		if entry := &r.candidates[index]; now >= r.getAttemptDeadline(entry) {
+			r.cancelAttempt(entry)
+			r.recordFailure(entry, Broken, now-entry.startedAt, now)
+			mustContinue = true
+		}
+	}
+	switch {
+	case mustContinue:
+		r.hedgeAt, r.bypassAt = Never, Never
+		r.continueRead(RetryAttempt, now)
+	case now >= r.bypassAt:
+		r.hedgeAt, r.bypassAt = Never, Never
+		r.continueRead(BypassAttempt, now)
+	case now >= r.hedgeAt:
+		r.hedgeAt = Never
+		if next, nextTier := r.chooseCandidate(now); next != nil && nextTier == tierHealthy && r.selector.budget.takeHedge() {
+			r.startAttempt(next, HedgeAttempt, now)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package gatewaycore
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// hotVersionCount is the number of versions in a report.
+	hotVersionCount = 16
+	// hotWindowHeartbeats is the shortest counting window, in heartbeat intervals.
+	hotWindowHeartbeats = 2
+)
+
+// CountReads adds reads of a version to the current window of hot versions.
+func (c *Core) CountReads(version uint64, readCount uint32) { c.reads.Add(version, readCount) }
+
+// sendReport also starts the probes that are due, which continue without a stream.
+func (c *Core) sendReport(now time.Duration) {
+	c.reportedAt = now
+	unreachableWorkers := c.selector.startProbes(c.output.Probe, now)
+	if !c.connected {
+		return
+	}
+	report := &pb.GatewayReport{
+		Sequence:           c.freshness.recordReport(now, c.settings.GraceWindow),
+		Applied:            c.current.Number(),
+		BarrierRequested:   c.View().IsStale(now),
+		UnreachableWorkers: unreachableWorkers,
+	}
+	if window := now - c.readsStartedAt; window >= hotWindowHeartbeats*c.settings.HeartbeatInterval {
+		report.HotVersions, report.HotWindow = c.reads.takeHottest(hotVersionCount), durationpb.New(window)
+		c.readsStartedAt = now
+	}
+	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Report{Report: report}})
+}
