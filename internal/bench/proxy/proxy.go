@@ -1,0 +1,125 @@
+// Package proxy is a TCP proxy that injects network faults into one link.
+package proxy
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// queueLength bounds the reads that a delayed direction holds back.
+	queueLength = 1024
+	bufferSize  = 8 << 10
+	// maxResponseTime bounds what Slowdown multiplies, so that an idle period
+	// does not count as response time.
+	maxResponseTime = 20 * time.Millisecond
+	dialTimeout     = 5 * time.Second
+)
+
+// Conditions are the faults of a link. The zero value is a healthy link.
+type Conditions struct {
+	// Partitioned holds all bytes, as a network that drops packets does. They
+	// arrive when it ends, unless the connection was closed.
+	Partitioned bool
+	// Delay applies to the bytes from the target. It builds up at one second per
+	// second, on each connection, so that gaps between messages at most double: a
+	// sudden delay would look like silence, which is a different fault.
+	Delay time.Duration
+	// Slowdown above one multiplies the target's response time.
+	Slowdown float64
+}
+
+// Proxy forwards the connections to a loopback port to a target address.
+type Proxy struct {
+	listener net.Listener
+	group    sync.WaitGroup
+
+	mutex      sync.Mutex
+	target     string
+	conditions Conditions
+	delayStart time.Time
+	// changed is closed, and replaced, when conditions change.
+	changed     chan struct{}
+	connections map[*connection]bool
+	closed      bool
+}
+
+// Start listens on a free loopback port. The target can be set later.
+func Start(target string) (*Proxy, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	p := &Proxy{listener: listener, target: target, changed: make(chan struct{}), connections: map[*connection]bool{}}
+	p.group.Go(p.acceptConnections)
+	return p, nil
+}
+
+// Address returns the host:port that clients connect to.
+func (p *Proxy) Address() string { return p.listener.Addr().String() }
+
+// SetTarget sets the address for new connections.
+func (p *Proxy) SetTarget(target string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.target = target
+}
+
+// SetConditions replaces the conditions, for open connections too.
+func (p *Proxy) SetConditions(conditions Conditions) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.conditions.Delay == 0 {
+		p.delayStart = time.Now()
+	}
+	p.conditions = conditions
+	close(p.changed)
+	p.changed = make(chan struct{})
+}
+
+// Close closes the listener and every connection, and waits for their goroutines.
+func (p *Proxy) Close() {
+	p.mutex.Lock()
+	p.closed = true
+	_ = p.listener.Close()
+	for connection := range p.connections {
+		connection.cancel()
+	}
+	p.mutex.Unlock()
+	p.group.Wait()
+}
+
+func (p *Proxy) acceptConnections() {
+	for {
+		client, err := p.listener.Accept()
+		p.mutex.Lock()
+		isClosed, target := p.closed, p.target
+		if err == nil {
+			connection := newConnection(p, client)
+			p.connections[connection] = true
+			if isClosed {
+				connection.cancel()
+			}
+			p.group.Go(func() {
+				connection.run(target)
+				p.mutex.Lock()
+				defer p.mutex.Unlock()
+				delete(p.connections, connection)
+			})
+		}
+		p.mutex.Unlock()
+		if isClosed {
+			return
+		}
+		if err != nil {
+			time.Sleep(10 * time.Millisecond) // The process is out of file descriptors.
+		}
+	}
+}
+
+func (p *Proxy) getConditions() (conditions Conditions, delayStart time.Time, changed <-chan struct{}) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.conditions, p.delayStart, p.changed
+}
