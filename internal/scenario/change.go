@@ -1,0 +1,148 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Change is one atomic change that the publisher submits. Changes that overlap
+// must be submitted in the order in which ApplyEvent returned them.
+type Change struct {
+	// IdempotencyKey is unique within a run.
+	IdempotencyKey string
+	Dataset        string
+	// Action and Background are those of the event that caused the change.
+	Action     Action
+	Background bool
+	// Add and Remove are in key order.
+	Add, Remove []Chunk
+}
+
+// BuildRequest returns the change as an API request. describe sets the URL, the
+// SHA-256 and the format of each added chunk.
+func (c *Change) BuildRequest(describe func(chunk Chunk, spec *pb.ChunkSpec)) *pb.ChangeRequest {
+	request := &pb.ChangeRequest{Dataset: c.Dataset, IdempotencyKey: c.IdempotencyKey}
+	for _, chunk := range c.Add {
+		spec := &pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: chunk.Size}
+		describe(chunk, spec)
+		request.Add = append(request.Add, spec)
+	}
+	if c.Action == RepartitionChunks {
+		request.Replace = []*pb.KeyRange{{Start: c.Add[0].Start, End: c.Add[len(c.Add)-1].End}}
+	}
+	return request
+}
+
+// ApplyEvent applies a correct_chunks, repartition_chunks or append_chunks event
+// and returns the changes to submit. An event without a dataset uses the first,
+// except that background corrections draw from all of them.
+func (c *Catalog) ApplyEvent(event Event) ([]*Change, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.growTables()
+	random := event.NewRandom()
+	dataset := max(0, c.scenario.FindDataset(event.Dataset))
+	switch {
+	case event.Action == AppendChunks:
+		return c.appendChunks(event, dataset, random), nil
+	case event.Background && len(c.ranking) == 0:
+		return nil, nil
+	case event.Background:
+		slot := c.getSlotByRank(c.correctionZipf.drawRank(random, len(c.ranking)))
+		return []*Change{c.correctSlots(event, []int32{slot})}, nil
+	case event.Count > len(c.keyOrder[dataset]):
+		return nil, newLineError(event.Line, "%s: count %d exceeds the %d chunks of dataset %q",
+			event.Action, event.Count, len(c.keyOrder[dataset]), c.scenario.Datasets[dataset].Name)
+	case event.Action == RepartitionChunks:
+		return c.repartitionChunks(event, dataset, random)
+	}
+	slots := drawItems(random, slices.Clone(c.keyOrder[dataset]), event.Count)
+	if event.Atomic {
+		slices.SortFunc(slots, func(a, b int32) int { return cmp.Compare(c.chunks[a].Start, c.chunks[b].Start) })
+		return []*Change{c.correctSlots(event, slots)}, nil
+	}
+	var changes []*Change
+	for slot := range slices.Chunk(slots, 1) {
+		changes = append(changes, c.correctSlots(event, slot))
+	}
+	return changes, nil
+}
+
+func (c *Catalog) newChange(event Event, add, remove []Chunk) *Change {
+	c.changeCount++
+	return &Change{
+		IdempotencyKey: fmt.Sprintf("scenario-%d-%d", c.scenario.Seed, c.changeCount),
+		Dataset:        c.scenario.Datasets[add[0].Dataset].Name,
+		Action:         event.Action, Background: event.Background, Add: add, Remove: remove,
+	}
+}
+
+func (c *Catalog) correctSlots(event Event, slots []int32) *Change {
+	removed := c.copyChunks(slots)
+	for _, slot := range slots {
+		c.lastObject++
+		c.chunks[slot].Object = c.lastObject
+	}
+	return c.newChange(event, c.copyChunks(slots), removed)
+}
+
+func (c *Catalog) appendChunks(event Event, dataset int, random *rand.Rand) []*Change {
+	changes := make([]*Change, event.Count)
+	for index := range changes {
+		slot := c.appendChunk(dataset, random)
+		c.insertRank(slot, random)
+		changes[index] = c.newChange(event, []Chunk{c.chunks[slot]}, nil)
+	}
+	return changes
+}
+
+// insertRank ranks a new chunk without reordering the others.
+func (c *Catalog) insertRank(slot int32, random *rand.Rand) {
+	index := len(c.ranking)
+	if !c.scenario.Queries.NewestFirst {
+		index = random.IntN(index + 1)
+	}
+	c.ranking = slices.Insert(c.ranking, index, slot)
+}
+
+func (c *Catalog) repartitionChunks(event Event, dataset int, random *rand.Rand) ([]*Change, error) {
+	order := c.keyOrder[dataset]
+	first := random.IntN(len(order) - event.Count + 1)
+	oldSlots := order[first : first+event.Count]
+	removed := c.copyChunks(oldSlots)
+	var totalSize int64
+	for _, chunk := range removed {
+		totalSize += chunk.Size
+	}
+	start, end, into := removed[0].Start, removed[len(removed)-1].End, int64(event.Into)
+	if into > end-start || into > totalSize {
+		return nil, newLineError(event.Line, "into: cannot split %d keys and %d bytes into %d chunks", end-start, totalSize, into)
+	}
+	// getPart spreads the remainder of total/into over the first parts.
+	getPart := func(total int64, index int) int64 { return (total + into - 1 - int64(index)) / into }
+	newSlots := make([]int32, into)
+	for index, key := 0, start; index < len(newSlots); index++ {
+		chunk := Chunk{Dataset: dataset, Start: key, End: key + getPart(end-start, index), Size: getPart(totalSize, index)}
+		newSlots[index], key = c.addSlot(chunk), chunk.End
+	}
+	// Each new chunk takes the rank of the old chunk at the same relative position.
+	successors := make(map[int32][]int32, len(oldSlots))
+	for index, slot := range oldSlots {
+		successors[slot] = newSlots[index*len(newSlots)/len(oldSlots) : (index+1)*len(newSlots)/len(oldSlots)]
+	}
+	ranking := make([]int32, 0, len(c.ranking)+len(newSlots))
+	for _, slot := range c.ranking {
+		if replacement, isReplaced := successors[slot]; isReplaced {
+			ranking = append(ranking, replacement...)
+		} else {
+			ranking = append(ranking, slot)
+		}
+	}
+	c.ranking = ranking
+	c.keyOrder[dataset] = slices.Replace(order, first, first+event.Count, newSlots...)
+	return []*Change{c.newChange(event, c.copyChunks(newSlots), removed)}, nil
+}

@@ -1,0 +1,65 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+)
+
+// validate checks the conditions that involve several keys.
+func (s *Scenario) validate() error {
+	if len(s.Datasets) == 0 {
+		return errors.New("datasets must list at least one dataset")
+	}
+	var workerCount, chunkCount float64
+	for _, class := range s.Workers {
+		workerCount += float64(class.Count)
+	}
+	if workerCount == 0 {
+		return errors.New("workers must list at least one class with a count above 0")
+	}
+	for _, dataset := range s.Datasets {
+		chunkCount += float64(dataset.Chunks)
+	}
+	seconds := s.Duration.Seconds()
+	workerCount += s.Churn.Joins * seconds
+	chunkCount += s.AppendRate * seconds
+	eventCount := seconds * (s.Churn.Joins + s.Churn.Crashes + s.Churn.Drains + s.Churn.Restarts + s.Corrections.Rate + s.AppendRate)
+	for _, event := range s.Events {
+		if err := s.validateEvent(event); err != nil {
+			return err
+		}
+		times := float64(event.Times)
+		eventCount += times
+		chunkCount += times * float64(event.Into)
+		switch event.Action {
+		case JoinWorkers:
+			workerCount += times * float64(event.Count)
+		case AppendChunks:
+			chunkCount += times * float64(event.Count)
+		}
+	}
+	switch {
+	case workerCount > maxWorkers:
+		return fmt.Errorf("the scenario starts about %.0f workers; the limit is %d", workerCount, maxWorkers)
+	case chunkCount > maxChunks:
+		return fmt.Errorf("the scenario creates about %.0f chunks; the limit is %d", chunkCount, maxChunks)
+	case eventCount > maxTimelineEvents:
+		return fmt.Errorf("the scenario has about %.0f events and arrivals; the limit is %d", eventCount, maxTimelineEvents)
+	case s.Queries.LongFraction > 0 && s.Queries.LongDuration > s.Settings.MaxQueryDuration:
+		return fmt.Errorf("long_duration %s exceeds max_query_duration %s", s.Queries.LongDuration, s.Settings.MaxQueryDuration)
+	}
+	return nil
+}
+
+func (s *Scenario) validateEvent(event Event) error {
+	lastSeconds := event.At.Seconds() + float64(event.Times-1)*event.Every.Seconds()
+	switch {
+	case lastSeconds > s.Duration.Seconds():
+		return newLineError(event.Line, "the last occurrence of %s, at %gs, is after duration %s", event.Action, lastSeconds, s.Duration)
+	case event.Class != "" && s.findClass(event.Class) < 0:
+		return newLineError(event.Line, "class: no worker class is named %q", event.Class)
+	case event.Dataset != "" && s.FindDataset(event.Dataset) < 0:
+		return newLineError(event.Line, "dataset: no dataset is named %q", event.Dataset)
+	}
+	return nil
+}
