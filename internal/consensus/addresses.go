@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"cmp"
+	"sync"
+)
+
+// addressRecord is the durable part of an addressBook.
+type addressRecord struct {
+	// Configured is the address in Config.Peers. Changing it discards the record.
+	Configured string `json:"configured"`
+	// Baseline is what the process behind Configured advertises. The two differ
+	// when a proxy or NAT is in between, so that difference does not mean a move.
+	Baseline string `json:"baseline"`
+	// Moved is the latest announced address, if it differs from Baseline.
+	Moved string `json:"moved"`
+}
+
+// addressBook chooses the address of one peer. An announcement counts as new
+// only if it differs from what the same name announced before, so traffic never
+// bypasses a configured address that is merely partitioned.
+type addressBook struct {
+	save func(addressRecord) error
+
+	mutex  sync.Mutex
+	record addressRecord
+	// active is record.Configured or record.Moved.
+	active string
+}
+
+func newAddressBook(configured string, stored addressRecord, save func(addressRecord) error) *addressBook {
+	if stored.Configured != configured {
+		stored = addressRecord{Configured: configured}
+	}
+	return &addressBook{save: save, record: stored, active: cmp.Or(stored.Moved, configured)}
+}
+
+func (b *addressBook) getActive() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.active
+}
+
+// recordAnnouncement handles the address in an inbound query.
+func (b *addressBook) recordAnnouncement(advertised string) error {
+	return b.update(func(record *addressRecord) {
+		record.Baseline = cmp.Or(record.Baseline, advertised)
+		if advertised == record.Baseline {
+			record.Moved = ""
+		} else {
+			record.Moved = advertised
+		}
+	})
+}
+
+// recordSuccess handles an answer from the process at the dialed address.
+func (b *addressBook) recordSuccess(dialed, advertised string) error {
+	return b.update(func(record *addressRecord) {
+		if dialed == record.Configured {
+			record.Baseline, record.Moved = advertised, ""
+		}
+	})
+}
+
+// recordFailure switches to the other address, if there is one.
+func (b *addressBook) recordFailure() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.active == b.record.Moved {
+		b.active = b.record.Configured
+	} else {
+		b.active = cmp.Or(b.record.Moved, b.record.Configured)
+	}
+}
+
+func (b *addressBook) update(change func(*addressRecord)) error {
+	b.mutex.Lock()
+	previous := b.record
+	change(&b.record)
+	if b.active != b.record.Moved {
+		b.active = b.record.Configured
+	}
+	defer b.mutex.Unlock()
+	if b.record == previous {
+		return nil
+	}
+	return b.save(b.record)
+}

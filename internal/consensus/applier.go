@@ -1,0 +1,124 @@
+package consensus
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+
+	"github.com/hashicorp/raft"
+)
+
+// applier adapts the StateMachine to raft.FSM. Raft calls it from one goroutine.
+type applier struct {
+	node *Node
+	// historyID is the data of the first committed barrier. It tells this log from
+	// that of an earlier bootstrap, which has the same positions but other entries.
+	historyID atomic.Pointer[string]
+	// restoreParts is the input of a Node.Restore that began in restoreTerm.
+	restoreParts net.Buffers
+	restoreTerm  uint64
+}
+
+func (a *applier) getHistoryID() string { return *a.historyID.Load() }
+
+func (a *applier) adoptHistoryID(historyID string) {
+	if a.getHistoryID() != "" {
+		return
+	}
+	a.historyID.Store(&historyID)
+	if err := a.node.store.saveJSON(keyHistoryID, historyID); err != nil {
+		a.node.fail(fmt.Errorf("save the history ID: %w", err))
+	}
+}
+
+func (a *applier) Apply(entry *raft.Log) any {
+	node := a.node
+	for _, peer := range node.peers {
+		peer.progress.recordCommit(getPosition(entry))
+	}
+	if entry.Term != a.restoreTerm {
+		a.restoreParts = nil
+	}
+	// An entry that was queued in one term and appended in another could overtake a lost one.
+	if header := decodeEntryHeader(entry); header.term == entry.Term {
+		result, err := a.execute(header.kind, entry)
+		node.recovery.recordApplied(getPosition(entry))
+		node.proposals.resolve(header, result, err)
+	}
+	node.compactor.recordEntry(len(entry.Data))
+	return nil
+}
+
+func (a *applier) execute(kind entryKind, entry *raft.Log) (any, error) {
+	machine := a.node.config.StateMachine
+	switch kind {
+	case kindCommand:
+		return machine.Apply(entry.Term, entry.Data), nil
+	case kindBarrier:
+		a.adoptHistoryID(string(entry.Data))
+	case kindRestorePart:
+		a.restoreParts, a.restoreTerm = append(a.restoreParts, entry.Data), entry.Term
+	case kindRestoreCommit:
+		parts := a.restoreParts
+		a.restoreParts = nil
+		return nil, machine.Restore(&parts)
+	case kindRestoreAbort:
+		a.restoreParts = nil
+	default:
+		// Skipping the entry would make this replica diverge.
+		panic(fmt.Sprintf("log entry %d has the unknown kind %d: upgrade this scheduler", entry.Index, kind))
+	}
+	return nil, nil
+}
+
+func (a *applier) Snapshot() (raft.FSMSnapshot, error) {
+	if len(a.restoreParts) > 0 {
+		return nil, errRestoreInProgress
+	}
+	snapshot, err := a.node.config.StateMachine.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	return framedSnapshot{Snapshot: snapshot, historyID: a.getHistoryID()}, nil
+}
+
+// Restore stops the node on failure, because the stored snapshot has already replaced the log.
+func (a *applier) Restore(source io.ReadCloser) error {
+	a.restoreParts = nil
+	err := a.readSnapshot(bufio.NewReader(source))
+	if err != nil {
+		a.node.fail(describeCorruption(fmt.Errorf("load snapshot: %w", err)))
+	}
+	return err
+}
+
+func (a *applier) readSnapshot(reader *bufio.Reader) error {
+	line, err := reader.ReadString('\n')
+	if err != nil {
+		return err
+	}
+	historyID, isKnownFormat := strings.CutPrefix(strings.TrimSuffix(line, "\n"), snapshotHeaderPrefix)
+	if !isKnownFormat {
+		return fmt.Errorf("header is %.40q, expected the prefix %q", line, snapshotHeaderPrefix)
+	}
+	a.adoptHistoryID(historyID)
+	return a.node.config.StateMachine.Restore(reader)
+}
+
+var snapshotHeaderPrefix = fmt.Sprintf("chunksched-consensus %d ", formatVersion)
+
+// framedSnapshot writes a header line before the StateMachine's bytes.
+type framedSnapshot struct {
+	Snapshot
+	historyID string
+}
+
+func (s framedSnapshot) Persist(sink raft.SnapshotSink) error {
+	if _, err := io.WriteString(sink, snapshotHeaderPrefix+s.historyID+"\n"); err != nil {
+		return err
+	}
+	return s.Snapshot.Persist(sink)
+}

@@ -1,0 +1,73 @@
+package consensus
+
+import (
+	"sync/atomic"
+
+	"github.com/hashicorp/raft"
+)
+
+const (
+	// minCompactionBytes is the log growth that triggers a snapshot. A larger state
+	// raises it to the snapshot's size, which limits write amplification to 2.
+	minCompactionBytes = 32 << 20
+	// A compaction keeps this fraction of its threshold, so that a follower that lags a little needs no snapshot.
+	trailingDivisor = 4
+)
+
+// compactor bounds the log in entries and in bytes; Raft's own trigger counts only entries.
+type compactor struct {
+	store         *store
+	maxEntryCount int64
+	isDue         signal
+	// entryCount and byteCount measure what was applied since the last compaction.
+	entryCount, byteCount atomic.Int64
+}
+
+func (c *compactor) getMaxByteCount() int64 {
+	_, snapshotSize := c.store.getSnapshot()
+	return max(minCompactionBytes, snapshotSize)
+}
+
+func (c *compactor) exceedsThreshold() bool {
+	return c.entryCount.Load() >= c.maxEntryCount || c.byteCount.Load() >= c.getMaxByteCount()
+}
+
+func (c *compactor) recordEntry(size int) {
+	c.entryCount.Add(1)
+	c.byteCount.Add(int64(size))
+	if c.exceedsThreshold() {
+		c.isDue.notify()
+	}
+}
+
+func (c *compactor) compact(instance *raft.Raft) error {
+	entryCount, byteCount := c.entryCount.Load(), c.byteCount.Load()
+	meanEntrySize := byteCount/entryCount + 1
+	config := instance.ReloadableConfig()
+	config.TrailingLogs = uint64(min(c.maxEntryCount, c.getMaxByteCount()/meanEntrySize) / trailingDivisor)
+	if err := instance.ReloadConfig(config); err != nil {
+		return err
+	}
+	if err := instance.Snapshot().Error(); err != nil {
+		return err
+	}
+	c.entryCount.Add(-entryCount)
+	c.byteCount.Add(-byteCount)
+	return nil
+}
+
+func (n *Node) runCompaction(instance *raft.Raft) {
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.compactor.isDue:
+		}
+		// Raft logs the cause of a failure.
+		for n.compactor.exceedsThreshold() && n.compactor.compact(instance) != nil {
+			if !sleep(n.ctx, n.timeouts.query) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,170 @@
+// Package consensus replicates a deterministic state machine on exactly three
+// nodes with hashicorp/raft, and keeps it safe when one node restarts with an
+// empty or an old disk. docs/recovery-rule.md states the rule.
+//
+// The caller must:
+//  1. call Open, and mount Node.Handler at PathPrefix behind authentication;
+//  2. serve nothing from the state machine until Node.Ready is closed;
+//  3. act as leader only between the two calls of Config.OnLeadership;
+//  4. call Node.Barrier before a linearizable read;
+//  5. call Node.Close at shutdown, or when Node.Failed delivers an error.
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	// PathPrefix is the URL path under which Node.Handler must be mounted.
+	PathPrefix = "/consensus/v1/"
+	// MaxCommandSize is the largest command, in bytes, that Propose accepts.
+	MaxCommandSize = 8 << 20
+
+	memberCount               = 3
+	defaultSnapshotEntryCount = 8192
+	minElectionTimeout        = 250 * time.Millisecond
+	maxElectionTimeout        = 5 * time.Second
+)
+
+var (
+	// ErrNotLeader means that the request had no effect, because this node is not the leader.
+	ErrNotLeader = errors.New("this scheduler is not the leader")
+	// ErrLeadershipLost means that the outcome is unknown: the entry may still commit.
+	ErrLeadershipLost = errors.New("leadership was lost before the entry was applied; it may still commit")
+)
+
+// StateMachine is the replicated state. Its methods are never called concurrently.
+type StateMachine interface {
+	// Apply executes a committed command that was proposed in the given term. It
+	// must be deterministic and must not modify data.
+	Apply(term uint64, data []byte) any
+	// Snapshot captures the state. It delays Apply, so it must be cheap.
+	Snapshot() (Snapshot, error)
+	// Restore replaces the state with what Snapshot.Persist wrote, or with the
+	// input of Node.Restore. After an error the state must be unchanged.
+	Restore(reader io.Reader) error
+}
+
+// Snapshot is a point-in-time view of a StateMachine.
+type Snapshot interface {
+	// Persist runs concurrently with StateMachine.Apply and StateMachine.Restore.
+	Persist(writer io.Writer) error
+	// Release is called once, with or without an earlier Persist.
+	Release()
+}
+
+// Leadership reports that this node became, or is no longer, the leader of Term.
+type Leadership struct {
+	IsLeader bool
+	Term     uint64
+}
+
+// Config configures a Node.
+type Config struct {
+	// Name is this node's identity among the three members.
+	Name string
+	// AdvertiseAddress is announced to the peers, which fall back to it when it
+	// differs from the address that this name announced before.
+	AdvertiseAddress string
+	// Peers maps the names of the other two members to their addresses.
+	Peers map[string]string
+	// Directory holds the log and the snapshots. Open creates and locks it.
+	Directory    string
+	StateMachine StateMachine
+	// Dial returns a connection to address on which the named peer is
+	// authenticated. The connection must speak HTTP/1.1: do not offer h2 in ALPN.
+	Dial func(ctx context.Context, name, address string) (net.Conn, error)
+	// GetPeerName returns the authenticated node name of an inbound request.
+	GetPeerName func(request *http.Request) (string, error)
+	// OnLeadership is optional. Calls come from one goroutine and alternate
+	// between gain and loss. A gain is reported after a barrier, so every earlier
+	// entry has been applied. A proposal fails only together with a loss, so the
+	// caller need not step down by itself. After a failed leadership transfer
+	// the same term is reported again. The function may call Propose, but must
+	// not wait for the result.
+	OnLeadership func(Leadership)
+	// HeartbeatInterval is the cluster's heartbeat_interval, from which all timeouts derive.
+	HeartbeatInterval time.Duration
+	// SnapshotEntryCount is the number of entries after which the log is compacted. The default is 8192.
+	SnapshotEntryCount int
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.Name == "" || c.Directory == "":
+		return fmt.Errorf("consensus needs a Name and a Directory, got %q and %q", c.Name, c.Directory)
+	case c.StateMachine == nil || c.Dial == nil || c.GetPeerName == nil:
+		return errors.New("consensus needs StateMachine, Dial and GetPeerName")
+	case c.HeartbeatInterval <= 0:
+		return fmt.Errorf("invalid HeartbeatInterval %s: expected a positive duration", c.HeartbeatInterval)
+	case c.SnapshotEntryCount < 0:
+		return fmt.Errorf("invalid SnapshotEntryCount %d: expected a positive count", c.SnapshotEntryCount)
+	}
+	if _, hasSelf := c.Peers[c.Name]; hasSelf || len(c.Peers) != memberCount-1 {
+		return fmt.Errorf("invalid peers %v: expected exactly two schedulers other than %q", c.Peers, c.Name)
+	}
+	for name, address := range c.Peers {
+		if name == "" || address == "" {
+			return fmt.Errorf("invalid peer %q at address %q: expected a name and an address", name, address)
+		}
+	}
+	return nil
+}
+
+func (c *Config) listMemberNames() []string {
+	names := append(slices.Collect(maps.Keys(c.Peers)), c.Name)
+	slices.Sort(names)
+	return names
+}
+
+// timeouts are the durations that derive from heartbeat_interval.
+type timeouts struct {
+	// election is Raft's heartbeat, election and lease timeout. Followers notice
+	// a dead leader after one to three of these. Its lower bound covers an 80 ms
+	// round trip plus scheduling delays, which do not scale with the setting.
+	election time.Duration
+	// retry separates attempts to reach a peer.
+	retry time.Duration
+	// query limits a dial or a status query.
+	query time.Duration
+	// rpc limits a Raft RPC to a peer that still answers status queries.
+	rpc time.Duration
+}
+
+func deriveTimeouts(heartbeatInterval time.Duration) timeouts {
+	election := min(max(heartbeatInterval*3/20, minElectionTimeout), maxElectionTimeout)
+	return timeouts{election: election, retry: election / 6, query: 4 * election, rpc: 100 * election}
+}
+
+// sleep waits for duration and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// signal is a wake-up call for one goroutine. Repeated calls coalesce.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

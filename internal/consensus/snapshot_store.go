@@ -1,0 +1,89 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+)
+
+// An older snapshot is useless once the log after it is compacted; the peers are the redundancy.
+const retainedSnapshotCount = 1
+
+func (s *store) openSnapshots(directory string, logger hclog.Logger) (err error) {
+	if s.FileSnapshotStore, err = raft.NewFileSnapshotStoreWithLogger(directory, retainedSnapshotCount, logger); err != nil {
+		return err
+	}
+	if err := removePartialSnapshots(directory); err != nil {
+		return err
+	}
+	snapshots, err := s.List()
+	if err != nil || len(snapshots) == 0 {
+		return err
+	}
+	return s.adoptSnapshot(position{Term: snapshots[0].Term, Index: snapshots[0].Index}, snapshots[0].Size)
+}
+
+// adoptSnapshot records a durable snapshot, and deletes the entries up to it
+// unless the log leads to it. The library keeps them, although they may be
+// uncommitted entries of a deposed leader, and would replicate them later.
+func (s *store) adoptSnapshot(snapshot position, size int64) error {
+	s.mutex.Lock()
+	s.snapshot, s.snapshotSize = snapshot, size
+	s.mutex.Unlock()
+
+	var entry raft.Log
+	if err := s.GetLog(snapshot.Index, &entry); err != nil && !errors.Is(err, raft.ErrLogNotFound) {
+		return err
+	}
+	if getPosition(&entry) == snapshot {
+		return nil
+	}
+	if err := s.BoltStore.DeleteRange(0, snapshot.Index); err != nil {
+		return err
+	}
+	return s.reloadLastEntry()
+}
+
+func (s *store) getSnapshot() (last position, size int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.snapshot, s.snapshotSize
+}
+
+func (s *store) Create(version raft.SnapshotVersion, index, term uint64, configuration raft.Configuration, configurationIndex uint64, transport raft.Transport) (raft.SnapshotSink, error) {
+	sink, err := s.FileSnapshotStore.Create(version, index, term, configuration, configurationIndex, transport)
+	if err != nil {
+		return nil, err
+	}
+	return &snapshotSink{SnapshotSink: sink, store: s, position: position{Term: term, Index: index}}, nil
+}
+
+// snapshotSink tells the store about a completed snapshot.
+type snapshotSink struct {
+	raft.SnapshotSink
+	store    *store
+	position position
+	size     int64
+}
+
+func (s *snapshotSink) Write(data []byte) (int, error) {
+	count, err := s.SnapshotSink.Write(data)
+	s.size += int64(count)
+	return count, err
+}
+
+// Close fails if a newer snapshot arrived from the leader in the meantime:
+// the library would otherwise move its snapshot index backward.
+func (s *snapshotSink) Close() error {
+	if err := s.SnapshotSink.Close(); err != nil {
+		return err
+	}
+	s.store.writeMutex.Lock()
+	defer s.store.writeMutex.Unlock()
+	if newest, _ := s.store.getSnapshot(); s.position.isBefore(newest) {
+		return fmt.Errorf("snapshot at index %d is superseded by the one at index %d", s.position.Index, newest.Index)
+	}
+	return s.store.adoptSnapshot(s.position, s.size)
+}

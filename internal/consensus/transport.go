@@ -1,0 +1,168 @@
+package consensus
+
+import (
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/hashicorp/raft"
+)
+
+// pooledConnectionCount covers a peer's heartbeats, entries and commit notices.
+const pooledConnectionCount = 3
+
+// The text of this error must not contain "unexpected command", which Raft counts as a granted pre-vote.
+var errLogTooShort = errors.New("the candidate's log is shorter than one that a peer reported during recovery")
+
+// transport applies the recovery rule to elections in both directions, and
+// corrects inbound requests that the library mishandles.
+type transport struct {
+	*raft.NetworkTransport
+	node     *Node
+	requests chan raft.RPC
+	// heartbeatMutex is held for reading while Raft handles a heartbeat outside its main goroutine.
+	heartbeatMutex sync.RWMutex
+}
+
+// Without this interface Raft silently disables pre-vote.
+var _ raft.WithPreVote = (*transport)(nil)
+
+func newTransport(n *Node) *transport {
+	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream:  n.streams,
+		Logger:  n.raftLogger,
+		Timeout: n.timeouts.rpc,
+		MaxPool: pooledConnectionCount,
+		// No pipelining: every request passes through AppendEntries.
+		MaxRPCsInFlight:         1,
+		MsgpackUseNewTimeFormat: true,
+	})
+	return &transport{NetworkTransport: network, node: n, requests: make(chan raft.RPC)}
+}
+
+func (t *transport) RequestVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
+	return t.campaign(position{Term: request.LastLogTerm, Index: request.LastLogIndex}, func() error {
+		return t.NetworkTransport.RequestVote(id, target, request, response)
+	})
+}
+
+func (t *transport) RequestPreVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
+	return t.campaign(position{Term: request.LastLogTerm, Index: request.LastLogIndex}, func() error {
+		return t.NetworkTransport.RequestPreVote(id, target, request, response)
+	})
+}
+
+// campaign gates this node's vote for itself. It retries because the pool may
+// hold only connections to an earlier process, and a lost request costs an election timeout.
+func (t *transport) campaign(last position, send func() error) (err error) {
+	if !t.node.recovery.allowsCandidate(last) {
+		return errLogTooShort
+	}
+	for range pooledConnectionCount + 1 {
+		if err = send(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (t *transport) Consumer() <-chan raft.RPC { return t.requests }
+
+// SetHeartbeatHandler keeps the fast path only for heartbeats that change
+// neither term nor role. Raft runs handle concurrently with its main goroutine,
+// so a deposed leader could otherwise append an entry with its successor's term.
+func (t *transport) SetHeartbeatHandler(handle func(raft.RPC)) {
+	t.NetworkTransport.SetHeartbeatHandler(func(rpc raft.RPC) {
+		if !t.tryFastPath(rpc, handle) {
+			t.deliver(rpc)
+		}
+	})
+}
+
+func (t *transport) tryFastPath(rpc raft.RPC, handle func(raft.RPC)) bool {
+	t.heartbeatMutex.RLock()
+	defer t.heartbeatMutex.RUnlock()
+	instance := t.node.raft.Load()
+	request, isAppend := rpc.Command.(*raft.AppendEntriesRequest)
+	if !isAppend || t.node.ctx.Err() != nil || instance.State() != raft.Follower || instance.CurrentTerm() != request.Term {
+		return false
+	}
+	handle(rpc)
+	return true
+}
+
+// stopHeartbeats waits for the fast path, which after Raft's shutdown would write to a closed store.
+func (t *transport) stopHeartbeats() {
+	t.heartbeatMutex.Lock()
+	defer t.heartbeatMutex.Unlock()
+	t.NetworkTransport.SetHeartbeatHandler(nil)
+}
+
+func (t *transport) forwardRequests() {
+	for {
+		select {
+		case <-t.node.ctx.Done():
+			return
+		case rpc := <-t.NetworkTransport.Consumer():
+			if t.filterRequest(rpc) {
+				t.deliver(rpc)
+			}
+		}
+	}
+}
+
+func (t *transport) deliver(rpc raft.RPC) {
+	select {
+	case t.requests <- rpc:
+	case <-t.node.ctx.Done():
+	}
+}
+
+// filterRequest reports whether Raft should see rpc. Otherwise it answers rpc itself.
+func (t *transport) filterRequest(rpc raft.RPC) bool {
+	instance := t.node.raft.Load()
+	var refusal any
+	var candidate position
+	switch request := rpc.Command.(type) {
+	case *raft.RequestVoteRequest:
+		candidate = position{Term: request.LastLogTerm, Index: request.LastLogIndex}
+		refusal = &raft.RequestVoteResponse{Term: instance.CurrentTerm()}
+	case *raft.RequestPreVoteRequest:
+		candidate = position{Term: request.LastLogTerm, Index: request.LastLogIndex}
+		refusal = &raft.RequestPreVoteResponse{Term: instance.CurrentTerm()}
+	case *raft.TimeoutNowRequest:
+		if !t.node.recovery.allowsCandidate(t.node.store.getLastPosition()) {
+			rpc.Respond(&raft.TimeoutNowResponse{}, errLogTooShort)
+			return false
+		}
+	case *raft.AppendEntriesRequest:
+		t.correctAppendRequest(request)
+	case *raft.InstallSnapshotRequest:
+		// Raft would install a delayed snapshot over newer state.
+		if request.LastLogIndex <= instance.AppliedIndex() {
+			t.node.goroutines.Go(func() {
+				_, err := io.Copy(io.Discard, rpc.Reader)
+				term := instance.CurrentTerm()
+				rpc.Respond(&raft.InstallSnapshotResponse{Term: term, Success: term <= request.Term}, err)
+			})
+			return false
+		}
+	}
+	if refusal != nil && !t.node.recovery.allowsCandidate(candidate) {
+		rpc.Respond(refusal, nil)
+		return false
+	}
+	return true
+}
+
+func (t *transport) correctAppendRequest(request *raft.AppendEntriesRequest) {
+	// Raft commits up to the end of the local log, but the request vouches only for the entries up to its own last one.
+	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
+
+	// When a deposed leader's entries reach beyond an installed snapshot, Raft
+	// compares with those, rejects the request and gets the same snapshot forever.
+	// The snapshot proves the match, and index 0 disables the comparison.
+	if snapshot, _ := t.node.store.getSnapshot(); snapshot == (position{Term: request.PrevLogTerm, Index: request.PrevLogEntry}) {
+		request.PrevLogEntry, request.PrevLogTerm = 0, 0
+	}
+}
