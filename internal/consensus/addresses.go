@@ -75,12 +75,12 @@ func (b *addressBook) recordFailure() {
 
 func (b *addressBook) update(change func(*addressRecord)) error {
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	previous := b.record
 	change(&b.record)
 	if b.active != b.record.Moved {
 		b.active = b.record.Configured
 	}
-	defer b.mutex.Unlock()
 	if b.record == previous {
 		return nil
 	}

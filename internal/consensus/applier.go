@@ -88,11 +88,13 @@ func (a *applier) Snapshot() (raft.FSMSnapshot, error) {
 // Restore stops the node on failure, because the stored snapshot has already replaced the log.
 func (a *applier) Restore(source io.ReadCloser) error {
 	a.restoreParts = nil
-	err := a.readSnapshot(bufio.NewReader(source))
-	if err != nil {
+	if err := a.readSnapshot(bufio.NewReader(source)); err != nil {
 		a.node.fail(describeCorruption(fmt.Errorf("load snapshot: %w", err)))
+		return err
 	}
-	return err
+	snapshot, _ := a.node.store.getSnapshot()
+	a.node.recovery.recordApplied(snapshot)
+	return nil
 }
 
 func (a *applier) readSnapshot(reader *bufio.Reader) error {

@@ -30,8 +30,7 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 		return nil, err
 	}
 	save := func(record addressRecord) error { return n.store.saveJSON(keyPeerAddressPrefix+name, record) }
-	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
-		address, _ := ctx.Value(dialAddressKey{}).(string)
+	dial := func(_ context.Context, _, address string) (net.Conn, error) {
 		// net/http detaches a dial from the cancellation of its request.
 		ctx, cancel := context.WithTimeout(n.ctx, n.timeouts.query)
 		defer cancel()

@@ -41,9 +41,6 @@ type nodeStatus struct {
 	Last    position    `json:"last"`
 }
 
-// dialAddressKey is the context key under which a query passes its address to the dialer.
-type dialAddressKey struct{}
-
 // ListMembers queries both peers and returns all three members, sorted by name.
 func (n *Node) ListMembers(ctx context.Context) []Member {
 	members := make([]Member, memberCount)
@@ -83,7 +80,7 @@ func (n *Node) getState() MemberState {
 }
 
 func (n *Node) queryPeer(ctx context.Context, p *peer, address string) (*nodeStatus, error) {
-	ctx, cancel := context.WithTimeout(context.WithValue(ctx, dialAddressKey{}, address), n.timeouts.query)
+	ctx, cancel := context.WithTimeout(ctx, n.timeouts.query)
 	defer cancel()
 	request, err := n.buildRequest(ctx, address, statusPath)
 	if err != nil {

@@ -1,0 +1,129 @@
+package recoverymodel
+
+// step names a transition in a counterexample.
+type step struct {
+	node   nodeID
+	action string
+}
+
+// expander enumerates the successors of one state.
+type expander struct {
+	*model
+	current state
+	// next is the successor under construction.
+	next  state
+	visit func(step, *state)
+}
+
+func (e *expander) emit(index int, action string) {
+	if e.next != e.current {
+		e.next.updateGhosts()
+		e.visit(step{node: getID(index), action: action}, &e.next)
+		e.next = e.current
+	}
+}
+
+func (e *expander) expand(current state) {
+	e.current, e.next = current, current
+	for index := range nodeCount {
+		e.expandRecovery(index)
+		e.expandRaft(index)
+		e.expandNetwork(index)
+		e.expandFaults(index)
+	}
+}
+
+func (e *expander) expandRecovery(index int) {
+	for offset := 1; offset < nodeCount; offset++ {
+		e.recordAnswer(&e.next, index, (index+offset)%nodeCount)
+		e.emit(index, "gets an answer")
+	}
+	e.startRaft(&e.next, index)
+	e.emit(index, "starts Raft")
+}
+
+func (e *expander) expandRaft(index int) {
+	n := &e.current.nodes[index]
+	if n.role != asking && max(n.term, n.highestTerm) < e.maxTerm {
+		e.next.beginElection(index)
+		e.emit(index, "begins an election")
+	}
+	if n.hasVote {
+		e.next.winElection(index)
+		e.emit(index, "wins the election")
+	}
+	if n.role == leader && n.log.getLength() < e.maxLogLength {
+		e.next.nodes[index].log = n.log.appendEntry(n.term)
+		e.emit(index, "appends an entry")
+	}
+	for length := range n.matchIndex {
+		e.next.commit(index, length+1)
+		e.emit(index, "commits")
+	}
+}
+
+// expandNetwork delivers or delays a request. Loss and partitions need no step: delivery is optional.
+func (e *expander) expandNetwork(index int) {
+	if e.current.delayed.sender != noNode {
+		e.deliverPrefixes(e.current.delayed, index, "receives the delayed request")
+	}
+	message, canSend := e.buildRequest(&e.current, index)
+	if !canSend {
+		return
+	}
+	for receiver := range nodeCount {
+		e.deliverPrefixes(message, receiver, "receives a request")
+	}
+	if e.current.budget.delayedRequests > 0 {
+		e.next.budget.delayedRequests--
+		e.next.delayed = message
+		e.emit(index, "sends a request that is delayed")
+	}
+}
+
+// deliverPrefixes covers heartbeats and partial batches with the prefixes of a leader's log.
+func (e *expander) deliverPrefixes(message request, receiver int, action string) {
+	for {
+		e.deliver(&e.next, message, receiver)
+		e.emit(receiver, action)
+		if message.role != leader || message.log == 0 {
+			return
+		}
+		message.log = message.log.getPrefix(message.log.getLength() - 1)
+	}
+}
+
+func (e *expander) expandFaults(index int) {
+	s := &e.current
+	if s.budget.restarts > 0 && s.nodes[index].role != asking {
+		e.next.budget.restarts--
+		e.next.restart(index, s.nodes[index].disk)
+		e.emit(index, "restarts with its disk")
+	}
+	isOtherDamaged := s.nodes[(index+1)%nodeCount].isDamaged || s.nodes[(index+2)%nodeCount].isDamaged
+	if s.budget.diskFaults == 0 {
+		return
+	}
+	if s.budget.diskCopies > 0 {
+		e.next.budget.diskCopies--
+		e.next.copied, e.next.copyOwner = s.nodes[index].disk, getID(index)
+		e.emit(index, "has its disk copied")
+	}
+	if isOtherDamaged && e.omission != omitSingleFaultAssumption {
+		return
+	}
+	e.replaceDisk(index, disk{}, "restarts with an empty disk")
+	if s.copyOwner == getID(index) {
+		e.replaceDisk(index, s.copied, "restarts with the old disk")
+	}
+}
+
+func (e *expander) replaceDisk(index int, content disk, action string) {
+	e.next.restart(index, content)
+	e.next.nodes[index].isDamaged = true
+	if e.next.budget.diskFaults--; e.next.budget.diskFaults == 0 {
+		// The copy is now unusable, and forgetting it merges equivalent states.
+		e.next.copied, e.next.copyOwner, e.next.budget.diskCopies = disk{}, noNode, 0
+	}
+	e.emit(index, action)
+}
