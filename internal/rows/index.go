@@ -2,6 +2,7 @@ package rows
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"sort"
@@ -77,6 +78,12 @@ func (x *Index) findFirstRow(file io.ReaderAt, key int64) (Position, error) {
 	}
 	buffer := searchBuffers.Get().(*[searchBufferSize]byte)
 	defer searchBuffers.Put(buffer)
+	if x.Normalized {
+		var err error
+		if span, err = x.bisectSpan(file, span, key, buffer[:searchBufferSize/2]); err != nil {
+			return Position{}, err
+		}
+	}
 	result := span.End
 	err := scanRows(file, span, buffer[:], func(position Position, row []byte) (bool, error) {
 		rowKey, err := parseKey(row, x.KeyField, false)
@@ -86,6 +93,32 @@ func (x *Index) findFirstRow(file io.ReaderAt, key int64) (Position, error) {
 		return rowKey < key, err
 	})
 	return result, err
+}
+
+// bisectSpan narrows a wide index interval around the first row with at least key.
+// The file must be normalized, because it computes no separate row offsets.
+func (x *Index) bisectSpan(file io.ReaderAt, span Span, key int64, buffer []byte) (Span, error) {
+	for span.Size() >= 2*int64(len(buffer)) {
+		middle := span.Start.FileOffset + span.Size()/2
+		if count, err := file.ReadAt(buffer, middle); count < len(buffer) {
+			return span, err
+		}
+		previous, remaining, _ := bytes.Cut(buffer, []byte{'\n'})
+		row, _, isWhole := bytes.Cut(remaining, []byte{'\n'})
+		if !isWhole {
+			break
+		}
+		rowKey, err := parseKey(row, x.KeyField, false)
+		if err != nil {
+			return span, err
+		}
+		if offset := middle + int64(len(previous)) + 1; rowKey < key {
+			span.Start = Position{offset, offset}
+		} else {
+			span.End = Position{offset, offset}
+		}
+	}
+	return span, nil
 }
 
 // WriteRows writes the rows of span to output, without their first skip bytes.

@@ -110,7 +110,7 @@ func TestRowsMatchLinearFilter(t *testing.T) {
 		}
 		var expected, all string
 		for number, key := range keys {
-			row := fmt.Sprintf(`{"n":%d,"key":%d,"text":%q}`, number, key, strings.Repeat("x", rapid.SampledFrom([]int{0, 90, 900, 9000}).Draw(t, "size")))
+			row := fmt.Sprintf(`{"n":%d,"key":%d,"text":%q}`, number, key, strings.Repeat("x", rapid.SampledFrom([]int{0, 90, 900, 1500, 9000}).Draw(t, "size")))
 			file = append(file, row+rapid.SampledFrom(lineEnds).Draw(t, "lineEnd")...)
 			if all += row + "\n"; key >= from && key < to {
 				expected += row + "\n"
@@ -119,7 +119,9 @@ func TestRowsMatchLinearFilter(t *testing.T) {
 		if rapid.Bool().Draw(t, "trimEnd") {
 			file = bytes.TrimSpace(file)
 		}
-		validator := rows.NewValidator(&pb.ChunkSpec{Start: -20, End: 21}, "key")
+		// The declared size selects the index interval.
+		size := rapid.SampledFrom([]int64{0, 500e6}).Draw(t, "declaredSize")
+		validator := rows.NewValidator(&pb.ChunkSpec{Start: -20, End: 21, Size: size}, "key")
 		for part := range slices.Chunk(file, rapid.IntRange(1, 20000).Draw(t, "writeSize")) {
 			_, err := validator.Write(part)
 			require.NoError(t, err)
