@@ -16,7 +16,7 @@ const (
 	maxOutstandingBytes = 64 << 20
 	maxFetchCount       = 64
 	// rangesPerCycle sets the smallest range, other than the last of a chunk.
-	rangesPerCycle = 16
+	rangesPerCycle = 8
 )
 
 func compareDownloads(a, b *download) int {

@@ -1,0 +1,396 @@
+package workercore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	testCluster  = "cluster"
+	stateListed  = pb.ReplicaState_REPLICA_STATE_LISTED
+	stateRetired = pb.ReplicaState_REPLICA_STATE_RETIRED
+)
+
+type event struct {
+	at  time.Duration
+	run func()
+}
+
+type testFile struct {
+	size, length       int64
+	complete, deleting bool
+}
+
+type transfer struct {
+	at        time.Duration
+	byteCount int64
+}
+
+type testFetch struct {
+	FetchRequest
+	received int64
+}
+
+// harness is the driver of one Core: a disk, a network and a scheduler in virtual
+// time. It checks the budget, the capacity and every deletion from its own records.
+type harness struct {
+	t        require.TestingT
+	core     *Core
+	now      time.Duration
+	events   []event
+	settings settings.Settings
+	spec     *pb.WorkerSpec
+	config   Config
+
+	files map[uint64]*testFile
+	// operations holds the versions with an unanswered action.
+	operations  map[uint64]bool
+	fetches     map[uint64]*testFetch
+	transfers   []transfer
+	requests    []FetchRequest
+	deletes     []DeleteCause
+	completedAt map[uint64]time.Duration
+
+	roundTrip, verifyTime, deleteTime time.Duration
+	// linkRate is in bytes per second; zero is unlimited.
+	linkRate float64
+	// getFetchFault can return faultHang.
+	getFetchFault  func(FetchRequest) Fault
+	getVerifyFault func(VerifyRequest) Fault
+
+	number, incarnation uint64
+	entries             map[uint64]*pb.AssignmentEntry
+	reconciled          bool
+	// silent stops the heartbeats.
+	silent      bool
+	hello       *pb.Hello
+	report      *pb.WorkerReport
+	reportCount int
+	reconnects  []error
+}
+
+const faultHang Fault = 255
+
+func newHarness(t require.TestingT, capacity int64, budget float64) *harness {
+	return &harness{
+		t: t, settings: settings.Default(), spec: &pb.WorkerSpec{Capacity: capacity, DownloadBudget: budget},
+		files: map[uint64]*testFile{}, entries: map[uint64]*pb.AssignmentEntry{}, completedAt: map[uint64]time.Duration{},
+		getFetchFault:  func(FetchRequest) Fault { return FaultNone },
+		getVerifyFault: func(VerifyRequest) Fault { return FaultNone },
+		reconciled:     true,
+	}
+}
+
+func formatHash(version uint64) string { return fmt.Sprintf("%064x", version) }
+
+// startProcess starts a Core on the current disk, and abandons the previous one.
+func (h *harness) startProcess() {
+	for _, fetch := range h.fetches {
+		h.recordTransfer(fetch.Length - fetch.received)
+	}
+	h.events, h.operations, h.fetches = nil, map[uint64]bool{}, map[uint64]*testFetch{}
+	h.config.Seed++
+	h.config.Spec, h.config.Copies, h.config.Partials = h.spec, nil, nil
+	for version, file := range h.files {
+		file.deleting = false
+		if file.complete {
+			h.config.Copies = append(h.config.Copies, Copy{version, file.size, formatHash(version)})
+		} else {
+			file.size = file.length
+			h.config.Partials = append(h.config.Partials, Partial{version, file.length})
+		}
+	}
+	h.core = New(h.config, h, h.now)
+	h.sendHeartbeats()
+}
+
+func (h *harness) sendHeartbeats() {
+	h.scheduleEvent(h.settings.HeartbeatInterval, func() {
+		if !h.silent {
+			h.sendHeartbeat(&pb.Heartbeat{Number: h.number})
+		}
+		h.sendHeartbeats()
+	})
+}
+
+func (h *harness) sendHeartbeat(heartbeat *pb.Heartbeat) {
+	h.core.Receive(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}, h.now)
+}
+
+func (h *harness) sendAssignment(message *pb.Assignment) {
+	h.core.Receive(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Assignment{Assignment: message}}, h.now)
+}
+
+func (h *harness) sendUnregistered() {
+	h.core.Receive(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Unregistered{Unregistered: &pb.Unregistered{}}}, h.now)
+}
+
+func (h *harness) openStream(clusterID string) {
+	h.core.StreamOpened(h.now)
+	h.core.Receive(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: &pb.Welcome{
+		ProtocolVersion: assignment.ProtocolVersion, ClusterId: clusterID, Settings: h.settings.ToProto(),
+	}}}, h.now)
+}
+
+// connectStream registers the session if it is new, and sends the full assignment,
+// one entry to a page.
+func (h *harness) connectStream() {
+	h.openStream(testCluster)
+	if h.report.Incarnation == 0 {
+		h.number++
+		h.incarnation = h.number
+	}
+	for _, version := range slices.Sorted(maps.Keys(h.entries)) {
+		page := h.buildAssignment(h.entries[version])
+		page.Full, page.MorePages = true, true
+		h.sendAssignment(page)
+	}
+	last := h.buildAssignment()
+	last.Full, last.Settings = true, h.settings.ToProto()
+	h.sendAssignment(last)
+}
+
+func (h *harness) startWorker() *harness {
+	h.startProcess()
+	h.connectStream()
+	return h
+}
+
+func (h *harness) buildAssignment(entries ...*pb.AssignmentEntry) *pb.Assignment {
+	message := &pb.Assignment{
+		Number: h.number, Session: h.report.Session, Incarnation: h.incarnation, Entries: entries,
+		Status: &pb.WorkerStatus{Reconciled: h.reconciled},
+	}
+	for _, entry := range h.entries {
+		message.Checksum += assignment.HashEntry(entry.Version, entry.State, entry.Replaced)
+	}
+	return message
+}
+
+func (h *harness) commitEntry(entry *pb.AssignmentEntry) *pb.Assignment {
+	h.number++
+	h.entries[entry.Version] = entry
+	if entry.State == stateNone {
+		delete(h.entries, entry.Version)
+	}
+	return h.buildAssignment(entry)
+}
+
+func (h *harness) setState(version uint64, state pb.ReplicaState) {
+	h.sendAssignment(h.commitEntry(&pb.AssignmentEntry{Version: version, State: state}))
+}
+
+func (h *harness) assignVersion(version uint64, size int64, reason pb.Reason) {
+	order := &pb.DownloadOrder{Chunk: &pb.ChunkSpec{Size: size, Sha256: formatHash(version)}, Reason: reason, Number: h.number + 1}
+	h.sendAssignment(h.commitEntry(&pb.AssignmentEntry{Version: version, State: stateAssigned, Download: order}))
+}
+
+func (h *harness) addCopy(version uint64, size int64) {
+	h.files[version] = &testFile{size: size, length: size, complete: true}
+}
+
+func (h *harness) scheduleEvent(delay time.Duration, run func()) {
+	index := len(h.events)
+	for index > 0 && h.events[index-1].at > h.now+delay {
+		index--
+	}
+	h.events = slices.Insert(h.events, index, event{h.now + delay, run})
+}
+
+func (h *harness) advanceTime(duration time.Duration) {
+	end := h.now + duration
+	for {
+		deadline := h.core.NextDeadline()
+		if min(deadline, h.events[0].at) > end {
+			h.now = end
+			return
+		}
+		if deadline < h.events[0].at {
+			h.now = max(h.now, deadline)
+			h.core.Tick(h.now)
+			require.Greater(h.t, h.core.NextDeadline(), h.now, "Tick left a timer due")
+			continue
+		}
+		next := h.events[0]
+		h.now, h.events = next.at, h.events[1:]
+		next.run()
+	}
+}
+
+func (h *harness) recordTransfer(byteCount int64) {
+	h.transfers = append(h.transfers, transfer{h.now, byteCount})
+}
+
+func (h *harness) checkBudget() {
+	var used int64
+	for _, fetch := range h.fetches {
+		used += fetch.Length - fetch.received
+	}
+	for _, past := range slices.Backward(h.transfers) {
+		if past.at < h.now-h.settings.Cycle {
+			break
+		}
+		used += past.byteCount
+	}
+	require.LessOrEqual(h.t, float64(used), h.spec.DownloadBudget*h.settings.Cycle.Seconds(), "budget at %s", h.now)
+}
+
+func (h *harness) uploadBytes(byteCount int64) int64 {
+	granted := h.core.BeginUpload(byteCount, h.now)
+	if granted > 0 {
+		h.recordTransfer(granted)
+		h.checkBudget()
+		h.core.FinishUpload(granted, h.now)
+	}
+	return granted
+}
+
+func (h *harness) beginOperation(version uint64) {
+	require.False(h.t, h.operations[version], "two operations on version %d", version)
+	h.operations[version] = true
+}
+
+func (h *harness) reserveFile(version uint64, size int64) *testFile {
+	if h.files[version] == nil {
+		h.files[version] = &testFile{}
+	}
+	file := h.files[version]
+	require.False(h.t, file.complete, "version %d is complete already", version)
+	if file.size != size {
+		file.size = size
+		var used int64
+		for _, other := range h.files {
+			used += other.size
+		}
+		require.LessOrEqual(h.t, used, h.spec.Capacity, "capacity")
+	}
+	return file
+}
+
+func (h *harness) SendHello(hello *pb.Hello) { h.hello = hello }
+func (h *harness) Reconnect(reason error)    { h.reconnects = append(h.reconnects, reason) }
+
+func (h *harness) SaveCluster(clusterID string, epoch uint64) {
+	h.config.ClusterID, h.config.Epoch = clusterID, epoch
+}
+
+func (h *harness) SendReport(report *pb.WorkerReport) {
+	if h.report.GetSession() == report.Session {
+		require.Greater(h.t, report.Sequence, h.report.Sequence)
+		require.GreaterOrEqual(h.t, report.Applied, h.report.Applied)
+	}
+	h.report = report
+	h.reportCount++
+	held := slices.Clone(report.Complete)
+	for _, unknown := range report.Unknown {
+		held = append(held, unknown.Version)
+	}
+	for _, version := range held {
+		file := h.files[version]
+		require.True(h.t, file != nil && file.complete && !file.deleting, "version %d is reported as held", version)
+	}
+	for _, version := range report.Absent {
+		if state := h.entries[version].GetState(); report.Applied == h.number && (state == stateDropping || state == stateCancelling) {
+			require.Nil(h.t, h.files[version], "version %d is reported absent", version)
+		}
+	}
+}
+
+func (h *harness) Fetch(request FetchRequest) {
+	h.beginOperation(request.Version)
+	file := h.reserveFile(request.Version, request.Order.Chunk.Size)
+	require.Equal(h.t, file.length, request.Offset)
+	require.Positive(h.t, request.Length)
+	require.LessOrEqual(h.t, request.Offset+request.Length, file.size)
+	fetch := &testFetch{FetchRequest: request}
+	h.fetches[request.Version], h.requests = fetch, append(h.requests, request)
+	h.checkBudget()
+	switch fault := h.getFetchFault(request); fault {
+	case faultHang:
+	case FaultNone:
+		h.scheduleEvent(h.roundTrip, func() { h.deliverPiece(fetch) })
+	default:
+		h.scheduleEvent(h.roundTrip, func() { h.finishFetch(fetch, FetchResult{Rejected: true, Fault: fault, Message: "injected fault"}) })
+	}
+}
+
+// deliverPiece delivers the bytes of one hundredth of a cycle.
+func (h *harness) deliverPiece(fetch *testFetch) {
+	length, delay := fetch.Length-fetch.received, time.Duration(0)
+	if h.linkRate > 0 {
+		length = min(length, int64(h.linkRate*h.settings.Cycle.Seconds()/100)+1)
+		delay = time.Duration(float64(length) / h.linkRate * float64(time.Second))
+	}
+	h.scheduleEvent(delay, func() {
+		if h.fetches[fetch.Version] != fetch {
+			return
+		}
+		fetch.received += length
+		h.files[fetch.Version].length += length
+		h.recordTransfer(length)
+		if fetch.received == fetch.Length {
+			h.finishFetch(fetch, FetchResult{})
+			return
+		}
+		h.core.FetchProgressed(fetch.Version, fetch.received, h.now)
+		h.deliverPiece(fetch)
+	})
+}
+
+func (h *harness) finishFetch(fetch *testFetch, result FetchResult) {
+	if h.fetches[fetch.Version] != fetch {
+		return
+	}
+	if !result.Rejected {
+		h.recordTransfer(fetch.Length - fetch.received)
+	}
+	delete(h.fetches, fetch.Version)
+	delete(h.operations, fetch.Version)
+	result.Received = fetch.received
+	h.core.FetchFinished(fetch.Version, result, h.now)
+}
+
+func (h *harness) CancelFetch(version uint64) {
+	fetch := h.fetches[version]
+	require.NotNil(h.t, fetch)
+	h.scheduleEvent(h.roundTrip/2, func() { h.finishFetch(fetch, FetchResult{Fault: FaultTransient}) })
+}
+
+func (h *harness) Verify(request VerifyRequest) {
+	h.beginOperation(request.Version)
+	file := h.reserveFile(request.Version, request.Order.Chunk.Size)
+	require.True(h.t, request.Local || file.length == file.size)
+	h.scheduleEvent(h.verifyTime, func() {
+		fault := h.getVerifyFault(request)
+		if file.complete = fault == FaultNone; file.complete {
+			h.completedAt[request.Version] = h.now
+		}
+		delete(h.operations, request.Version)
+		h.core.VerifyFinished(request.Version, fault, "injected fault", h.now)
+	})
+}
+
+func (h *harness) Delete(version uint64, cause DeleteCause) {
+	h.beginOperation(version)
+	h.deletes = append(h.deletes, cause)
+	if file := h.files[version]; file != nil {
+		file.deleting = true
+		require.Equal(h.t, cause != DeletePartial, file.complete)
+	}
+	if cause == DeleteDropped {
+		require.Equal(h.t, stateDropping, h.entries[version].GetState(), "version %d is deleted without an order", version)
+	}
+	h.scheduleEvent(h.deleteTime, func() {
+		delete(h.files, version)
+		delete(h.operations, version)
+		h.core.DeleteFinished(version, h.now)
+	})
+}
