@@ -104,6 +104,36 @@ func (a *Adopter) Adopt(ctx context.Context, version uint64, chunk *pb.ChunkSpec
 	return false, nil
 }
 
+// HasFileOfSize reports whether Adopt has any file to try. It does not block.
+func (a *Adopter) HasFileOfSize(size int64) bool { return len(a.filesBySize[size]) > 0 }
+
+// HashFiles calls found with the SHA-256 of each readable file, until ctx ends.
+// It lets Adopt run between two files.
+func (a *Adopter) HashFiles(ctx context.Context, found func(sha256 string)) {
+	for size, files := range a.filesBySize {
+		for _, file := range files {
+			if hash := a.hashFile(ctx, file, size); hash != "" {
+				found(hash)
+			}
+			if ctx.Err() != nil {
+				return
+			}
+		}
+	}
+}
+
+func (a *Adopter) hashFile(ctx context.Context, file *foreignFile, size int64) string {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if file.sha256 == "" {
+		digest := newDigest(&pb.ChunkSpec{Size: size, Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}, "")
+		if digestFile(ctx, file.path, digest) == nil {
+			file.sha256 = digest.getSHA256()
+		}
+	}
+	return file.sha256
+}
+
 // listCandidates returns the files that can match chunk, the likely ones first.
 func (a *Adopter) listCandidates(chunk *pb.ChunkSpec) []*foreignFile {
 	var likely, others []*foreignFile

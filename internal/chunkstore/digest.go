@@ -71,5 +71,5 @@ func (d *digest) buildMetadata(version uint64) (*metadata, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidObject, err)
 	}
-	return &metadata{Copy: Copy{version, d.size}, blockSize: d.blockSize, checksums: d.checksums, index: index}, nil
+	return &metadata{Copy: Copy{version, d.size}, sha256: [sha256.Size]byte(d.sha256.Sum(nil)), blockSize: d.blockSize, checksums: d.checksums, index: index}, nil
 }

@@ -20,12 +20,12 @@ func (s *Store) loadInventory() error {
 		return err
 	}
 	for _, version := range versions {
-		size, err := s.inspectCopy(version)
+		inspected, err := s.inspectCopy(version)
 		if errors.Is(err, ErrCorrupt) {
 			s.discarded = append(s.discarded, err)
 			err = os.Remove(s.getPath(chunksDirectory, version))
 		} else if err == nil {
-			s.entries[version] = &entry{Copy: Copy{version, size}}
+			s.entries[version] = inspected
 		}
 		if err != nil {
 			return err
@@ -49,9 +49,9 @@ func (s *Store) loadInventory() error {
 	return s.removeVersions(resumeDirectory, func(version uint64) bool { return !slices.Contains(partials, version) })
 }
 
-// inspectCopy returns the size of a copy. It reads only the metadata header, so
+// inspectCopy returns the entry of a copy. It reads only the metadata header, so
 // that a start is quick; reads and the scrub verify the rest.
-func (s *Store) inspectCopy(version uint64) (int64, error) {
+func (s *Store) inspectCopy(version uint64) (*entry, error) {
 	data := make([]byte, headerSize)
 	file, err := os.Open(s.getPath(metadataDirectory, version))
 	if err == nil {
@@ -59,17 +59,17 @@ func (s *Store) inspectCopy(version uint64) (int64, error) {
 		file.Close()
 	}
 	if err != nil {
-		return 0, classifyReadError(version, err)
+		return nil, classifyReadError(version, err)
 	}
 	header, err := decodeHeader(data, version)
 	if err != nil {
-		return 0, newCorruptionError(version, err)
+		return nil, newCorruptionError(version, err)
 	}
 	info, err := os.Stat(s.getPath(chunksDirectory, version))
 	if err != nil {
-		return 0, classifyReadError(version, err)
+		return nil, classifyReadError(version, err)
 	}
-	return header.Size, checkFileSize(version, info, header.Size)
+	return &entry{Copy: Copy{version, header.Size}, sha256: header.SHA256}, checkFileSize(version, info, header.Size)
 }
 
 // ListDiscarded returns one error for each corrupt copy that Open removed.

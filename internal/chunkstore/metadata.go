@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ type header struct {
 	BlockSize  uint32
 	Version    uint64
 	Size       int64
+	SHA256     [sha256.Size]byte
 	HasRows    bool
 	Normalized bool
 	EntryCount uint32
@@ -44,6 +46,7 @@ type header struct {
 // metadata is what reads need to know about a copy. It is immutable.
 type metadata struct {
 	Copy
+	sha256    [sha256.Size]byte
 	blockSize int64
 	// checksums holds a little-endian CRC-32C for each block.
 	checksums []byte
@@ -67,7 +70,7 @@ func (m *metadata) getMemorySize() int {
 }
 
 func (m *metadata) encode() []byte {
-	head := header{Magic: metadataMagic, BlockSize: uint32(m.blockSize), Version: m.Version, Size: m.Size}
+	head := header{Magic: metadataMagic, BlockSize: uint32(m.blockSize), Version: m.Version, Size: m.Size, SHA256: m.sha256}
 	body := slices.Clone(m.checksums)
 	if index := m.index; index != nil {
 		head.HasRows, head.Normalized, head.EntryCount = true, index.Normalized, uint32(len(index.Entries))
@@ -109,7 +112,7 @@ func decodeMetadata(data []byte, version uint64) (*metadata, error) {
 	if uint64(len(data)) < keyFieldOffset {
 		return nil, fmt.Errorf("metadata has %d bytes, expected at least %d", len(data), keyFieldOffset)
 	}
-	result := &metadata{Copy: Copy{version, head.Size}, blockSize: int64(head.BlockSize), checksums: slices.Clone(data[headerSize:entriesOffset])}
+	result := &metadata{Copy: Copy{version, head.Size}, sha256: head.SHA256, blockSize: int64(head.BlockSize), checksums: slices.Clone(data[headerSize:entriesOffset])}
 	if !head.HasRows {
 		return result, nil
 	}

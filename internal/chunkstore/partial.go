@@ -270,6 +270,6 @@ func (s *Store) publishCopy(metadata *metadata, syncBytes func() error, createNa
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.entries[version] = &entry{Copy: metadata.Copy}
+	s.entries[version] = &entry{Copy: metadata.Copy, sha256: metadata.sha256}
 	return nil
 }

@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"container/list"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ const (
 // entry is the state of a complete copy.
 type entry struct {
 	Copy
+	sha256 [sha256.Size]byte
 
 	// Guarded by Store.mutex.
 	pinCount    int

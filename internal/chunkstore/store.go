@@ -18,6 +18,7 @@ package chunkstore
 import (
 	"cmp"
 	"container/list"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -202,6 +203,17 @@ func (s *Store) HasCopy(version uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.entries[version] != nil
+}
+
+// GetSHA256 returns the hash that a copy was verified against, in hexadecimal, or
+// "" if there is no copy.
+func (s *Store) GetSHA256(version uint64) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if entry := s.entries[version]; entry != nil {
+		return hex.EncodeToString(entry.sha256[:])
+	}
+	return ""
 }
 
 func (s *Store) getPath(subdirectory string, version uint64) string {
