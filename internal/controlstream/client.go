@@ -1,0 +1,136 @@
+// Package controlstream is the node side of NodeService: one stream to any
+// scheduler, reconnected for as long as the node runs, and unary calls with
+// failover.
+//
+// An established stream has no timeout here. The node's core decides when it has
+// lost contact, and calls Stream.Reconnect.
+package controlstream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+// A handshake may take two heartbeat intervals, within these limits: its cost in
+// CPU time and round trips does not shrink with the interval.
+const (
+	minTimeout = time.Second
+	maxTimeout = time.Minute
+)
+
+// Client reaches the schedulers of one cluster. It is safe for concurrent use.
+type Client struct {
+	addresses []string
+	transport *http.Transport
+	logger    *slog.Logger
+	// heartbeatInterval is the last one that a scheduler sent, in nanoseconds.
+	heartbeatInterval atomic.Int64
+	// established is the connection of the stream, or nil. Unary calls share it.
+	established atomic.Pointer[connection]
+}
+
+// NewClient returns a client of credentials.Schedulers. logger may be nil, for
+// slog.Default.
+func NewClient(credentials *pki.Credentials, logger *slog.Logger) (*Client, error) {
+	if len(credentials.Schedulers()) == 0 {
+		return nil, fmt.Errorf("the credentials of %s have no scheduler address", credentials.Identity())
+	}
+	client := &Client{
+		addresses: credentials.Schedulers(),
+		transport: &http.Transport{TLSClientConfig: credentials.ClientTLS(pki.RoleScheduler, ""), Protocols: new(http.Protocols)},
+		logger:    cmp.Or(logger, slog.Default()),
+	}
+	client.transport.Protocols.SetHTTP2(true)
+	client.heartbeatInterval.Store(int64(settings.Default().HeartbeatInterval))
+	return client, nil
+}
+
+func (c *Client) getHeartbeatInterval() time.Duration {
+	return time.Duration(c.heartbeatInterval.Load())
+}
+
+func (c *Client) observeSettings(message *pb.Settings) {
+	if message == nil {
+		return
+	}
+	if values, err := settings.FromProto(message); err == nil {
+		c.heartbeatInterval.Store(int64(values.HeartbeatInterval))
+	}
+}
+
+// getTimeout doubles with each round in which every scheduler timed out, so that
+// a node behind a slow link, or an overloaded cluster, still connects.
+func (c *Client) getTimeout(timeoutCount int) time.Duration {
+	return min(max(2*c.getHeartbeatInterval(), minTimeout)<<min(timeoutCount/len(c.addresses), 6), maxTimeout)
+}
+
+// connection is one HTTP/2 connection outside any pool: a retry must never reuse
+// the connection to a paused or partitioned scheduler.
+type connection struct {
+	*http.ClientConn
+	index   int
+	service chunkschedv1connect.NodeServiceClient
+}
+
+func (c *Client) dial(ctx context.Context, index int) (*connection, error) {
+	clientConn, err := c.transport.NewClientConn(ctx, "https", c.addresses[index])
+	if err != nil {
+		return nil, err
+	}
+	service := chunkschedv1connect.NewNodeServiceClient(httpserver.NewConnectClient(&http.Client{Transport: clientConn}, c.addresses[index]))
+	return &connection{ClientConn: clientConn, index: index, service: service}, nil
+}
+
+// GetChunkSources asks each scheduler in turn, starting with the stream's, until
+// one succeeds: a lagging one may not know the version yet. The error has
+// connect.CodeNotFound only if no scheduler gave another one.
+func (c *Client) GetChunkSources(ctx context.Context, version uint64) (*pb.GetChunkSourcesResponse, error) {
+	shared, first := c.established.Load(), rand.IntN(len(c.addresses))
+	if shared != nil {
+		first = shared.index
+	}
+	var failure error
+	for offset := range c.addresses {
+		index := (first + offset) % len(c.addresses)
+		response, err := c.callGetChunkSources(ctx, shared, index, version)
+		if err == nil {
+			return response, nil
+		}
+		if failure == nil || connect.CodeOf(failure) == connect.CodeNotFound {
+			failure = fmt.Errorf("get the sources of version %d from scheduler %s: %w", version, c.addresses[index], err)
+		}
+		if ctx.Err() != nil {
+			return nil, errors.Join(ctx.Err(), failure)
+		}
+	}
+	return nil, failure
+}
+
+func (c *Client) callGetChunkSources(ctx context.Context, shared *connection, index int, version uint64) (*pb.GetChunkSourcesResponse, error) {
+	target, timeout := shared, c.getTimeout(0)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if shared == nil || shared.index != index {
+		var err error
+		if target, err = c.dial(ctx, index); err != nil {
+			return nil, err
+		}
+		defer target.Close()
+	}
+	return target.service.GetChunkSources(ctx, &pb.GetChunkSourcesRequest{Version: version})
+}

@@ -1,0 +1,94 @@
+package pki
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+// SetRevoked replaces the revocation predicate, and aborts the requests of
+// revoked nodes that are in progress behind Require. Call it again whenever the
+// predicate's answers change. isRevoked is called concurrently, for every
+// handshake and request, and by SetRevoked itself.
+func (c *Credentials) SetRevoked(isRevoked func(name string) bool) {
+	c.isRevoked.Store(&isRevoked)
+	for _, request := range c.requests.list() {
+		if err := c.checkRevocation(request.identity); err != nil {
+			c.requests.abort(request, err)
+		}
+	}
+}
+
+// SetRevokedNames is SetRevoked for a complete list of names.
+func (c *Credentials) SetRevokedNames(names []string) {
+	revoked := make(map[string]bool, len(names))
+	for _, name := range names {
+		revoked[name] = true
+	}
+	c.SetRevoked(func(name string) bool { return revoked[name] })
+}
+
+// IsRevoked evaluates the revocation predicate.
+func (c *Credentials) IsRevoked(name string) bool {
+	isRevoked := c.isRevoked.Load()
+	return isRevoked != nil && (*isRevoked)(name)
+}
+
+func (c *Credentials) checkRevocation(identity Identity) error {
+	if c.IsRevoked(identity.Name) {
+		return fmt.Errorf("%s %w", identity, ErrRevoked)
+	}
+	return nil
+}
+
+type activeRequest struct {
+	identity Identity
+	writer   http.ResponseWriter
+	cancel   context.CancelCauseFunc
+}
+
+// requestSet holds the requests whose handlers have not returned.
+type requestSet struct {
+	mutex    sync.Mutex
+	requests map[*activeRequest]struct{}
+}
+
+func (s *requestSet) add(request *activeRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.requests == nil {
+		s.requests = map[*activeRequest]struct{}{}
+	}
+	s.requests[request] = struct{}{}
+}
+
+func (s *requestSet) remove(request *activeRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.requests, request)
+}
+
+func (s *requestSet) list() []*activeRequest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.requests))
+}
+
+// abort holds the mutex because a ResponseWriter must not be used after its
+// handler has returned.
+func (s *requestSet) abort(request *activeRequest, cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, active := s.requests[request]; !active {
+		return
+	}
+	request.cancel(cause)
+	// Expired deadlines unblock a handler that is reading or writing.
+	controller, expired := http.NewResponseController(request.writer), time.Unix(1, 0)
+	_ = controller.SetReadDeadline(expired)
+	_ = controller.SetWriteDeadline(expired)
+}
