@@ -16,6 +16,7 @@ import (
 type editor struct {
 	*content
 	number uint64
+	owner  *treeOwner
 	// clonedDatasets are the datasets that this editor may modify.
 	clonedDatasets map[string]*Dataset
 	// replicaChanges batches the updates of replicaCounts.
@@ -36,9 +37,8 @@ func newEditor(base *content, number uint64) *editor {
 	next := *base
 	next.datasets = cloneTree(base.datasets)
 	next.workers = cloneTree(base.workers)
-	next.versions = cloneTree(base.versions)
 	next.replicaCounts = cloneTree(base.replicaCounts)
-	return &editor{content: &next, number: number, clonedDatasets: map[string]*Dataset{}, replicaChanges: map[uint32]int{}}
+	return &editor{content: &next, number: number, owner: new(treeOwner), clonedDatasets: map[string]*Dataset{}, replicaChanges: map[uint32]int{}}
 }
 
 func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
@@ -88,7 +88,7 @@ func (e *editor) editDataset(name string) *Dataset {
 		return nil
 	}
 	dataset := *shared
-	dataset.visible, dataset.replaced = cloneTree(shared.visible), cloneTree(shared.replaced)
+	dataset.replaced = cloneTree(shared.replaced)
 	e.datasets.Set(name, &dataset)
 	e.clonedDatasets[name] = &dataset
 	return &dataset
@@ -106,7 +106,6 @@ func (e *editor) putDataset(message *pb.Dataset) error {
 		dataset = &Dataset{
 			Name:     name,
 			handle:   unique.Make(name),
-			visible:  btree.NewMap[int64, *Chunk](0),
 			replaced: btree.NewBTreeGOptions(isBeforeByEnd, btree.Options{NoLocks: true}),
 		}
 		e.datasets.Set(name, dataset)
@@ -148,13 +147,14 @@ func (e *editor) updateChunks(delta *pb.SnapshotDelta) error {
 }
 
 func (e *editor) removeChunk(version uint64) *Chunk {
-	chunk, found := e.versions.Delete(version)
-	if !found {
+	chunk := e.versions.getChunk(int64(version))
+	if chunk == nil {
 		return nil
 	}
+	e.versions.deleteChunk(int64(version), e.owner)
 	dataset := e.editDataset(chunk.Dataset())
 	if chunk.ReplacedAt == 0 {
-		dataset.visible.Delete(chunk.Start)
+		dataset.visible.deleteChunk(chunk.Start, e.owner)
 		dataset.visibleSize -= chunk.Size
 	} else {
 		dataset.replaced.Delete(chunk)
@@ -198,14 +198,15 @@ func (e *editor) insertChunk(message *pb.RoutingChunk) error {
 		VisibleFrom: message.VisibleFrom, ReplacedAt: message.ReplacedAt,
 		Replicas: slices.Clone(message.Replicas), dataset: dataset.handle,
 	}
-	if _, repeated := e.versions.Set(chunk.Version, chunk); repeated {
+	if e.versions.getChunk(int64(chunk.Version)) != nil {
 		return errors.New("version ID is repeated")
 	}
+	e.versions.insertChunk(int64(chunk.Version), chunk, e.owner)
 	if chunk.ReplacedAt == 0 {
-		if other := dataset.findFloor(chunk.End - 1); other != nil && other.End > chunk.Start {
+		if _, other := dataset.visible.findFloor(chunk.End - 1); other != nil && other.End > chunk.Start {
 			return fmt.Errorf("key range [%d, %d) overlaps [%d, %d) of version %d", chunk.Start, chunk.End, other.Start, other.End, other.Version)
 		}
-		dataset.visible.Set(chunk.Start, chunk)
+		dataset.visible.insertChunk(chunk.Start, chunk, e.owner)
 		dataset.visibleSize += chunk.Size
 	} else {
 		dataset.replaced.Set(chunk)

@@ -15,19 +15,10 @@ func (s *Snapshot) Lookup(dataset string, key int64) *Chunk {
 
 // Lookup returns the visible chunk that contains key, or nil.
 func (d *Dataset) Lookup(key int64) *Chunk {
-	if chunk := d.findFloor(key); chunk != nil && key < chunk.End {
+	if _, chunk := d.visible.findFloor(key); chunk != nil && key < chunk.End {
 		return chunk
 	}
 	return nil
-}
-
-// findFloor returns the visible chunk with the highest Start <= key, or nil.
-func (d *Dataset) findFloor(key int64) (floor *Chunk) {
-	d.visible.Descend(key, func(_ int64, chunk *Chunk) bool {
-		floor = chunk
-		return false
-	})
-	return floor
 }
 
 // Chunks returns the visible chunks of the dataset that overlap [from, to), in key order.
@@ -40,15 +31,12 @@ func (s *Snapshot) Chunks(dataset string, from, to int64) iter.Seq[*Chunk] {
 }
 
 func (d *Dataset) scanVisible(from, to int64, yield func(*Chunk) bool) {
-	if from >= to {
-		return
+	if from < to {
+		d.visible.scanFromFloor(from, func(chunk *Chunk) bool {
+			// Testing End avoids the cache miss on the chunk after the range.
+			return chunk.End <= from || chunk.Start < to && yield(chunk) && chunk.End < to
+		})
 	}
-	if first := d.Lookup(from); first != nil {
-		if !yield(first) || first.End >= to {
-			return
-		}
-	}
-	d.visible.Ascend(from+1, func(start int64, chunk *Chunk) bool { return start < to && yield(chunk) })
 }
 
 // ChunksAsOf returns the chunks that Chunks returned in the earlier snapshot

@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"iter"
-	"math"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -75,7 +74,7 @@ func (s *Snapshot) Pages() iter.Seq[*pb.SnapshotDelta] {
 				running = running && p.addChunk(chunk)
 				return running
 			}
-			dataset.scanVisible(math.MinInt64, math.MaxInt64, addChunk)
+			dataset.visible.scanAll(addChunk)
 			dataset.replaced.Scan(addChunk)
 			if !running {
 				return

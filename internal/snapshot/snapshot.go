@@ -8,6 +8,7 @@ package snapshot
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"unique"
 
@@ -53,14 +54,14 @@ type Dataset struct {
 
 	handle unique.Handle[string]
 	// visible is keyed by Start. Its chunks are disjoint.
-	visible *btree.Map[int64, *Chunk]
+	visible chunkTree
 	// replaced holds the retained versions, ordered by (End, Version).
 	replaced    *btree.BTreeG[*Chunk]
 	visibleSize int64
 }
 
 // ChunkCount returns the number of visible chunks.
-func (d *Dataset) ChunkCount() int { return d.visible.Len() }
+func (d *Dataset) ChunkCount() int { return d.visible.length }
 
 // Size returns the bytes of the visible chunks.
 func (d *Dataset) Size() int64 { return d.visibleSize }
@@ -68,12 +69,11 @@ func (d *Dataset) Size() int64 { return d.visibleSize }
 // Bounds returns the start of the first visible chunk and the end of the last.
 // ok is false if the dataset has no visible chunk.
 func (d *Dataset) Bounds() (start, end int64, ok bool) {
-	start, _, ok = d.visible.Min()
-	if !ok {
+	_, last := d.visible.findFloor(math.MaxInt64)
+	if last == nil {
 		return 0, 0, false
 	}
-	_, last, _ := d.visible.Max()
-	return start, last.End, true
+	return d.visible.root.keys[0], last.End, true
 }
 
 // Snapshot is the routing state after one commit.
@@ -94,7 +94,7 @@ type content struct {
 	config       *clusterConfig
 	datasets     *btree.Map[string, *Dataset]
 	workers      *btree.Map[uint32, *Worker]
-	versions     *btree.Map[uint64, *Chunk]
+	versions     chunkTree
 	// replicaCounts has the number of chunks that name each worker, if not zero.
 	replicaCounts *btree.Map[uint32, int]
 }
@@ -114,7 +114,6 @@ func Empty() *Snapshot {
 		config:        &clusterConfig{settings: settings.Default()},
 		datasets:      btree.NewMap[string, *Dataset](0),
 		workers:       btree.NewMap[uint32, *Worker](0),
-		versions:      btree.NewMap[uint64, *Chunk](0),
 		replicaCounts: btree.NewMap[uint32, int](0),
 	}}
 }
@@ -166,16 +165,13 @@ func (s *Snapshot) Workers() iter.Seq[*Worker] { return iterateValues(s.workers)
 func (s *Snapshot) WorkerCount() int { return s.workers.Len() }
 
 // Version returns the visible or retained chunk version with the ID, or nil.
-func (s *Snapshot) Version(id uint64) *Chunk {
-	chunk, _ := s.versions.Get(id)
-	return chunk
-}
+func (s *Snapshot) Version(id uint64) *Chunk { return s.versions.getChunk(int64(id)) }
 
 // Versions returns all visible and retained chunk versions, by ID.
-func (s *Snapshot) Versions() iter.Seq[*Chunk] { return iterateValues(s.versions) }
+func (s *Snapshot) Versions() iter.Seq[*Chunk] { return s.versions.scanAll }
 
 // VersionCount returns the number of visible and retained chunk versions.
-func (s *Snapshot) VersionCount() int { return s.versions.Len() }
+func (s *Snapshot) VersionCount() int { return s.versions.length }
 
 // IsExpired reports whether the version ID was issued and is neither visible
 // nor retained. That also holds for the version of a pending change, so the
@@ -184,7 +180,7 @@ func (s *Snapshot) IsExpired(id uint64) bool {
 	return id != 0 && id <= s.lastVersion && s.Version(id) == nil
 }
 
-func iterateValues[K string | uint32 | uint64, V any](tree *btree.Map[K, V]) iter.Seq[V] {
+func iterateValues[K string | uint32, V any](tree *btree.Map[K, V]) iter.Seq[V] {
 	return func(yield func(V) bool) {
 		tree.Scan(func(_ K, value V) bool { return yield(value) })
 	}

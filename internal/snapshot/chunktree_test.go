@@ -1,0 +1,55 @@
+package snapshot
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The tree grows to three levels and shrinks to nothing. Every earlier clone
+// must keep its contents.
+func TestChunkTreeMatchesMap(t *testing.T) {
+	const keyCount = 4000
+	random := rand.New(rand.NewPCG(1, 2))
+	var tree chunkTree
+	model := map[int64]bool{}
+	var clones []chunkTree
+	var expectedKeys [][]int64
+	for _, insertShare := range []float64{1, 0.2, 0.9, 0.02, 0.5, 0} {
+		for _, keys := range [][]int{random.Perm(keyCount), slices.Sorted(slices.Values(random.Perm(keyCount)))} {
+			for batch := range slices.Chunk(keys, 500) {
+				owner := new(treeOwner)
+				for _, index := range batch {
+					key := int64(2*index - keyCount)
+					if insert := random.Float64() < insertShare; insert && !model[key] {
+						tree.insertChunk(key, &Chunk{Start: key}, owner)
+						model[key] = true
+					} else if !insert && model[key] {
+						tree.deleteChunk(key, owner)
+						delete(model, key)
+					}
+				}
+				clones, expectedKeys = append(clones, tree), append(expectedKeys, slices.Sorted(maps.Keys(model)))
+			}
+		}
+	}
+	require.Nil(t, tree.root)
+	for index, clone := range clones {
+		var keys []int64
+		for chunk := range clone.scanAll {
+			keys = append(keys, chunk.Start)
+		}
+		require.Equal(t, expectedKeys[index], keys)
+		require.Len(t, keys, clone.length)
+		for key := int64(-keyCount - 1); key <= keyCount; key += 7 {
+			floorCount, _ := slices.BinarySearch(keys, key+1)
+			_, floor := clone.findFloor(key)
+			if (floor == nil) != (floorCount == 0) || floor != nil && floor.Start != keys[floorCount-1] {
+				t.Fatalf("findFloor(%d) of clone %d returned %v", key, index, floor)
+			}
+		}
+	}
+}
