@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"unicode"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -30,7 +32,8 @@ func writeJSON(output io.Writer, value any) error {
 }
 
 // convertMessage returns the JSON form of a message for scripts. Unlike protojson,
-// it has 64-bit integers as numbers (IDs are below 2^53) and short enum names.
+// it has 64-bit integers as numbers (IDs are below 2^53) and short enum names, and
+// the fields of a singular submessage appear among those of its parent.
 func convertMessage(message proto.Message) map[string]any {
 	reflected := message.ProtoReflect()
 	fields := reflected.Descriptor().Fields()
@@ -38,15 +41,18 @@ func convertMessage(message proto.Message) map[string]any {
 	for index := range fields.Len() {
 		field := fields.Get(index)
 		value := reflected.Get(field)
-		if !field.IsList() {
+		switch {
+		case field.IsList():
+			items := make([]any, value.List().Len())
+			for itemIndex := range items {
+				items[itemIndex] = convertValue(field, value.List().Get(itemIndex))
+			}
+			object[string(field.Name())] = items
+		case field.Kind() == protoreflect.MessageKind:
+			maps.Copy(object, convertMessage(value.Message().Interface()))
+		default:
 			object[string(field.Name())] = convertValue(field, value)
-			continue
 		}
-		items := make([]any, value.List().Len())
-		for itemIndex := range items {
-			items[itemIndex] = convertValue(field, value.List().Get(itemIndex))
-		}
-		object[string(field.Name())] = items
 	}
 	return object
 }
@@ -93,13 +99,10 @@ func formatEnumNumber(enum protoreflect.EnumDescriptor, number protoreflect.Enum
 // table prints aligned columns. Nothing is written before flush.
 type table struct{ writer *tabwriter.Writer }
 
-func newTable(output io.Writer, headings ...any) table {
-	t := table{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
-	if len(headings) > 0 {
-		t.addRow(headings...)
-	}
-	return t
-}
+func newTable(output io.Writer) table { return table{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)} }
+
+// addLine adds a line without columns.
+func (t table) addLine(format string, arguments ...any) { t.addRow(fmt.Sprintf(format, arguments...)) }
 
 func (t table) addRow(cells ...any) {
 	texts := make([]string, len(cells))
@@ -121,3 +124,6 @@ func replaceControlCharacters(text string) string {
 		return character
 	}, text)
 }
+
+// formatCount returns a number with a regular English noun, such as "2 chunks".
+func formatCount(count int, noun string) string { return english.Plural(count, noun, "") }

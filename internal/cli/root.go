@@ -55,6 +55,11 @@ func newRootCommand() *cobra.Command {
 	addSection(root, "Try and test",
 		newVersionCommand(),
 	)
+	addSection(root, "Publish and read", newDatasetCommand(), newChunkCommand(), newChangeCommand(), newQueryCommand())
+	addSection(root, "Operate",
+		newStatusCommand(), newNodeCommand(), newLeaderCommand(), newConfigCommand(),
+		newPauseCommand(), newResumeCommand(), newBackupCommand(), newRestoreCommand(),
+	)
 	return root
 }
 

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// GetStatus returns the leader's summary of the cluster.
+func (c *Client) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
+	return callScheduler(ctx, c, schedulerService.GetStatus, &pb.GetStatusRequest{})
+}
+
+// ListNodes returns the schedulers, workers and gateways.
+func (c *Client) ListNodes(ctx context.Context) (*pb.ListNodesResponse, error) {
+	return callScheduler(ctx, c, schedulerService.ListNodes, &pb.ListNodesRequest{})
+}
+
+// DrainNode starts moving a worker's replicas to other workers.
+func (c *Client) DrainNode(ctx context.Context, name string) error {
+	_, err := callScheduler(ctx, c, schedulerService.DrainNode, &pb.DrainNodeRequest{Name: name})
+	return err
+}
+
+// UndrainNode ends the drain of a worker.
+func (c *Client) UndrainNode(ctx context.Context, name string) error {
+	_, err := callScheduler(ctx, c, schedulerService.DrainNode, &pb.DrainNodeRequest{Name: name, Undrain: true})
+	return err
+}
+
+// MarkNodesDead starts the repair of silent workers without waiting for
+// repair_delay. No names select every suspect worker.
+func (c *Client) MarkNodesDead(ctx context.Context, names ...string) error {
+	_, err := callScheduler(ctx, c, schedulerService.MarkNodesDead, &pb.MarkNodesDeadRequest{Names: names})
+	return err
+}
+
+// RevokeNode invalidates every certificate and token of a name.
+func (c *Client) RevokeNode(ctx context.Context, name string) error {
+	_, err := callScheduler(ctx, c, schedulerService.RevokeNode, &pb.RevokeNodeRequest{Name: name})
+	return err
+}
+
+// TransferLeader hands leadership to the named scheduler, or to the most
+// up-to-date follower if name is empty, and returns the new leader.
+func (c *Client) TransferLeader(ctx context.Context, name string) (string, error) {
+	response, err := callScheduler(ctx, c, schedulerService.TransferLeader, &pb.TransferLeaderRequest{Name: name})
+	return response.GetLeader(), err
+}
+
+// GetSettings returns the cluster settings by key.
+func (c *Client) GetSettings(ctx context.Context) (map[string]string, error) {
+	response, err := callScheduler(ctx, c, schedulerService.GetSettings, &pb.GetSettingsRequest{})
+	return response.GetSettings().GetValues(), err
+}
+
+// UpdateSettings applies all of the values or none, and returns every setting.
+func (c *Client) UpdateSettings(ctx context.Context, values map[string]string) (map[string]string, error) {
+	request := &pb.UpdateSettingsRequest{Settings: &pb.Settings{Values: values}}
+	response, err := callScheduler(ctx, c, schedulerService.UpdateSettings, request)
+	return response.GetSettings().GetValues(), err
+}

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const restoreMessageBytes = 512 << 10
+
+// Backup writes the catalog, identities and settings to destination. After an
+// error, what was written is not a usable backup.
+func (c *Client) Backup(ctx context.Context, destination io.Writer) error {
+	return c.retryScheduler(ctx, func(scheduler schedulerService, timeout time.Duration) error {
+		attemptContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		firstMessageTimer := time.AfterFunc(timeout, cancel)
+		defer firstMessageTimer.Stop()
+		stream, err := scheduler.Backup(attemptContext, &pb.BackupRequest{})
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		for writtenBytes := 0; ; {
+			message, err := stream.Receive()
+			isTimerActive := firstMessageTimer.Stop()
+			switch {
+			case errors.Is(err, io.EOF):
+				return nil
+			case err != nil && writtenBytes > 0:
+				// The cause is not wrapped: a retry would append a second backup.
+				return fmt.Errorf("backup interrupted after %d bytes: %s", writtenBytes, err.Error())
+			case err != nil && !isTimerActive:
+				return connect.NewError(connect.CodeDeadlineExceeded, err.Error())
+			case err != nil:
+				return err
+			}
+			if _, err := destination.Write(message.Data); err != nil {
+				return err
+			}
+			writtenBytes += len(message.Data)
+		}
+	})
+}
+
+// Restore replaces the cluster's state by a backup, and returns the first number
+// of the new epoch. Changes made after the backup are lost.
+//
+// A restore is not idempotent, so it is sent once, to a scheduler that has just
+// answered. After a transport error, GetStatus shows whether it took effect.
+func (c *Client) Restore(ctx context.Context, backup io.Reader) (uint64, error) {
+	if _, err := c.GetStatus(ctx); err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := c.schedulers[c.schedulerIndex.Load()].Restore(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for buffer := make([]byte, restoreMessageBytes); ; {
+		length, err := backup.Read(buffer)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, fmt.Errorf("read the backup: %w", err)
+		}
+		// CloseAndReceive returns the reason for a failed Send.
+		if length > 0 && stream.Send(&pb.RestoreRequest{Data: buffer[:length]}) != nil || err != nil {
+			break
+		}
+	}
+	response, err := stream.CloseAndReceive()
+	return response.GetSnapshot(), classifyError(err)
+}

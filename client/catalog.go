@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// CreateDataset creates a dataset. Zero fields select the defaults.
+func (c *Client) CreateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Dataset, error) {
+	response, err := callScheduler(ctx, c, schedulerService.CreateDataset, &pb.CreateDatasetRequest{Dataset: dataset})
+	return response.GetDataset(), err
+}
+
+// UpdateDataset changes the replica floor of a dataset.
+func (c *Client) UpdateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Dataset, error) {
+	response, err := callScheduler(ctx, c, schedulerService.UpdateDataset, &pb.UpdateDatasetRequest{Dataset: dataset})
+	return response.GetDataset(), err
+}
+
+// ListDatasets returns the datasets that the client's credentials cover.
+func (c *Client) ListDatasets(ctx context.Context) ([]*pb.DatasetInfo, error) {
+	response, err := callScheduler(ctx, c, schedulerService.ListDatasets, &pb.ListDatasetsRequest{})
+	return response.GetDatasets(), err
+}
+
+// ListChunks yields the visible chunks that overlap keys, in key order; nil selects
+// all keys. A long listing has several pages, which may come from different
+// snapshots. An error ends the sequence.
+func (c *Client) ListChunks(ctx context.Context, dataset string, keys *pb.KeyRange) iter.Seq2[*pb.ChunkInfo, error] {
+	return func(yield func(*pb.ChunkInfo, error) bool) {
+		request := &pb.ListChunksRequest{Dataset: dataset, Range: keys}
+		for {
+			page, err := callScheduler(ctx, c, schedulerService.ListChunks, request)
+			if !yieldPage(yield, page.GetChunks(), err) || page.NextRange == nil {
+				return
+			}
+			request.Range = page.NextRange
+		}
+	}
+}
+
+// ExplainChunk returns every version that covers key, with its replicas.
+func (c *Client) ExplainChunk(ctx context.Context, dataset string, key int64) (*pb.ExplainChunkResponse, error) {
+	return callScheduler(ctx, c, schedulerService.ExplainChunk, &pb.ExplainChunkRequest{Dataset: dataset, Key: key})
+}
+
+// yieldPage yields the items or the error, and reports whether to continue.
+func yieldPage[Item any](yield func(*Item, error) bool, items []*Item, err error) bool {
+	if err != nil {
+		yield(nil, err)
+		return false
+	}
+	for _, item := range items {
+		if !yield(item, nil) {
+			return false
+		}
+	}
+	return true
+}

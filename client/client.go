@@ -1,0 +1,140 @@
+// Package client publishes chunks to a chunksched cluster, queries its gateways
+// and administers it.
+//
+// A call fails over between the schedulers, or between the gateways, and is
+// retried until Config.RetryTimeout or the end of its context. A change keeps one
+// idempotency key through those retries, so it is applied once. A Client never
+// reads a snapshot older than one that it has already seen.
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"golang.org/x/time/rate"
+
+	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+// Defaults of Config.
+const (
+	DefaultRetryTimeout   = 15 * time.Second
+	DefaultAttemptTimeout = 3 * time.Second
+)
+
+// maxResponseBytes leaves room for a list of several hundred thousand nodes.
+const maxResponseBytes = 64 << 20
+
+// Config says how to reach a cluster. LoadConfig reads it from a file.
+type Config struct {
+	// Schedulers are host:port addresses. Queries need none.
+	Schedulers []string
+	// SchedulerTLS presents the client's certificate and verifies a scheduler.
+	SchedulerTLS *tls.Config
+	// OriginTLS is for uploads. Nil selects the system's roots.
+	OriginTLS *tls.Config
+	// Gateways are base URLs. Only queries need them.
+	Gateways []string
+	// GatewayTLS is for https gateways. Nil selects the system's roots.
+	GatewayTLS *tls.Config
+	// RetryTimeout is how long a call keeps starting new attempts.
+	RetryTimeout time.Duration
+	// AttemptTimeout is how long a node may stay silent before the next one is
+	// tried. It doubles after each timeout, so that a slow call completes too.
+	AttemptTimeout time.Duration
+
+	// credentials is set by LoadConfig, for renewal.
+	credentials *pki.Credentials
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config     Config
+	schedulers []chunkschedv1connect.SchedulerServiceClient
+
+	schedulerHTTP, originHTTP, gatewayHTTP *http.Client
+	// The indexes of the nodes to try first.
+	schedulerIndex, gatewayIndex atomic.Int64
+	// minSnapshot is the highest snapshot number seen.
+	minSnapshot atomic.Uint64
+	renewal     rate.Sometimes
+}
+
+// Open returns a client for the configuration file at path.
+func Open(path string) (*Client, error) {
+	config, err := LoadConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(config)
+}
+
+// New returns a client. It connects on the first call.
+func New(config Config) (*Client, error) {
+	if len(config.Schedulers) == 0 && len(config.Gateways) == 0 {
+		return nil, errors.New("the client configuration names no scheduler and no gateway")
+	}
+	for _, gateway := range config.Gateways {
+		if parsed, err := url.Parse(gateway); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return nil, fmt.Errorf("invalid gateway %q: expected a URL such as https://gateway.example.org", gateway)
+		}
+	}
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
+	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, DefaultAttemptTimeout)
+	c := &Client{
+		config:        config,
+		renewal:       rate.Sometimes{Interval: time.Hour},
+		schedulerHTTP: newHTTPClient(config.SchedulerTLS),
+		originHTTP:    newHTTPClient(config.OriginTLS),
+		gatewayHTTP:   newHTTPClient(config.GatewayTLS),
+	}
+	for _, address := range config.Schedulers {
+		transport := connecthttp.NewTransport(c.schedulerHTTP, "https://"+address,
+			append(httpserver.ConnectOptions(), connecthttp.WithReadMaxBytes(maxResponseBytes))...)
+		c.schedulers = append(c.schedulers, chunkschedv1connect.NewSchedulerServiceClient(connect.NewClient(transport)))
+	}
+	// Short-lived clients would otherwise all load the first gateway.
+	c.gatewayIndex.Store(rand.Int64N(int64(max(1, len(config.Gateways)))))
+	return c, nil
+}
+
+// Close releases idle connections.
+func (c *Client) Close() {
+	for _, httpClient := range []*http.Client{c.schedulerHTTP, c.originHTTP, c.gatewayHTTP} {
+		httpClient.CloseIdleConnections()
+	}
+}
+
+// observeSnapshot makes later queries read this snapshot or a newer one.
+func (c *Client) observeSnapshot(number uint64) {
+	for {
+		seen := c.minSnapshot.Load()
+		if number <= seen || c.minSnapshot.CompareAndSwap(seen, number) {
+			return
+		}
+	}
+}
+
+func newHTTPClient(tlsConfig *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		TLSClientConfig:     tlsConfig.Clone(),
+		TLSHandshakeTimeout: 10 * time.Second,
+		ForceAttemptHTTP2:   true,
+		// Pings detect a connection that a partition has silently broken.
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: 10 * time.Second, PingTimeout: 10 * time.Second},
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     time.Minute,
+	}}
+}

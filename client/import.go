@@ -1,0 +1,121 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// A manifest is split into about this many changes, of maxChunksPerChange
+	// chunks at most. A small one thus has a change for each chunk, and one bad
+	// object fails no other.
+	targetChangeCount  = 1000
+	maxChunksPerChange = 256
+	// maxBatchBytes keeps a request well below the scheduler's message limit.
+	maxBatchBytes = 1 << 20
+)
+
+// ImportOptions are the optional parts of an import.
+type ImportOptions struct {
+	ChangeOptions
+	// Atomic makes all chunks visible in one snapshot. Replace and
+	// ExpectedVersions require it, unless there is only one chunk.
+	Atomic bool
+	// OnProgress, if not nil, receives the number of chunks submitted so far.
+	OnProgress func(chunkCount int)
+}
+
+// Import registers objects that are already in the origin, and returns the changes
+// in key order. Every change is validated before the first is submitted. After an
+// error, the changes committed so far are returned, and repeating the import is
+// safe: a chunk that is identical to the current one is left alone.
+func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions) ([]*pb.Change, error) {
+	switch {
+	case len(chunks) == 0:
+		return nil, errors.New("an import needs at least one chunk")
+	case options.Atomic || len(chunks) == 1:
+		change, err := c.Submit(ctx, dataset, chunks, options.ChangeOptions)
+		if err != nil {
+			return nil, err
+		}
+		return []*pb.Change{change}, nil
+	case len(options.Replace) > 0 || len(options.ExpectedVersions) > 0:
+		return nil, errors.New("an import that replaces a range or expects versions must be atomic")
+	}
+	batches, err := buildBatches(dataset, chunks, options.ChangeOptions)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := c.submitBatches(ctx, batches, true, nil)
+	if err != nil {
+		return nil, err
+	}
+	if options.DryRun {
+		return changes, nil
+	}
+	return c.submitBatches(ctx, batches, false, options.OnProgress)
+}
+
+// buildBatches groups chunks into changes, and those into requests. The grouping
+// depends only on the set of chunks, so a rerun derives the same idempotency keys.
+func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions) ([][]*pb.ChangeRequest, error) {
+	sorted := slices.SortedFunc(slices.Values(chunks), func(a, b *pb.ChunkSpec) int { return cmp.Compare(a.Start, b.Start) })
+	for index, chunk := range sorted[1:] {
+		// Separate changes would not conflict: the later would correct the earlier.
+		if previous := sorted[index]; chunk.Start < previous.End {
+			return nil, fmt.Errorf("chunks %d:%d and %d:%d overlap", previous.Start, previous.End, chunk.Start, chunk.End)
+		}
+	}
+	var batches [][]*pb.ChangeRequest
+	batchBytes := maxBatchBytes
+	for group := range slices.Chunk(sorted, min(1+(len(sorted)-1)/targetChangeCount, maxChunksPerChange)) {
+		request := options.buildRequest(dataset, group)
+		if options.IdempotencyKey != "" {
+			request.IdempotencyKey = fmt.Sprintf("%s/%d", options.IdempotencyKey, group[0].Start)
+		}
+		size := proto.Size(request)
+		if batchBytes += size; batchBytes > maxBatchBytes {
+			batches, batchBytes = append(batches, nil), size
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], request)
+	}
+	return batches, nil
+}
+
+// submitBatches stops after the first batch that has a refused change.
+func (c *Client) submitBatches(ctx context.Context, batches [][]*pb.ChangeRequest, dryRun bool, onProgress func(int)) ([]*pb.Change, error) {
+	var changes []*pb.Change
+	chunkCount := 0
+	for _, batch := range batches {
+		response, err := callScheduler(ctx, c, schedulerService.SubmitChanges, &pb.SubmitChangesRequest{Changes: batch, DryRun: dryRun})
+		if err != nil {
+			return changes, err
+		}
+		if len(response.Results) != len(batch) {
+			return changes, fmt.Errorf("the scheduler answered %d changes with %d results", len(batch), len(response.Results))
+		}
+		for index, result := range response.Results {
+			additions := batch[index].Add
+			if result.Error == "" {
+				changes = append(changes, result.Change)
+				chunkCount += len(additions)
+			} else if err == nil {
+				err = fmt.Errorf("keys %d:%d: %s", additions[0].Start, additions[len(additions)-1].End, result.Error)
+			}
+		}
+		if err != nil {
+			return changes, err
+		}
+		if onProgress != nil {
+			onProgress(chunkCount)
+		}
+	}
+	return changes, nil
+}

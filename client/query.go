@@ -1,0 +1,167 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const maxProblemBytes = 64 << 10
+
+// ErrIncomplete means that an answer broke off. The rows read so far are a prefix
+// of the answer, and the last of them may be cut short.
+var ErrIncomplete = errors.New("incomplete answer")
+
+// Query selects the rows of a dataset with keys in [From, To).
+type Query struct {
+	Dataset  string
+	From, To int64
+	// AllowGaps accepts a range that visible chunks do not fully cover.
+	AllowGaps bool
+	// MinSnapshot raises the client's own lower bound on the snapshot number.
+	MinSnapshot uint64
+}
+
+// QueryError is a gateway's refusal, an RFC 9457 problem document.
+type QueryError struct {
+	Status int `json:"status"`
+	// Code is stable, and meant for programs.
+	Code   string `json:"code"`
+	Detail string `json:"detail"`
+}
+
+func (e *QueryError) Error() string { return e.Detail }
+
+// Answer streams JSON Lines from one snapshot. Read returns io.EOF only after the
+// complete answer, and otherwise an error that matches ErrIncomplete.
+type Answer struct {
+	Snapshot uint64
+	// Stale means that the gateway has been out of contact for the grace window.
+	Stale bool
+
+	body   io.ReadCloser
+	cancel context.CancelFunc
+}
+
+func (a *Answer) Read(buffer []byte) (int, error) {
+	length, err := a.body.Read(buffer)
+	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped EOF is a broken connection, not the end of the answer.
+		err = fmt.Errorf("%w: %s", ErrIncomplete, err.Error())
+	}
+	return length, err
+}
+
+// Close abandons the rest of the answer.
+func (a *Answer) Close() error {
+	defer a.cancel()
+	return a.body.Close()
+}
+
+// QueryRows starts a query, failing over between gateways until one answers. The
+// caller closes the answer.
+func (c *Client) QueryRows(ctx context.Context, query Query) (answer *Answer, err error) {
+	err = c.retryGateway(ctx, func(gateway string, timeout time.Duration) (err error) {
+		answer, err = c.requestRows(ctx, gateway, query, timeout)
+		return err
+	})
+	return answer, err
+}
+
+// ReadRows returns a whole answer and its snapshot number. Unlike QueryRows, it
+// also starts again on another gateway when an answer breaks off.
+func (c *Client) ReadRows(ctx context.Context, query Query) (rows []byte, snapshot uint64, err error) {
+	err = c.retryGateway(ctx, func(gateway string, timeout time.Duration) error {
+		answer, err := c.requestRows(ctx, gateway, query, timeout)
+		if err != nil {
+			return err
+		}
+		defer answer.Close()
+		body, err := io.ReadAll(answer)
+		if err != nil {
+			return transientError{error: err}
+		}
+		rows, snapshot = body, answer.Snapshot
+		return nil
+	})
+	return rows, snapshot, err
+}
+
+func (c *Client) retryGateway(ctx context.Context, attempt func(gateway string, timeout time.Duration) error) error {
+	if len(c.config.Gateways) == 0 {
+		return errors.New("the client configuration names no gateway")
+	}
+	return c.retry(ctx, c.config.Gateways, &c.gatewayIndex, func(index int, timeout time.Duration) error {
+		return attempt(c.config.Gateways[index], timeout)
+	})
+}
+
+// requestRows applies timeout to the response header only.
+func (c *Client) requestRows(ctx context.Context, gateway string, query Query, timeout time.Duration) (answer *Answer, err error) {
+	query.MinSnapshot = max(query.MinSnapshot, c.minSnapshot.Load())
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		if err != nil {
+			cancel()
+		}
+	}()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, query.buildURL(gateway), nil)
+	if err != nil {
+		return nil, err
+	}
+	headerTimer := time.AfterFunc(timeout, cancel)
+	defer headerTimer.Stop()
+	response, err := c.gatewayHTTP.Do(request)
+	if err == nil && response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, readProblem(response)
+	}
+	// Cancelling the context releases the body on the error paths below.
+	if !headerTimer.Stop() {
+		return nil, transientError{error: fmt.Errorf("no answer within %s", timeout), timedOut: true}
+	}
+	if err != nil {
+		return nil, transientError{error: err}
+	}
+	header := response.Header.Get("Chunksched-Snapshot")
+	snapshot, err := strconv.ParseUint(header, 10, 64)
+	if err != nil || snapshot < query.MinSnapshot {
+		return nil, transientError{error: fmt.Errorf("header Chunksched-Snapshot is %q: expected at least %d", header, query.MinSnapshot)}
+	}
+	c.observeSnapshot(snapshot)
+	return &Answer{Snapshot: snapshot, Stale: response.Header.Get("Chunksched-Stale") == "true", body: response.Body, cancel: cancel}, nil
+}
+
+func (q Query) buildURL(gateway string) string {
+	parameters := url.Values{"from": {strconv.FormatInt(q.From, 10)}, "to": {strconv.FormatInt(q.To, 10)}}
+	if q.AllowGaps {
+		parameters.Set("allow_gaps", "true")
+	}
+	if q.MinSnapshot > 0 {
+		parameters.Set("min_snapshot", strconv.FormatUint(q.MinSnapshot, 10))
+	}
+	return strings.TrimRight(gateway, "/") + "/v1/datasets/" + url.PathEscape(q.Dataset) + "/rows?" + parameters.Encode()
+}
+
+func readProblem(response *http.Response) error {
+	problem := &QueryError{}
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem); err != nil || problem.Detail == "" {
+		problem.Detail = "the gateway answered " + response.Status
+	}
+	problem.Status = response.StatusCode
+	if isTransientStatus(response.StatusCode) {
+		return transientError{error: problem}
+	}
+	return problem
+}
+
+func isTransientStatus(status int) bool {
+	return status == http.StatusTooManyRequests || status == http.StatusRequestTimeout ||
+		status >= http.StatusInternalServerError && status != http.StatusNotImplemented
+}

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+const (
+	initialBackoff = 20 * time.Millisecond
+	maxBackoff     = 250 * time.Millisecond
+)
+
+// ErrUnavailable means that every attempt failed for a transient reason. A change
+// may have been committed all the same: submit it again with the same idempotency key.
+var ErrUnavailable = errors.New("cluster unavailable")
+
+// RefusalError is a scheduler's final answer to a request. Nothing was changed.
+type RefusalError struct {
+	Code    connect.Code
+	Message string
+}
+
+func (e *RefusalError) Error() string { return e.Message }
+
+// transientError marks a failure that another attempt may not have.
+type transientError struct {
+	error
+	timedOut bool
+}
+
+// retry calls attempt on the nodes in turn, from the preferred one, until it
+// returns anything but a transientError. Every node gets at least one attempt.
+func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.Int64, attempt func(index int, timeout time.Duration) error) error {
+	started := time.Now()
+	timeout, backoff := c.config.AttemptTimeout, initialBackoff
+	first := int(preferred.Load())
+	for count := 1; ; count++ {
+		index := (first + count - 1) % len(nodes)
+		err := attempt(index, timeout)
+		failure, isTransient := errors.AsType[transientError](err)
+		if !isTransient {
+			preferred.Store(int64(index))
+			return err
+		}
+		if failure.timedOut {
+			timeout *= 2
+		}
+		if count%len(nodes) == 0 {
+			sleep(ctx, backoff/2+rand.N(backoff/2))
+			backoff = min(2*backoff, maxBackoff)
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("%w (last attempt, on %s: %w)", ctx.Err(), nodes[index], failure.error)
+		}
+		if count >= len(nodes) && time.Since(started) >= c.config.RetryTimeout {
+			return fmt.Errorf("%w for %s; last attempt, on %s: %w",
+				ErrUnavailable, time.Since(started).Round(100*time.Millisecond), nodes[index], failure.error)
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+type schedulerService = chunkschedv1connect.SchedulerServiceClient
+
+// retryScheduler is retry over the schedulers, for an attempt that returns Connect errors.
+func (c *Client) retryScheduler(ctx context.Context, attempt func(scheduler schedulerService, timeout time.Duration) error) error {
+	if len(c.schedulers) == 0 {
+		return errors.New("the client configuration names no scheduler")
+	}
+	c.renewCertificate(ctx)
+	return c.retry(ctx, c.config.Schedulers, &c.schedulerIndex, func(index int, timeout time.Duration) error {
+		return classifyError(attempt(c.schedulers[index], timeout))
+	})
+}
+
+// renewCertificate ignores a failure: the certificate is still valid, and a later
+// call tries again.
+func (c *Client) renewCertificate(ctx context.Context) {
+	if credentials := c.config.credentials; credentials != nil && credentials.IsRenewalDue() {
+		c.renewal.Do(func() {
+			ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
+			defer cancel()
+			_ = credentials.Renew(ctx)
+		})
+	}
+}
+
+// callScheduler makes a unary call that is safe to repeat.
+func callScheduler[Request, Response any](ctx context.Context, c *Client,
+	method func(schedulerService, context.Context, *Request) (*Response, error), request *Request,
+) (response *Response, err error) {
+	err = c.retryScheduler(ctx, func(scheduler schedulerService, timeout time.Duration) (err error) {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		response, err = method(scheduler, attemptContext, request)
+		return err
+	})
+	return response, err
+}
+
+// classifyError turns a Connect error into a transientError or a RefusalError.
+func classifyError(err error) error {
+	connectError, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return err
+	}
+	if errors.Is(err, pki.ErrOtherCluster) {
+		return &RefusalError{Code: connect.CodeUnauthenticated, Message: connectError.Message()}
+	}
+	switch code := connectError.Code(); code {
+	case connect.CodeDeadlineExceeded:
+		return transientError{error: errors.New("no answer before the timeout"), timedOut: true}
+	case connect.CodeUnavailable, connect.CodeCanceled, connect.CodeUnknown, connect.CodeInternal:
+		return transientError{error: err}
+	default:
+		// The transport reports a truncated response under other codes, too.
+		if !connectError.IsRemote() && code == connect.CodeInvalidArgument {
+			return transientError{error: err}
+		}
+		return &RefusalError{Code: code, Message: connectError.Message()}
+	}
+}

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/internal/units"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func newChunkCommand() *cobra.Command {
+	return newParentCommand("chunk", "Publish, correct, delete and inspect chunks",
+		newChunkPutCommand(), newChunkImportCommand(), newChunkDeleteCommand(), newChunkListCommand(), newChunkExplainCommand())
+}
+
+func newChunkListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list DATASET",
+		Short:   "List the visible chunks of a dataset",
+		Example: "  chunksched chunk list blocks --from 0 --to 5000",
+		Args:    requireArguments("DATASET"),
+	}
+	keys := &pb.KeyRange{Start: math.MinInt64, End: math.MaxInt64}
+	addKeyFlags(command, &keys.Start, &keys.End)
+	return bindClientCommand(command, func(call invocation) error {
+		if err := checkKeyFlags(keys.Start, keys.End); err != nil {
+			return err
+		}
+		var chunks []*pb.ChunkInfo
+		for chunk, err := range call.client.ListChunks(call.Context(), call.arguments[0], keys) {
+			if err != nil {
+				return err
+			}
+			chunks = append(chunks, chunk)
+		}
+		if call.asJSON { // Converting a long listing is too costly to do for nothing.
+			return writeJSON(call.OutOrStdout(), map[string]any{"chunks": convertMessages(chunks)})
+		}
+		output := newTable(call.OutOrStdout())
+		output.addRow("RANGE", "VERSION", "SIZE", "LISTED ON")
+		for _, chunk := range chunks {
+			var workers []string
+			for _, replica := range chunk.Replicas {
+				if replica.State == pb.ReplicaState_REPLICA_STATE_LISTED {
+					workers = append(workers, replica.Worker)
+				}
+			}
+			output.addRow(formatRange(chunk.Chunk), chunk.Version, units.FormatSize(chunk.Chunk.GetSize()), strings.Join(workers, ","))
+		}
+		return output.flush()
+	})
+}
+
+func addKeyFlags(command *cobra.Command, from, to *int64) {
+	addParsedFlag(command.Flags(), from, parseKey, "from", "", "first `KEY`")
+	addParsedFlag(command.Flags(), to, parseKey, "to", "", "`KEY` after the last one")
+}
+
+func checkKeyFlags(from, to int64) error {
+	if from >= to {
+		return fmt.Errorf("invalid range: --from %d must be below --to %d, which is exclusive", from, to)
+	}
+	return nil
+}
+
+func newChunkExplainCommand() *cobra.Command {
+	return bindClientCommand(&cobra.Command{
+		Use:   "explain DATASET KEY",
+		Short: "Show the versions and replicas that cover a key, and what each is waiting for",
+		Example: `  chunksched chunk explain blocks 7500
+  chunksched chunk explain blocks -- -20`,
+		Args: requireArguments("DATASET", "KEY"),
+	}, func(call invocation) error {
+		key, err := parseKey(call.arguments[1])
+		if err != nil {
+			return err
+		}
+		explanation, err := call.client.ExplainChunk(call.Context(), call.arguments[0], key)
+		if err != nil {
+			return err
+		}
+		return call.print(convertMessage(explanation), func(output table) {
+			output.addLine("key %d of %s has %s in snapshot %d", key, call.arguments[0], formatCount(len(explanation.Versions), "version"), explanation.Snapshot)
+			for _, version := range explanation.Versions {
+				writeVersion(output, version)
+			}
+		})
+	})
+}
+
+func writeVersion(output table, version *pb.ChunkInfo) {
+	output.addLine("")
+	output.addLine("version %d is %s: range %s, %s, target of %s", version.Version, version.Phase,
+		formatRange(version.Chunk), units.FormatSize(version.Chunk.GetSize()), formatCount(int(version.TargetReplicas), "replica"))
+	output.addLine("  url %s", version.Chunk.GetUrl())
+	if version.Change != 0 {
+		output.addLine("  added by change %d", version.Change)
+	}
+	if version.WaitingReason != "" {
+		output.addLine("  waiting: %s", version.WaitingReason)
+	}
+	if len(version.Replicas) > 0 {
+		output.addRow("  WORKER", "OPERATOR", "LIVENESS", "STATE", "REASON", "SINCE", "WAITING")
+	}
+	for _, replica := range version.Replicas {
+		output.addRow("  "+replica.Worker, replica.Operator, formatEnum(replica.Liveness), formatEnum(replica.State),
+			formatEnum(replica.Reason), replica.Since, replica.WaitingReason)
+	}
+}

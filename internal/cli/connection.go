@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/client"
+)
+
+const configFlag = "config"
+
+// invocation is one run of a client command.
+type invocation struct {
+	*cobra.Command
+	client    *client.Client
+	arguments []string
+	asJSON    bool
+}
+
+// print writes value with --json, and otherwise what writeText adds to a table.
+func (i invocation) print(value any, writeText func(output table)) error {
+	return printResult(i.OutOrStdout(), i.asJSON, value, writeText)
+}
+
+func printResult(output io.Writer, asJSON bool, value any, writeText func(output table)) error {
+	if asJSON {
+		return writeJSON(output, value)
+	}
+	text := newTable(output)
+	writeText(text)
+	return text.flush()
+}
+
+// bindClientCommand adds --config and --json to command, and makes it call run
+// with a client of the selected cluster.
+func bindClientCommand(command *cobra.Command, run func(call invocation) error) *cobra.Command {
+	addConfigFlag(command)
+	asJSON := addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		config, err := loadClientConfig(command)
+		if err != nil {
+			return err
+		}
+		connected, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		defer connected.Close()
+		return run(invocation{Command: command, client: connected, arguments: arguments, asJSON: *asJSON})
+	}
+	return command
+}
+
+func addConfigFlag(command *cobra.Command) {
+	command.Flags().String(configFlag, "", "client configuration `FILE` (default: that of the running dev cluster)")
+}
+
+func loadClientConfig(command *cobra.Command) (config client.Config, err error) {
+	path, _ := command.Flags().GetString(configFlag)
+	if path == "" {
+		if path, err = findDevCluster(); err != nil {
+			return client.Config{}, err
+		}
+	}
+	return client.LoadConfig(path)
+}
+
+// markRequired makes a command refuse to run unless each flag has a value from some source.
+func markRequired(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/rows"
+)
+
+const rowBufferSize = 64 << 10
+
+func newQueryCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "query DATASET --from A --to B",
+		Short: "Print the rows with keys in [A, B)",
+		Long: `Print the rows with keys in [A, B) as JSON Lines, from one snapshot. The exit status
+is 0 only if the answer is complete. With --json, print one object with the fields
+snapshot, stale and rows.`,
+		Example: `  chunksched query blocks --from 7000 --to 7010
+  chunksched query blocks --from 0 --to 100 --gateway https://gateway.example.org`,
+		Args: requireArguments("DATASET"),
+	}
+	var query client.Query
+	addConfigFlag(command)
+	asJSON := addJSONFlag(command)
+	addKeyFlags(command, &query.From, &query.To)
+	command.Flags().BoolVar(&query.AllowGaps, "allow-gaps", false, "accept a range that chunks do not fully cover")
+	addParsedFlag(command.Flags(), &query.MinSnapshot, parseID, "min-snapshot", "", "read snapshot `N` or a newer one")
+	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL`, instead of those of the configuration; repeatable")
+	markRequired(command, "from", "to")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		query.Dataset = arguments[0]
+		if err := checkKeyFlags(query.From, query.To); err != nil {
+			return err
+		}
+		gatewayClient, err := newGatewayClient(command, *gateways)
+		if err != nil {
+			return err
+		}
+		defer gatewayClient.Close()
+		answer, err := gatewayClient.QueryRows(command.Context(), query)
+		if err != nil {
+			return err
+		}
+		defer answer.Close()
+		if answer.Stale {
+			command.PrintErrf("warning: the gateway is out of contact with the schedulers, and snapshot %d may be out of date\n", answer.Snapshot)
+		}
+		return writeAnswer(command.OutOrStdout(), answer, *asJSON)
+	}
+	return command
+}
+
+// newGatewayClient needs no configuration file if gateways are given.
+func newGatewayClient(command *cobra.Command, gateways []string) (*client.Client, error) {
+	if len(gateways) > 0 {
+		return client.New(client.Config{Gateways: gateways})
+	}
+	config, err := loadClientConfig(command)
+	if err != nil {
+		return nil, err
+	}
+	if len(config.Gateways) == 0 {
+		return nil, errors.New("the client configuration has no gateways: add their URLs to it, or pass --gateway URL")
+	}
+	return client.New(config)
+}
+
+// writeAnswer writes whole rows only. After an error, it leaves the JSON object
+// unterminated, so that no parser takes it for a complete answer.
+func writeAnswer(destination io.Writer, answer *client.Answer, asJSON bool) error {
+	output := bufio.NewWriterSize(destination, rowBufferSize)
+	if asJSON {
+		fmt.Fprintf(output, `{"snapshot": %d, "stale": %t, "rows": [`, answer.Snapshot, answer.Stale)
+	}
+	scanner := bufio.NewScanner(answer)
+	scanner.Buffer(make([]byte, rowBufferSize), rows.MaxLineSize+rowBufferSize)
+	scanner.Split(splitWholeLines)
+	for separator := "\n"; scanner.Scan(); separator = ",\n" {
+		row := scanner.Bytes()
+		if asJSON {
+			_, _ = output.WriteString(separator) // The next Write repeats the error.
+			row = row[:len(row)-1]
+		}
+		if _, err := output.Write(row); err != nil {
+			return err
+		}
+	}
+	if asJSON && scanner.Err() == nil {
+		fmt.Fprintln(output, "\n]}")
+	}
+	return errors.Join(scanner.Err(), output.Flush())
+}
+
+// splitWholeLines is a bufio.SplitFunc whose tokens include their line feed.
+func splitWholeLines(data []byte, atEOF bool) (advance int, token []byte, err error) {
+	if index := bytes.IndexByte(data, '\n'); index >= 0 {
+		return index + 1, data[:index+1], nil
+	}
+	if atEOF && len(data) > 0 {
+		return 0, nil, fmt.Errorf("%w: the last row is cut short", client.ErrIncomplete)
+	}
+	return 0, nil, nil
+}

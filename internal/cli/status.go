@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/internal/units"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func newStatusCommand() *cobra.Command {
+	return bindClientCommand(&cobra.Command{
+		Use:     "status",
+		Short:   "Summarize the cluster, and say which schedulers are safe to restart",
+		Example: "  chunksched status --json",
+		Args:    requireArguments(),
+	}, func(call invocation) error {
+		status, err := call.client.GetStatus(call.Context())
+		if err != nil {
+			return err
+		}
+		return call.print(convertMessage(status), func(output table) { writeStatus(output, status) })
+	})
+}
+
+func writeStatus(output table, status *pb.GetStatusResponse) {
+	addField := func(name, format string, arguments ...any) { output.addRow(name, fmt.Sprintf(format, arguments...)) }
+	paused := "nothing"
+	if len(status.Paused) > 0 {
+		paused = strings.Join(status.Paused, ", ")
+	}
+	addField("cluster", "%s", status.ClusterId)
+	addField("leader", "%s", status.Leader)
+	addField("snapshot", "%d", status.Snapshot)
+	addField("watermark", "%d, %s behind", status.Watermark, formatSeconds(status.WatermarkAgeSeconds))
+	addField("workers", "%d alive, %d suspect, %d dead; %d lagging, %d draining",
+		status.AliveWorkers, status.SuspectWorkers, status.DeadWorkers, status.LaggingWorkers, status.DrainingWorkers)
+	addField("gateways", "%d; %d lagging", status.Gateways, status.LaggingGateways)
+	addField("chunks", "%d visible; %d below their floor, %d unavailable", status.VisibleChunks, status.ChunksBelowFloor, status.UnavailableChunks)
+	if status.PendingChanges > 0 {
+		addField("changes", "%d pending, the oldest for %s", status.PendingChanges, formatSeconds(status.OldestChangeSeconds))
+	} else {
+		addField("changes", "0 pending")
+	}
+	addField("disk", "%s of %s used; %s listed, %s retired", units.FormatSize(status.UsedBytes), units.FormatSize(status.CapacityBytes),
+		units.FormatSize(status.ListedBytes), units.FormatSize(status.RetiredBytes))
+	addField("downloads", "%d", status.Downloads)
+	addField("paused", "%s", paused)
+	if status.MassFailure {
+		addField("warning", "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")
+	}
+	if status.Restoring {
+		addField("warning", "a restore is waiting for the workers' inventories")
+	}
+	output.addLine("")
+	writeSchedulers(output, status.Schedulers)
+}
+
+func writeSchedulers(output table, schedulers []*pb.SchedulerInfo) {
+	output.addRow("SCHEDULER", "ADDRESS", "STATE", "SAFE TO RESTART")
+	for _, scheduler := range schedulers {
+		output.addRow(scheduler.Name, scheduler.Address, scheduler.State, formatBoolean(scheduler.SafeToRestart))
+	}
+}
+
+func formatSeconds(seconds float64) string {
+	return time.Duration(seconds * float64(time.Second)).Round(100 * time.Millisecond).String()
+}
+
+func formatBoolean(value bool) string {
+	if value {
+		return "yes"
+	}
+	return "no"
+}

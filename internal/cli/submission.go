@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/client"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// waitFlags are the flags of every command that can wait for a change.
+type waitFlags struct {
+	wait    bool
+	timeout time.Duration
+}
+
+func (f *waitFlags) bind(command *cobra.Command) {
+	command.Flags().BoolVar(&f.wait, "wait", false, "return once the gateways serve the change, and print its snapshot number")
+	command.Flags().DurationVar(&f.timeout, "timeout", 0, "fail after this `DURATION`, such as 10m; a submitted change continues (default: no limit)")
+}
+
+// changeProducer returns the changes that a command is about.
+type changeProducer func(ctx context.Context, progress *progressLine) ([]*pb.Change, error)
+
+// produceChanges calls produce and waits as the flags say, all within the timeout.
+func (f *waitFlags) produceChanges(call invocation, produce changeProducer) ([]*pb.Change, error) {
+	ctx := call.Context()
+	if f.timeout < 0 {
+		return nil, fmt.Errorf("--timeout %s is negative", f.timeout)
+	} else if f.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+	}
+	progress := newProgressLine(call.ErrOrStderr())
+	defer progress.erase()
+	changes, err := produce(ctx, progress)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("timed out after %s: %w", f.timeout, err)
+	}
+	if err != nil || !f.wait {
+		return changes, err
+	}
+	for index, change := range changes {
+		var position string
+		if len(changes) > 1 {
+			position = fmt.Sprintf("%d of %d changes served; ", index, len(changes))
+		}
+		changes[index], err = call.client.Wait(ctx, change.Id, func(current *pb.Change) {
+			progress.update("%swaiting for change %d: %s", position, current.Id, client.DescribeProgress(current))
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s%w", position, err)
+		}
+	}
+	return changes, nil
+}
+
+// submitFlags are the flags of every command that submits a change.
+type submitFlags struct {
+	waitFlags
+	options          client.ChangeOptions
+	expectedVersions []string
+	replacedRanges   []string
+}
+
+func (f *submitFlags) bind(command *cobra.Command) {
+	f.waitFlags.bind(command)
+	flags := command.Flags()
+	flags.StringVar(&f.options.IdempotencyKey, "idempotency-key", "", "a repeated submission with this `KEY` returns the first change")
+	flags.StringSliceVar(&f.expectedVersions, "expect", nil, "refuse the change unless it removes exactly this `VERSION`; repeatable; 0 for none")
+	flags.BoolVar(&f.options.DryRun, "dry-run", false, "validate and describe the change without submitting it")
+}
+
+// bindWithAdditions also binds the flags that only a change with additions has.
+func (f *submitFlags) bindWithAdditions(command *cobra.Command) {
+	f.bind(command)
+	command.Flags().StringSliceVar(&f.replacedRanges, "replace", nil, "also remove every chunk inside `START:END`; repeatable")
+	addParsedFlag(command.Flags(), &f.options.Priority, parsePriority, "priority", "normal", "`PRIORITY`: normal, or bulk for a backfill that yields to other changes")
+}
+
+func parsePriority(text string) (pb.ChangePriority, error) {
+	switch strings.ToLower(text) {
+	case "normal":
+		return pb.ChangePriority_CHANGE_PRIORITY_UNSPECIFIED, nil
+	case "bulk":
+		return pb.ChangePriority_CHANGE_PRIORITY_BULK, nil
+	}
+	return 0, errors.New("expected normal or bulk")
+}
+
+// submitChanges completes f.options, and then acts like produceChanges.
+func (f *submitFlags) submitChanges(call invocation, submit changeProducer) (changes []*pb.Change, err error) {
+	if f.options.ExpectedVersions, err = parseEach(f.expectedVersions, parseID); err != nil {
+		return nil, fmt.Errorf("--expect: %w", err)
+	}
+	if f.options.Replace, err = parseEach(f.replacedRanges, parseRange); err != nil {
+		return nil, fmt.Errorf("--replace: %w", err)
+	}
+	f.wait = f.wait && !f.options.DryRun
+	return f.produceChanges(call, submit)
+}
+
+// submitOneChange is submitChanges for a single change, which it prints.
+func (f *submitFlags) submitOneChange(call invocation, submit func(context.Context, *progressLine) (*pb.Change, error)) error {
+	changes, err := f.submitChanges(call, func(ctx context.Context, progress *progressLine) ([]*pb.Change, error) {
+		change, err := submit(ctx, progress)
+		return []*pb.Change{change}, err
+	})
+	if err != nil {
+		return err
+	}
+	return printChange(call, changes[0])
+}

@@ -1,0 +1,119 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strconv"
+)
+
+const (
+	loopbackHost = "127.0.0.1"
+
+	// Ports are reserved in aligned blocks. The first port of a block is its lock:
+	// the owner listens on it, so the kernel arbitrates between the clusters of a
+	// machine and releases the block when the owner dies.
+	blockSize = 64
+	// The range ends below the default ephemeral range of every supported system.
+	firstBlock = 10240 / blockSize
+	blockCount = 29952/blockSize - firstBlock
+)
+
+// portAllocator hands out loopback ports that no other cluster takes while their
+// node is down, and that the kernel does not use for outgoing connections.
+type portAllocator struct {
+	locks map[int]net.Listener // by block number
+	used  map[int]bool         // by port
+	// candidates are the unexamined ports of the locked blocks.
+	candidates []int
+}
+
+func newPortAllocator() *portAllocator {
+	return &portAllocator{locks: map[int]net.Listener{}, used: map[int]bool{}}
+}
+
+// reclaim reserves an address of an earlier run, and reports whether it was free.
+func (a *portAllocator) reclaim(address string) bool {
+	_, portText, _ := net.SplitHostPort(address)
+	port, err := strconv.Atoi(portText)
+	return err == nil && a.lockBlock(port/blockSize) && a.take(port)
+}
+
+// allocate reserves a free address.
+func (a *portAllocator) allocate() (string, error) {
+	for {
+		if len(a.candidates) == 0 && !a.lockFreeBlock() {
+			return "", errors.New("no free loopback port from 10240 to 29951")
+		}
+		port := a.candidates[0]
+		a.candidates = a.candidates[1:]
+		if a.take(port) {
+			return formatAddress(port), nil
+		}
+	}
+}
+
+func (a *portAllocator) take(port int) bool {
+	if a.used[port] {
+		return false
+	}
+	listener, err := net.Listen("tcp", formatAddress(port))
+	if err != nil {
+		return false
+	}
+	a.used[port] = true
+	return listener.Close() == nil
+}
+
+// lockFreeBlock starts at a random block, so that a stopped cluster is likely to
+// find its ports free again. It takes a block inside the ephemeral range only if
+// the system is configured to leave no other.
+func (a *portAllocator) lockFreeBlock() bool {
+	low, high := readEphemeralRange()
+	offset := rand.IntN(blockCount)
+	for _, allowEphemeral := range []bool{false, true} {
+		for index := range blockCount {
+			block := firstBlock + (offset+index)%blockCount
+			isEphemeral := (block+1)*blockSize > low && block*blockSize <= high
+			if a.locks[block] == nil && (allowEphemeral || !isEphemeral) && a.lockBlock(block) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (a *portAllocator) lockBlock(block int) bool {
+	if a.locks[block] != nil {
+		return true
+	}
+	lock, err := net.Listen("tcp", formatAddress(block*blockSize))
+	if err != nil {
+		return false
+	}
+	a.locks[block] = lock
+	for index := 1; index < blockSize; index++ {
+		a.candidates = append(a.candidates, block*blockSize+index)
+	}
+	return true
+}
+
+func (a *portAllocator) release() {
+	for _, lock := range a.locks {
+		_ = lock.Close()
+	}
+	*a = *newPortAllocator()
+}
+
+// readEphemeralRange returns the ports of outgoing connections, inclusive.
+func readEphemeralRange() (low, high int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(text), &low, &high); err != nil {
+		return 32768, 65535
+	}
+	return low, high
+}
+
+func formatAddress(port int) string { return net.JoinHostPort(loopbackHost, strconv.Itoa(port)) }

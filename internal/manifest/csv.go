@@ -1,0 +1,120 @@
+package manifest
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+// layout describes the records of a CSV manifest.
+type layout struct {
+	separator rune
+	// columns holds the field index of each column, or -1 for an ignored one.
+	columns []int
+}
+
+func newCSVReader(text string, separator rune) *csv.Reader {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
+	// With tabs, the reader would trim the separator after an empty cell.
+	reader.TrimLeadingSpace = separator != '\t'
+	return reader
+}
+
+// detectLayout recognizes a header, or a first record with the required fields in
+// their documented order. It returns an error for a line that resembles a header,
+// and neither result for any other line.
+func detectLayout(line string) (*layout, error) {
+	var headerError error
+	for _, separator := range ",;\t|" {
+		cells, err := newCSVReader(line, separator).Read()
+		if err != nil {
+			continue
+		}
+		columns := findColumns(cells)
+		var missing []string
+		for field, name := range fieldNames[:formatField] {
+			if !slices.Contains(columns, field) {
+				missing = append(missing, name)
+			}
+		}
+		switch {
+		case len(missing) == 0:
+			return &layout{separator, columns}, nil
+		case len(missing) <= formatField-2:
+			headerError = fmt.Errorf("the header has no column %s: expected %s", strings.Join(missing, ", "), requiredFieldList)
+		case len(cells) == formatField && !isSkipped(strings.TrimSpace(line)):
+			headerless := &layout{separator, findColumns(fieldNames[:formatField])}
+			if _, err := headerless.parseCells(cells); err == nil {
+				return headerless, nil
+			}
+		}
+	}
+	return nil, headerError
+}
+
+func findColumns(header []string) []int {
+	columns := make([]int, len(header))
+	for index, name := range header {
+		columns[index] = findField(name)
+	}
+	return columns
+}
+
+// parseRecords parses text, whose first line has the number firstLine.
+func (l *layout) parseRecords(text string, firstLine int) ([]entry, error) {
+	for index, field := range l.columns {
+		if field >= 0 && slices.Index(l.columns, field) < index {
+			return nil, fmt.Errorf("line %d: the header has two columns named %s", firstLine, fieldNames[field])
+		}
+	}
+	reader := newCSVReader(text, l.separator)
+	var entries []entry
+	for {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return entries, nil
+		}
+		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, fmt.Errorf("line %d: %w", firstLine+parseError.StartLine-1, parseError.Err)
+		}
+		line, _ := reader.FieldPos(0)
+		line += firstLine - 1
+		parsed, err := l.parseCells(cells)
+		switch {
+		case err == nil && !l.isComment(cells):
+			parsed.line = line
+			entries = append(entries, parsed)
+		case areBlank(cells) || l.isComment(cells):
+		case slices.Equal(findColumns(cells), l.columns): // Concatenated files repeat the header.
+		default:
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+}
+
+// isComment does not mistake a value such as "#12" in an ignored first column for a comment.
+func (l *layout) isComment(cells []string) bool {
+	return strings.HasPrefix(cells[0], "#") && (l.columns[0] >= 0 || len(cells) < len(l.columns))
+}
+
+func (l *layout) parseCells(cells []string) (entry, error) {
+	if len(cells) > len(l.columns) && !areBlank(cells[len(l.columns):]) {
+		return entry{}, fmt.Errorf("found %d fields, expected %d: quote a value that contains %q", len(cells), len(l.columns), l.separator)
+	}
+	var fields record
+	for index, field := range l.columns {
+		if field >= 0 && index < len(cells) {
+			fields[field] = cells[index]
+		}
+	}
+	chunk, err := fields.parse()
+	return entry{chunk: chunk}, err
+}
+
+func areBlank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+}
