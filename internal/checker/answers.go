@@ -18,8 +18,9 @@ func (q *query) describe() string {
 
 // queryLog holds what the gateways served, and the queries that cannot be judged yet.
 type queryLog struct {
-	gateways map[string]*gatewayState
-	failures []query
+	gateways  map[string]*gatewayState
+	failures  []query
+	warmupEnd Time
 	// A gateway can serve a snapshot before the history shows it, and a version
 	// before the publisher has received the acknowledgement.
 	awaitingSnapshot []query
@@ -51,7 +52,9 @@ func (c *Checker) addAnswers(answers *Answers, now Time) error {
 }
 
 func (c *Checker) addQuery(q query) {
-	c.result.Queries.Total++
+	if q.Sent >= c.warmupEnd {
+		c.result.Queries.Total++
+	}
 	if q.Snapshot != 0 {
 		c.addServed(q.Served, q.finished)
 	}
@@ -99,9 +102,19 @@ func (c *Checker) checkAnswer(q query) {
 		}
 		next = object.End
 	}
-	if next < q.To {
+	if next < q.To && (len(q.Objects) > 0 || !c.mayHaveNoRows(&q)) {
 		c.reportWrongAnswer(ruleIncompleteAnswer, &q, fmt.Sprintf("the answer ends at key %d", next))
 	}
+}
+
+// mayHaveNoRows tells whether the range can lie between two rows of one chunk.
+func (c *Checker) mayHaveNoRows(q *query) bool {
+	chunks := c.findChunks(q.Dataset, q.From, q.To, q.Snapshot)
+	if len(chunks) != 1 || q.From <= chunks[0].Start || q.To >= chunks[0].End {
+		return false
+	}
+	object := c.objectsByVersion[chunks[0].Version]
+	return object == nil || q.To-q.From <= object.MaxKeyGap
 }
 
 func (c *Checker) isExpectedObject(object *objectState, q *query) bool {

@@ -97,8 +97,7 @@ func (c *Checker) checkChanges() {
 			continue
 		}
 		for _, object := range change.Objects {
-			object.ID = 0
-			unclaimed[object]++
+			unclaimed[Object{Start: object.Start, End: object.End, Size: object.Size}]++
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.versions)) {

@@ -93,6 +93,8 @@ func (c *Checker) Add(event Event) error {
 		c.getWorker(event.Worker.Name).Worker = *event.Worker
 	case event.Fault != nil:
 		return c.addFault(event.Fault, now)
+	case event.WarmupEnd:
+		c.warmupEnd, c.result.Queries.Total = now, 0
 	case event.End:
 		c.ended = true
 	default:

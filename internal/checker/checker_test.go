@@ -50,6 +50,7 @@ var violatingHistories = []historyCase{
 	{"first chunk missing", ruleIncompleteAnswer, func(h testHistory) { h["query1"].Query.Objects = []int64{102} }},
 	{"chunk twice", ruleIncompleteAnswer, func(h testHistory) { h["query1"].Query.Objects = []int64{101, 101, 102} }},
 	{"empty answer", ruleIncompleteAnswer, func(h testHistory) { h["query1"].Query.Objects = nil }},
+	{"empty answer within a chunk", ruleIncompleteAnswer, func(h testHistory) { h["empty"] = newQuery(8*second, 1, 1, 4) }},
 	{"replaced version", ruleWrongVersion, func(h testHistory) { h["query2"].Query.Objects = []int64{101, 102} }},
 	{"pending version", ruleWrongVersion, func(h testHistory) { h["early"] = newQuery(12*second, 1, 0, 5, 103) }},
 	{"compact answer", ruleWrongVersion, func(h testHistory) { h["answers"].Answers.Values[5] = 101 }},
@@ -68,7 +69,7 @@ var violatingHistories = []historyCase{
 		h["snap3"] = &Event{Time: 60 * second, Snapshot: &Snapshot{Number: 3, Chunks: []Chunk{newChunk(3, 0, 2, 3), newChunk(4, 0, 3, 0, "w1", "w2")}}}
 	}},
 	{"acknowledged change forgotten", ruleLostChange, func(h testHistory) {
-		h["submit3"] = &Event{Time: 60 * second, Submission: &Submission{Key: "k3", Dataset: "d", Objects: []Object{{104, 0, 10, 100}}}}
+		h["submit3"] = &Event{Time: 60 * second, Submission: &Submission{Key: "k3", Dataset: "d", Objects: []Object{{104, 0, 10, 100, 2}}}}
 		h["ack3"] = &Event{Time: 61 * second, Ack: &Ack{Key: "k3", Change: 3, FirstVersion: 4}}
 		h["outcome"] = &Event{Time: 62 * second, Outcome: &Outcome{Key: "k3", State: StateUnknown}}
 	}},
@@ -124,11 +125,13 @@ func TestEveryRuleHasAViolatingHistory(t *testing.T) {
 
 func TestValidHistoriesAreAccepted(t *testing.T) {
 	for name, mutate := range map[string]func(h testHistory){
-		"unchanged":            func(testHistory) {},
-		"late acknowledgement": func(h testHistory) { h["ack2"].Time = 40 * second },
-		"lost acknowledgement": func(h testHistory) { delete(h, "ack2") },
-		"slow observer":        func(h testHistory) { h["snap2"].Time = 45 * second },
-		"probe after W":        func(h testHistory) { h["probe"].Time, h["probe"].Probe.Result = 30*second, ProbeMissing },
+		"unchanged":                    func(testHistory) {},
+		"late acknowledgement":         func(h testHistory) { h["ack2"].Time = 40 * second },
+		"lost acknowledgement":         func(h testHistory) { delete(h, "ack2") },
+		"range between rows":           func(h testHistory) { h["empty"] = newQuery(8*second, 1, 1, 3) },
+		"scan past max_query_duration": func(h testHistory) { h.addFailure().Query.Paced = 20 * second },
+		"slow observer":                func(h testHistory) { h["snap2"].Time = 45 * second },
+		"probe after W":                func(h testHistory) { h["probe"].Time, h["probe"].Probe.Result = 30*second, ProbeMissing },
 		"stale mark": func(h testHistory) {
 			h["old"] = &Event{Time: 32 * second, Served: &Served{Gateway: "g2", Sent: 31 * second, Snapshot: 1, Stale: true}}
 		},
@@ -168,6 +171,14 @@ func TestValidHistoriesAreAccepted(t *testing.T) {
 			assert.Equal(t, history["failure"] != nil, result.Queries.Failed == 1)
 		})
 	}
+}
+
+func TestWarmupExcludesFailuresButNotWrongAnswers(t *testing.T) {
+	history := newValidHistory()
+	history.addFailure()
+	history["query1"].Query.Objects = nil
+	history["warmup"], history["measured"] = &Event{Time: 26 * second, WarmupEnd: true}, newQuery(27*second, 2, 0, 5, 103)
+	assert.Equal(t, QueryCounts{Total: 1, Wrong: 1}, history.check(t).Queries)
 }
 
 func TestPromisesWithoutObservationsAreNull(t *testing.T) {

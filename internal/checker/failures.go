@@ -66,6 +66,9 @@ func (c *Checker) isCopyUsable(worker string, version uint64, from, to Time) boo
 func (c *Checker) classifyFailures() {
 	counts := &c.result.Queries
 	for _, q := range c.failures {
+		if q.Sent < c.warmupEnd {
+			continue
+		}
 		counts.Failed++
 		isAvoidable, isLimited := c.inspectFailure(&q)
 		switch {
@@ -83,7 +86,7 @@ func (c *Checker) classifyFailures() {
 // each chunk had a usable listed copy, and whether for some chunk all of those
 // copies were on workers with a query capacity.
 func (c *Checker) inspectFailure(q *query) (isAvoidable, isLimited bool) {
-	if c.hasFault(q.Gateway, EffectDown, q.Sent, q.finished) {
+	if q.Paced >= c.header.MaxQueryDuration || c.hasFault(q.Gateway, EffectDown, q.Sent, q.finished) {
 		return false, false
 	}
 	number := q.Snapshot

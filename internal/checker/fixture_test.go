@@ -40,7 +40,7 @@ func newValidHistory() testHistory {
 	return testHistory{
 		"w1":       {Worker: &Worker{Name: "w1", Operator: "a", Capacity: 300, DownloadBudget: 100}},
 		"w2":       {Worker: &Worker{Name: "w2", Operator: "b", Capacity: 300, DownloadBudget: 100}},
-		"submit1":  {Time: 1, Submission: &Submission{Key: "k1", Dataset: "d", Objects: []Object{{101, 0, 10, 100}, {102, 10, 20, 100}}}},
+		"submit1":  {Time: 1, Submission: &Submission{Key: "k1", Dataset: "d", Objects: []Object{{101, 0, 10, 100, 2}, {102, 10, 20, 100, 2}}}},
 		"ack1":     {Time: 2, Ack: &Ack{Key: "k1", Change: 1, FirstVersion: 1}},
 		"ack1b":    {Time: 3, Ack: &Ack{Key: "k1", Change: 1, FirstVersion: 1}},
 		"origin1":  {Time: 1 * second, Origin: &OriginRequest{Worker: "w1", Object: 101, Bytes: 100}},
@@ -51,7 +51,7 @@ func newValidHistory() testHistory {
 		"scan1":    newScan(6*second, "w1", []uint64{1, 2}, nil),
 		"scan2":    newScan(6*second, "w2", []uint64{1, 2}, nil),
 		"query1":   newQuery(7*second, 1, 5, 15, 101, 102),
-		"submit2":  {Time: 10 * second, Submission: &Submission{Key: "k2", Dataset: "d", Objects: []Object{{103, 0, 10, 100}}}},
+		"submit2":  {Time: 10 * second, Submission: &Submission{Key: "k2", Dataset: "d", Objects: []Object{{103, 0, 10, 100, 2}}}},
 		"ack2":     {Time: 11 * second, Ack: &Ack{Key: "k2", Change: 2, FirstVersion: 3}},
 		"snap2":    {Time: 20 * second, Snapshot: &Snapshot{Number: 2, After: 19 * second, Chunks: []Chunk{newChunk(1, 0, 1, 2, "w1", "w2"), newChunk(3, 0, 2, 0, "w1", "w2")}}},
 		"scan3":    newScan(21*second, "w1", []uint64{3}, nil),

@@ -45,6 +45,8 @@ type Event struct {
 	Disk       *DiskScan      `json:"disk,omitempty"`
 	Probe      *Probe         `json:"probe,omitempty"`
 	Fault      *Fault         `json:"fault,omitempty"`
+	// WarmupEnd excludes earlier queries from every count but that of wrong answers.
+	WarmupEnd bool `json:"warmup_end,omitempty"`
 	// End is the last event. A history without it is truncated.
 	End bool `json:"end,omitempty"`
 }
@@ -67,6 +69,9 @@ type Object struct {
 	Start int64 `json:"start"`
 	End   int64 `json:"end"`
 	Size  int64 `json:"size"`
+	// MaxKeyGap is the largest number of consecutive keys without a row. The first
+	// and the last key of the range have one.
+	MaxKeyGap int64 `json:"max_key_gap"`
 }
 
 // Submission is the first attempt to submit a change.
@@ -158,6 +163,8 @@ type Query struct {
 	To      int64  `json:"to"`
 	// Version is set if the request read the URL of that version.
 	Version uint64 `json:"version,omitempty"`
+	// Paced is the time over which the client spread its reads.
+	Paced Time `json:"paced,omitempty"`
 	// Objects are the objects whose exact bytes the client received, in order.
 	Objects []int64 `json:"objects,omitempty"`
 	// Mismatch describes received bytes that belong to no object, or an
