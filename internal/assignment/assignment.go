@@ -31,10 +31,14 @@ func HashEntry(version uint64, state pb.ReplicaState, replaced bool) uint64 {
 }
 
 // GetPriority returns the rank of a download; a lower rank preempts a higher one.
-// Repairs and changes share a rank, so that neither starves the other.
+// A change preempts a repair; the planner limits how often, so neither starves.
 func GetPriority(reason pb.Reason) int {
-	if reason == pb.Reason_REASON_CHANGE {
+	switch reason {
+	case pb.Reason_REASON_CHANGE:
 		return int(pb.Reason_REASON_REPAIR)
+	case pb.Reason_REASON_REPAIR:
+		return int(pb.Reason_REASON_CHANGE)
+	default:
+		return int(reason)
 	}
-	return int(reason)
 }

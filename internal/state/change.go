@@ -1,0 +1,182 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Change atomically removes and adds versions of one dataset.
+type Change struct {
+	ID       uint64
+	Dataset  *Dataset
+	Priority pb.ChangePriority
+	State    pb.ChangeState
+	// Started means that its footprint is reserved and its additions may be assigned.
+	Started bool
+	// Adds and Removes are in key order. Their elements are never modified, and
+	// they are nil once the change has ended.
+	Adds, Removes []*Version
+	AddedBytes    int64
+	// Dependents are the later changes that wait for this one. Some may have ended.
+	Dependents []*Change
+
+	// dependencies are the earlier changes that overlap this one. Some may have ended.
+	dependencies []*Change
+}
+
+// IsPending reports whether the change has not ended.
+func (c *Change) IsPending() bool { return c.State == pb.ChangeState_CHANGE_STATE_PENDING }
+
+// IsBulk reports whether the change is a backfill.
+func (c *Change) IsBulk() bool { return c.Priority == pb.ChangePriority_CHANGE_PRIORITY_BULK }
+
+// FindPendingDependency returns a change that must become visible first, or nil.
+func (c *Change) FindPendingDependency() *Change {
+	if index := slices.IndexFunc(c.dependencies, (*Change).IsPending); index >= 0 {
+		return c.dependencies[index]
+	}
+	return nil
+}
+
+// HasUnstartedDependency reports whether a change that must become visible first has not started.
+func (c *Change) HasUnstartedDependency() bool {
+	return slices.ContainsFunc(c.dependencies, func(other *Change) bool { return other.IsPending() && !other.Started })
+}
+
+func (c *Change) toProto() *pb.Change {
+	status := &pb.Change{
+		Id: c.ID, Dataset: c.Dataset.Name, State: c.State, Priority: c.Priority,
+		AddedCount: uint32(len(c.Adds)), RemovedCount: uint32(len(c.Removes)), AddedBytes: c.AddedBytes,
+	}
+	if len(c.Adds) > 0 {
+		status.FirstVersion = c.Adds[0].ID
+	}
+	return status
+}
+
+// linkChange enters a pending change into every index but the dataset's head.
+func (s *State) linkChange(change *Change) {
+	s.pendingChanges.Set(change.ID, change)
+	for _, version := range change.Adds {
+		version.Change = change
+	}
+	for _, dependency := range change.dependencies {
+		dependency.Dependents = append(dependency.Dependents, change)
+	}
+	if !coversRanges(change.Adds, change.Removes) {
+		change.Dataset.vacating.Set(change.ID, change)
+	}
+}
+
+// endChange records the outcome, whose other fields it fills in.
+func (s *State) endChange(change *Change, outcome *pb.Change) {
+	s.touchChange(change)
+	change.State = outcome.GetState()
+	status := change.toProto()
+	status.Snapshot, status.SupersededBy, status.Error = outcome.GetSnapshot(), outcome.GetSupersededBy(), outcome.GetError()
+	s.history.recordEnd(change.Dataset, status)
+	s.pendingChanges.Delete(change.ID)
+	change.Dataset.vacating.Delete(change.ID)
+	change.Adds, change.Removes, change.dependencies = nil, nil, nil
+}
+
+func (s *State) publishChange(change *Change) {
+	number := s.transaction.number
+	for _, version := range change.Removes {
+		s.endVersion(version, Replaced)
+		version.ReplacedAt = number
+		s.replaced.Set(version.ID, version)
+		change.Dataset.accountVisible(version, -1)
+	}
+	for _, version := range change.Adds {
+		s.touchVersion(version)
+		version.Phase, version.Change, version.VisibleFrom = Visible, nil, number
+		change.Dataset.accountVisible(version, +1)
+		for _, replica := range version.Replicas {
+			if replica.State == Confirmed && replica.Worker.IsConnected() {
+				s.setReplica(version, replica.Worker, Listed)
+			}
+		}
+	}
+	s.endChange(change, &pb.Change{State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: number})
+}
+
+// abortChange ends the change without effect, and fails every change that depends on it.
+func (s *State) abortChange(root *Change, ending pb.ChangeState, message string) {
+	aborted := map[uint64]*Change{root.ID: root}
+	for queue := []*Change{root}; len(queue) > 0; queue = queue[1:] {
+		for _, dependent := range queue[0].Dependents {
+			if dependent.IsPending() && aborted[dependent.ID] == nil {
+				aborted[dependent.ID] = dependent
+				queue = append(queue, dependent)
+			}
+		}
+	}
+	// The head is rolled back newest change first.
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(aborted))) {
+		change := aborted[id]
+		for _, version := range change.Adds {
+			change.Dataset.head.Delete(version.Start)
+			s.endVersion(version, Expired)
+		}
+		for _, version := range change.Removes {
+			change.Dataset.head.Set(version.Start, version)
+		}
+		outcome := &pb.Change{State: ending, Error: message}
+		if change != root {
+			outcome.State = pb.ChangeState_CHANGE_STATE_FAILED
+			outcome.Error = fmt.Sprintf("it depends on change %d, which did not become visible: %s", root.ID, message)
+		}
+		s.endChange(change, outcome)
+	}
+}
+
+func (s *State) applyCancelChange(id uint64) error {
+	if change := s.PendingChange(id); change != nil {
+		s.abortChange(change, pb.ChangeState_CHANGE_STATE_CANCELLED, "cancelled on request")
+		return nil
+	}
+	status, err := s.GetChange(id)
+	if err == nil && status.GetState() != pb.ChangeState_CHANGE_STATE_CANCELLED {
+		return Errorf(Conflict, "change %d has already ended and cannot be cancelled", id)
+	}
+	return err
+}
+
+func compareStarts(a, b *Version) int { return cmp.Compare(a.Start, b.Start) }
+
+// FindOverlapping returns the part of versions, which are disjoint and in key
+// order, that overlaps [start, end).
+func FindOverlapping(versions []*Version, start, end int64) []*Version {
+	first, _ := slices.BinarySearchFunc(versions, start, func(version *Version, key int64) int {
+		if version.End <= key {
+			return -1
+		}
+		return 1
+	})
+	last := first
+	for last < len(versions) && versions[last].Start < end {
+		last++
+	}
+	return versions[first:last]
+}
+
+// coversRanges reports whether every key of inner lies in a range of outer.
+func coversRanges(outer, inner []*Version) bool {
+	for _, version := range inner {
+		covered := version.Start
+		for _, other := range FindOverlapping(outer, version.Start, version.End) {
+			if other.Start <= covered {
+				covered = other.End
+			}
+		}
+		if covered < version.End {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,204 @@
+package state
+
+import (
+	"bufio"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// A checkpoint or backup is a line that names the format and its version, followed
+// by a gzip stream of length-delimited pb.CheckpointRecord.
+const (
+	formatLine       = "chunksched %s %d\n"
+	formatVersion    = 1
+	checkpointFormat = "checkpoint"
+	backupFormat     = "backup"
+	// encodeBatchSize is the number of versions read for each acquisition of the lock.
+	encodeBatchSize = 512
+)
+
+// Checkpoint is a copy-on-write view of the state at one moment. It is encoded
+// while the state goes on applying commands.
+type Checkpoint struct {
+	state    *State
+	header   *pb.CheckpointHeader
+	workers  []*pb.WorkerRecord
+	versions *btree.Map[uint64, *Version]
+	// preserved holds the original of each version that has changed since.
+	preserved map[*Version]*pb.VersionRecord
+	changes   []Change
+	history   changeHistory
+	staged    *btree.Map[uint64, []*pb.ChangeRequest]
+}
+
+// BeginCheckpoint takes time in proportion to the workers and pending changes, not
+// to the catalog. Like Release, it needs the exclusive access that Apply needs.
+func (s *State) BeginCheckpoint() *Checkpoint {
+	checkpoint := &Checkpoint{
+		state: s,
+		header: &pb.CheckpointHeader{
+			ClusterId: s.clusterID, Number: s.number, Term: s.term, Watermark: s.watermark,
+			LastVersion: s.lastVersion, LastChange: s.lastChange, LastWorker: s.lastWorker, HistoryStart: s.historyStart,
+			Settings: s.settings.ToProto(), HeldRetentionNanoseconds: int64(s.heldRetention), HeldSince: s.heldSince,
+			Restoring: s.restoring, RevokedNodes: s.revoked, Gateways: s.gateways,
+		},
+		versions:  s.versions.Copy(),
+		preserved: map[*Version]*pb.VersionRecord{},
+		history:   s.history.clone(),
+		staged:    s.staged.Copy(),
+	}
+	for dataset := range s.Datasets() {
+		checkpoint.header.Datasets = append(checkpoint.header.Datasets, dataset.ToProto())
+	}
+	for worker := range s.Workers() {
+		checkpoint.workers = append(checkpoint.workers, &pb.WorkerRecord{
+			Id: worker.ID, Incarnation: worker.Incarnation, Status: worker.ToStatus(), LastRemoval: worker.LastRemoval,
+			Registration: &pb.Registration{Name: worker.Name, Operator: worker.Operator, Session: worker.Session, Spec: worker.Spec},
+		})
+	}
+	for change := range s.PendingChanges() {
+		checkpoint.changes = append(checkpoint.changes, *change)
+	}
+	s.checkpoints = append(s.checkpoints, checkpoint)
+	return checkpoint
+}
+
+// Release stops preserving the checkpoint. The caller holds the state's lock.
+func (c *Checkpoint) Release() {
+	c.state.checkpoints = slices.DeleteFunc(c.state.checkpoints, func(other *Checkpoint) bool { return other == c })
+}
+
+func (c *Checkpoint) preserveVersion(version *Version) {
+	if c.preserved[version] == nil {
+		c.preserved[version] = version.toRecord()
+	}
+}
+
+// Encode writes the whole state for Decode. The caller does not hold lock, which
+// excludes Apply; Encode takes it briefly, many times.
+func (c *Checkpoint) Encode(writer io.Writer, lock sync.Locker) error {
+	return c.encode(writer, lock, checkpointFormat)
+}
+
+// EncodeBackup is like Encode, but writes no replica records, for DecodeBackup.
+func (c *Checkpoint) EncodeBackup(writer io.Writer, lock sync.Locker) error {
+	return c.encode(writer, lock, backupFormat)
+}
+
+func (c *Checkpoint) encode(writer io.Writer, lock sync.Locker, format string) error {
+	if _, err := fmt.Fprintf(writer, formatLine, format, formatVersion); err != nil {
+		return err
+	}
+	compressor, err := gzip.NewWriterLevel(writer, gzip.BestSpeed)
+	if err != nil {
+		return err
+	}
+	buffer := bufio.NewWriterSize(compressor, 1<<16)
+	for record := range c.iterateRecords(lock, format == backupFormat) {
+		if _, err := protodelim.MarshalTo(buffer, record); err != nil {
+			return err
+		}
+	}
+	if err := buffer.Flush(); err != nil {
+		return err
+	}
+	return compressor.Close()
+}
+
+func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*pb.CheckpointRecord] {
+	return func(yield func(*pb.CheckpointRecord) bool) {
+		active := true
+		emit := func(record *pb.CheckpointRecord) bool {
+			active = active && yield(record)
+			return active
+		}
+		emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Header{Header: c.header}})
+		for _, worker := range c.workers {
+			emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Worker{Worker: worker}})
+		}
+		for batch := c.readVersions(lock, 0); active && len(batch) > 0; batch = c.readVersions(lock, batch[len(batch)-1].GetId()+1) {
+			for _, version := range batch {
+				if isBackup {
+					if Phase(version.GetPhase()) > Visible {
+						continue
+					}
+					version.Replicas = nil
+				}
+				emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Version{Version: version}})
+			}
+		}
+		for i := range c.changes {
+			emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_PendingChange{PendingChange: c.changes[i].toRecord()}})
+		}
+		c.history.recent.Scan(func(_ uint64, status *pb.Change) bool {
+			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_RecentChange{RecentChange: status}})
+		})
+		c.history.outcomes.Scan(func(id uint64, ending outcome) bool {
+			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Outcome{Outcome: ending.toProto(id)}})
+		})
+		c.history.receipts.Scan(func(entry receipt) bool {
+			record := &pb.ReceiptRecord{KeyHigh: entry.keyHigh, KeyLow: entry.keyLow, RequestHash: entry.requestHash, Change: entry.change}
+			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Receipt{Receipt: record}})
+		})
+		c.staged.Scan(func(id uint64, parts []*pb.ChangeRequest) bool {
+			for _, part := range parts {
+				emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Staged{Staged: &pb.StageChunks{StagingId: id, Part: part}}})
+			}
+			return active
+		})
+		emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_End{End: true}})
+	}
+}
+
+// readVersions returns the next batch of versions with IDs from first on.
+func (c *Checkpoint) readVersions(lock sync.Locker, first uint64) []*pb.VersionRecord {
+	batch := make([]*pb.VersionRecord, 0, encodeBatchSize)
+	lock.Lock()
+	defer lock.Unlock()
+	c.versions.Ascend(first, func(_ uint64, version *Version) bool {
+		record := c.preserved[version]
+		if record == nil {
+			record = version.toRecord()
+		}
+		batch = append(batch, record)
+		return len(batch) < encodeBatchSize
+	})
+	return batch
+}
+
+func (v *Version) toRecord() *pb.VersionRecord {
+	record := &pb.VersionRecord{
+		Id: v.ID, Start: v.Start, End: v.End, Size: v.Size, Url: v.URL, Sha256: v.SHA256[:], Format: v.Format,
+		Phase: uint32(v.Phase), VisibleFrom: v.VisibleFrom, ReplacedAt: v.ReplacedAt, ExtraReplicas: uint32(v.ExtraReplicas),
+	}
+	if v.Dataset != nil {
+		record.Dataset = v.Dataset.Name
+	}
+	for _, replica := range v.Replicas {
+		record.Replicas = append(record.Replicas, &pb.ReplicaRecord{Worker: replica.Worker.ID, State: replica.State, Reason: replica.Reason, Since: replica.Since})
+	}
+	return record
+}
+
+func (c *Change) toRecord() *pb.PendingChangeRecord {
+	record := &pb.PendingChangeRecord{Id: c.ID, Dataset: c.Dataset.Name, Priority: c.Priority, Started: c.Started}
+	for _, version := range c.Adds {
+		record.Adds = append(record.Adds, version.ID)
+	}
+	for _, version := range c.Removes {
+		record.Removes = append(record.Removes, version.ID)
+	}
+	for _, dependency := range c.dependencies {
+		record.Dependencies = append(record.Dependencies, dependency.ID)
+	}
+	return record
+}

@@ -1,0 +1,131 @@
+package state
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/fnv"
+	"iter"
+	"math"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxRecentChanges is the number of ended changes whose full status is kept.
+const maxRecentChanges = 10_000
+
+// changeHistory remembers ended changes. Receipts and outcomes are never removed,
+// because a retry may come at any time; together they take about 100 bytes a change.
+type changeHistory struct {
+	receipts *btree.BTreeG[receipt]
+	outcomes *btree.Map[uint64, outcome]
+	recent   *btree.Map[uint64, *pb.Change]
+}
+
+// receipt maps a hash of the dataset and the idempotency key to a change.
+type receipt struct {
+	keyHigh, keyLow uint64
+	requestHash     uint64
+	change          uint64
+}
+
+type outcome struct {
+	dataset *Dataset
+	state   pb.ChangeState
+	// number is the snapshot of a visible change, or the successor of a superseded one.
+	number uint64
+}
+
+func newChangeHistory() changeHistory {
+	isLess := func(a, b receipt) bool {
+		return a.keyHigh < b.keyHigh || (a.keyHigh == b.keyHigh && a.keyLow < b.keyLow)
+	}
+	return changeHistory{
+		receipts: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
+		outcomes: &btree.Map[uint64, outcome]{},
+		recent:   &btree.Map[uint64, *pb.Change]{},
+	}
+}
+
+// clone is copy-on-write, and takes constant time.
+func (h changeHistory) clone() changeHistory {
+	return changeHistory{h.receipts.Copy(), h.outcomes.Copy(), h.recent.Copy()}
+}
+
+func (h changeHistory) recordOutcome(dataset *Dataset, status *pb.Change) {
+	h.outcomes.Set(status.GetId(), outcome{dataset, status.GetState(), max(status.GetSnapshot(), status.GetSupersededBy())})
+}
+
+func (h changeHistory) recordEnd(dataset *Dataset, status *pb.Change) {
+	h.recordOutcome(dataset, status)
+	if h.recent.Len() == maxRecentChanges {
+		h.recent.PopMin()
+	}
+	h.recent.Set(status.GetId(), status)
+}
+
+func (o outcome) toProto(id uint64) *pb.Change {
+	status := &pb.Change{Id: id, Dataset: o.dataset.Name, State: o.state}
+	if o.state == pb.ChangeState_CHANGE_STATE_SUPERSEDED {
+		status.SupersededBy = o.number
+	} else {
+		status.Snapshot = o.number
+	}
+	return status
+}
+
+// newReceipt hashes a request. The hashes are stored, so their inputs never change.
+func newReceipt(request *pb.ChangeRequest) receipt {
+	key := sha256.Sum256([]byte(request.GetDataset() + "\x00" + request.GetIdempotencyKey()))
+	contents := fnv.New64a()
+	var buffer []byte
+	write := func(text string, numbers ...int64) {
+		buffer = append(buffer[:0], text...)
+		for _, number := range numbers {
+			buffer = binary.BigEndian.AppendUint64(buffer, uint64(number))
+		}
+		_, _ = contents.Write(buffer) // A hash never fails.
+	}
+	for _, chunk := range request.GetAdd() {
+		write(chunk.GetUrl()+chunk.GetSha256(), chunk.GetStart(), chunk.GetEnd(), chunk.GetSize())
+	}
+	for _, keys := range request.GetReplace() {
+		write("replace", keys.GetStart(), keys.GetEnd())
+	}
+	return receipt{keyHigh: binary.BigEndian.Uint64(key[:]), keyLow: binary.BigEndian.Uint64(key[8:]), requestHash: contents.Sum64()}
+}
+
+// GetChange returns a new message with the committed status of a change. Of a
+// change that ended long ago, only the outcome is known.
+func (s *State) GetChange(id uint64) (*pb.Change, error) {
+	if change := s.PendingChange(id); change != nil {
+		return change.toProto(), nil
+	}
+	if status, found := s.history.recent.Get(id); found {
+		return proto.CloneOf(status), nil
+	}
+	if ending, found := s.history.outcomes.Get(id); found {
+		return ending.toProto(id), nil
+	}
+	return nil, Errorf(NotFound, "change %d does not exist", id)
+}
+
+// RecentChangeIDs yields the IDs below before (if not zero) of the pending and,
+// unless pendingOnly, the recently ended changes, newest first.
+func (s *State) RecentChangeIDs(before uint64, pendingOnly bool) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for limit := min(before-1, math.MaxInt64); ; {
+			var id uint64
+			s.pendingChanges.Descend(limit, func(key uint64, _ *Change) bool { id = key; return false })
+			if !pendingOnly {
+				s.history.recent.Descend(limit, func(key uint64, _ *pb.Change) bool { id = max(id, key); return false })
+			}
+			if id == 0 || !yield(id) {
+				return
+			}
+			limit = id - 1
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package state
+
+import (
+	"cmp"
+	"encoding/hex"
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file validates a change request and resolves it against the catalog,
+// without changing anything.
+
+const (
+	maxChunkSize            = 1 << 40
+	maxURLLength            = 2048
+	maxIdempotencyKeyLength = 512
+	maxPendingChanges       = 1_000_000
+	// maxListedVersions limits the version IDs in an error message.
+	maxListedVersions = 10
+)
+
+// resolveChange returns the change that the request describes. It has no ID yet,
+// and neither have its additions.
+func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
+	dataset, err := s.RequireDataset(request.GetDataset())
+	switch {
+	case err != nil:
+		return nil, err
+	case s.restoring:
+		return nil, Errorf(Unavailable, "a restore is in progress")
+	case s.pendingChanges.Len() >= maxPendingChanges:
+		return nil, Errorf(Unavailable, "%d changes are pending, which is the limit", maxPendingChanges)
+	case len(request.GetAdd()) == 0 && len(request.GetReplace()) == 0:
+		return nil, Errorf(Invalid, "the change has no chunk to add and no range to replace")
+	}
+	adds, err := parseAdditions(dataset, request.GetAdd())
+	if err != nil {
+		return nil, err
+	}
+	matched, err := matchRemovals(dataset, adds, request.GetReplace())
+	if err != nil {
+		return nil, err
+	}
+	if len(adds) == 0 && len(matched) == 0 {
+		keys := request.GetReplace()[0]
+		return nil, Errorf(NotFound, "dataset %q has no chunk in range %d:%d", dataset.Name, keys.GetStart(), keys.GetEnd())
+	}
+
+	change := &Change{Dataset: dataset, Priority: request.GetPriority(), State: pb.ChangeState_CHANGE_STATE_PENDING}
+	change.Adds, change.Removes = subtractIdentical(adds, matched), subtractIdentical(matched, adds)
+	// The rerun of a job that has succeeded is no conflict.
+	if len(change.Adds) > 0 || len(change.Removes) > 0 {
+		if err := checkExpectedVersions(matched, request.GetExpectedVersions()); err != nil {
+			return nil, err
+		}
+	}
+	for _, version := range change.Adds {
+		change.AddedBytes += version.Size
+	}
+	change.dependencies = findDependencies(change, matched)
+	return change, nil
+}
+
+func validateRange(start, end int64) error {
+	if start >= end {
+		return Errorf(Invalid, "invalid range %d:%d: start must be below end", start, end)
+	}
+	return nil
+}
+
+// parseAdditions returns the new versions in key order.
+func parseAdditions(dataset *Dataset, chunks []*pb.ChunkSpec) ([]*Version, error) {
+	adds := make([]*Version, len(chunks))
+	for i, chunk := range chunks {
+		version := &Version{Dataset: dataset, Start: chunk.GetStart(), End: chunk.GetEnd(), Size: chunk.GetSize(), URL: chunk.GetUrl(), Format: chunk.GetFormat()}
+		if err := validateRange(version.Start, version.End); err != nil {
+			return nil, err
+		}
+		digest, err := hex.DecodeString(chunk.GetSha256())
+		switch {
+		case err != nil || len(digest) != len(version.SHA256):
+			return nil, Errorf(Invalid, "chunk %d:%d: sha256 %.100q is not 64 hexadecimal digits", version.Start, version.End, chunk.GetSha256())
+		case version.Size < 0 || version.Size > maxChunkSize:
+			return nil, Errorf(Invalid, "chunk %d:%d: size %d must be from 0 to %d bytes", version.Start, version.End, version.Size, maxChunkSize)
+		case version.URL == "" || len(version.URL) > maxURLLength:
+			return nil, Errorf(Invalid, "chunk %d:%d: url must have 1 to %d characters", version.Start, version.End, maxURLLength)
+		}
+		copy(version.SHA256[:], digest)
+		adds[i] = version
+	}
+	slices.SortStableFunc(adds, compareStarts)
+	for i := 1; i < len(adds); i++ {
+		if previous, next := adds[i-1], adds[i]; previous.End > next.Start {
+			return nil, Errorf(Invalid, "chunks %d:%d and %d:%d of the change overlap", previous.Start, previous.End, next.Start, next.End)
+		}
+	}
+	return adds, nil
+}
+
+// matchRemovals returns, in key order, the head versions that lie in a replaced
+// range or have the range of an addition.
+func matchRemovals(dataset *Dataset, adds []*Version, replace []*pb.KeyRange) ([]*Version, error) {
+	var matched []*Version
+	isMatched := map[*Version]bool{}
+	// Sorted ranges let each version be visited about once, however they overlap.
+	replace = slices.SortedStableFunc(slices.Values(replace), func(a, b *pb.KeyRange) int { return cmp.Compare(a.GetStart(), b.GetStart()) })
+	for _, keys := range replace {
+		if err := validateRange(keys.GetStart(), keys.GetEnd()); err != nil {
+			return nil, err
+		}
+		start := keys.GetStart()
+		if len(matched) > 0 {
+			start = max(start, matched[len(matched)-1].End)
+		}
+		if start >= keys.GetEnd() {
+			continue
+		}
+		for version := range dataset.iterateHead(start, keys.GetEnd()) {
+			if version.Start < keys.GetStart() || version.End > keys.GetEnd() {
+				return nil, Errorf(Conflict, "range %d:%d covers only part of chunk %d:%d (version %d) of dataset %q",
+					keys.GetStart(), keys.GetEnd(), version.Start, version.End, version.ID, dataset.Name)
+			}
+			matched, isMatched[version] = append(matched, version), true
+		}
+	}
+	for _, added := range adds {
+		for version := range dataset.iterateHead(added.Start, added.End) {
+			if isMatched[version] {
+				continue
+			}
+			if version.Start != added.Start || version.End != added.End {
+				return nil, Errorf(Conflict, "chunk %d:%d overlaps chunk %d:%d (version %d) of dataset %q: use the same range, or replace a range that covers both",
+					added.Start, added.End, version.Start, version.End, version.ID, dataset.Name)
+			}
+			matched = append(matched, version)
+		}
+	}
+	slices.SortFunc(matched, compareStarts)
+	return matched, nil
+}
+
+// subtractIdentical returns the versions that have no twin in others with the
+// same range and object. Both are in key order.
+func subtractIdentical(versions, others []*Version) []*Version {
+	return slices.DeleteFunc(slices.Clone(versions), func(version *Version) bool {
+		index, found := slices.BinarySearchFunc(others, version, compareStarts)
+		if !found {
+			return false
+		}
+		other := others[index]
+		return other.End == version.End && other.Size == version.Size && other.SHA256 == version.SHA256 &&
+			other.URL == version.URL && other.Format == version.Format
+	})
+}
+
+func checkExpectedVersions(matched []*Version, expected []uint64) error {
+	if len(expected) == 0 {
+		return nil
+	}
+	expected = slices.Compact(slices.Sorted(slices.Values(expected)))
+	if expected[0] == 0 {
+		expected = expected[1:]
+	}
+	actual := make([]uint64, len(matched))
+	for i, version := range matched {
+		actual[i] = version.ID
+	}
+	slices.Sort(actual)
+	if slices.Equal(actual, expected) {
+		return nil
+	}
+	return Errorf(Conflict, "expected to replace versions %v, but the current versions are %v",
+		expected[:min(len(expected), maxListedVersions)], actual[:min(len(actual), maxListedVersions)])
+}
+
+// findDependencies returns the pending changes that add a matched version, or
+// that vacate keys which the change fills. Every other earlier change that
+// overlaps it is a dependency of one of those.
+func findDependencies(change *Change, matched []*Version) []*Change {
+	var dependencies []*Change
+	for _, version := range matched {
+		if version.Phase == Pending {
+			dependencies = append(dependencies, version.Change)
+		}
+	}
+	for other := range iterateValues(change.Dataset.vacating.Scan) {
+		if overlapsAny(other.Removes, change.Adds) {
+			dependencies = append(dependencies, other)
+		}
+	}
+	return sortChanges(dependencies)
+}
+
+func overlapsAny(a, b []*Version) bool {
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	return slices.ContainsFunc(a, func(version *Version) bool { return len(FindOverlapping(b, version.Start, version.End)) > 0 })
+}
+
+// sortChanges sorts by ID and removes duplicates.
+func sortChanges(changes []*Change) []*Change {
+	slices.SortFunc(changes, func(a, b *Change) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.Compact(changes)
+}

@@ -1,0 +1,204 @@
+package state
+
+import (
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Short names of the liveness values; see pb.Liveness.
+const (
+	Alive   = pb.Liveness_LIVENESS_ALIVE
+	Suspect = pb.Liveness_LIVENESS_SUSPECT
+	Dead    = pb.Liveness_LIVENESS_DEAD
+)
+
+// Usage sums replica records by state.
+type Usage struct {
+	Bytes [Dropping + 1]int64
+	Count [Dropping + 1]int64
+	// UsedBytes is the charge against capacity: every record at its full size.
+	UsedBytes int64
+}
+
+func (u *Usage) add(replicaState pb.ReplicaState, size, sign int64) {
+	u.Bytes[replicaState] += sign * size
+	u.Count[replicaState] += sign
+	u.UsedBytes += sign * size
+}
+
+// ActiveBytes is the size of the replicas that are not on their way out.
+func (u *Usage) ActiveBytes() int64 { return u.Bytes[Assigned] + u.Bytes[Confirmed] + u.Bytes[Listed] }
+
+// Worker is the committed record of a worker.
+type Worker struct {
+	ID             uint32
+	Name, Operator string
+	// Session identifies the process that commit Incarnation registered.
+	Session, Incarnation uint64
+	// Spec is replaced rather than modified.
+	Spec *pb.WorkerSpec
+
+	// See pb.WorkerStatus.
+	Liveness                        pb.Liveness
+	Reconciled, Reachable, Draining bool
+	ProbeError                      string
+
+	// Versions holds each version that has a record on this worker. Its order can
+	// differ between schedulers, so Apply must not depend on it.
+	Versions []*Version
+	Usage    Usage
+	// LastRemoval is the last commit that removed one of the records. An earlier
+	// report cannot tell which copies the records lack.
+	LastRemoval uint64
+
+	checksum uint64
+	// delta collects the current transaction's changes, or is nil.
+	delta *workerDelta
+}
+
+// IsConnected reports whether the worker's replicas count toward a floor.
+func (w *Worker) IsConnected() bool { return w.Liveness == Alive && w.Reconciled && w.Reachable }
+
+// ToStatus returns the worker's committed condition.
+func (w *Worker) ToStatus() *pb.WorkerStatus {
+	return &pb.WorkerStatus{Liveness: w.Liveness, Reconciled: w.Reconciled, Reachable: w.Reachable, ProbeError: w.ProbeError, Draining: w.Draining}
+}
+
+// ToRouting returns the worker's entry in the routing snapshot.
+func (w *Worker) ToRouting() *pb.RoutingWorker {
+	return &pb.RoutingWorker{Id: w.ID, Name: w.Name, Address: w.Spec.GetAddress(), Liveness: w.Liveness}
+}
+
+// ValidateWorkerSpec refuses a spec that the planner cannot compute with.
+func ValidateWorkerSpec(spec *pb.WorkerSpec) error {
+	const maxTextLength, maxCapacity, maxRate = 300, 1 << 47, 1e13
+	switch {
+	case spec.GetAddress() == "" || len(spec.GetAddress()) > maxTextLength:
+		return Errorf(Invalid, "the advertised address must have 1 to %d characters", maxTextLength)
+	case len(spec.GetSoftwareVersion()) > maxTextLength:
+		return Errorf(Invalid, "the software version must have at most %d characters", maxTextLength)
+	case spec.GetCapacity() <= 0 || spec.GetCapacity() > maxCapacity:
+		return Errorf(Invalid, "capacity %d must be from 1 to %d bytes", spec.GetCapacity(), maxCapacity)
+	case !(spec.GetDownloadBudget() >= 1 && spec.GetDownloadBudget() <= maxRate):
+		return Errorf(Invalid, "download budget %g must be from 1 to %g bytes per second", spec.GetDownloadBudget(), maxRate)
+	case !(spec.GetQueryCapacity() >= 0 && spec.GetQueryCapacity() <= maxRate):
+		return Errorf(Invalid, "query capacity %g must be from 0 to %g reads per second", spec.GetQueryCapacity(), maxRate)
+	}
+	return nil
+}
+
+func (s *State) registerWorker(registration *pb.Registration) bool {
+	name := registration.GetName()
+	if name == "" || registration.GetSession() == 0 || s.IsRevoked(name) || ValidateWorkerSpec(registration.GetSpec()) != nil {
+		return false
+	}
+	worker := s.workersByName[name]
+	if worker == nil {
+		s.lastWorker++
+		worker = &Worker{ID: s.lastWorker, Name: name, Liveness: Alive}
+		s.workers.Set(worker.ID, worker)
+		s.workersByName[name] = worker
+	} else if worker.Session == registration.GetSession() {
+		return false
+	}
+	s.touchStatus(worker)
+	worker.Operator, worker.Spec = registration.GetOperator(), registration.GetSpec()
+	worker.Session, worker.Incarnation = registration.GetSession(), s.transaction.number
+	worker.Reconciled, worker.Reachable, worker.ProbeError = false, false, ""
+	// A delete order names an incarnation, and the disk may have been swapped.
+	for _, version := range worker.Versions {
+		if version.FindReplica(worker).State == Dropping {
+			s.setReplica(version, worker, Retired)
+		}
+	}
+	return true
+}
+
+func (s *State) setLiveness(worker *Worker, liveness pb.Liveness) bool {
+	if worker.Liveness == liveness || liveness < Alive || liveness > Dead || (liveness != Dead && s.IsRevoked(worker.Name)) {
+		return false
+	}
+	s.touchStatus(worker)
+	worker.Liveness = liveness
+	if liveness == Dead {
+		// Its records may now be forgotten, so a return needs a new inventory.
+		worker.Reconciled = false
+	}
+	return true
+}
+
+func (s *State) setDraining(worker *Worker, draining bool) bool {
+	if worker.Draining == draining {
+		return false
+	}
+	s.touchStatus(worker)
+	worker.Draining = draining
+	return true
+}
+
+func (s *State) removeWorker(worker *Worker) bool {
+	if worker.Liveness != Dead || len(worker.Versions) > 0 {
+		return false
+	}
+	s.touchStatus(worker)
+	s.workers.Delete(worker.ID)
+	delete(s.workersByName, worker.Name)
+	return true
+}
+
+func (s *State) requireWorker(name string) (*Worker, error) {
+	worker := s.workersByName[name]
+	if worker == nil {
+		return nil, Errorf(NotFound, "worker %q is not registered", name)
+	}
+	return worker, nil
+}
+
+func (s *State) applySetDraining(command *pb.SetDraining) error {
+	worker, err := s.requireWorker(command.GetName())
+	if err == nil {
+		s.setDraining(worker, command.GetDraining())
+	}
+	return err
+}
+
+func (s *State) applyMarkDead(command *pb.MarkDead) error {
+	var workers []*Worker
+	for _, name := range command.GetNames() {
+		worker, err := s.requireWorker(name)
+		if err != nil {
+			return err
+		}
+		if worker.Liveness == Alive {
+			return Errorf(Conflict, "worker %q is alive: drain or revoke it instead", name)
+		}
+		workers = append(workers, worker)
+	}
+	if len(workers) == 0 {
+		workers = slices.Collect(s.Workers())
+	}
+	for _, worker := range workers {
+		if worker.Liveness == Suspect {
+			s.setLiveness(worker, Dead)
+		}
+	}
+	return nil
+}
+
+func (s *State) applyRevokeNode(command *pb.RevokeNode) error {
+	name := command.GetName()
+	if name == "" {
+		return Errorf(Invalid, "the node name is empty")
+	}
+	index, found := slices.BinarySearch(s.revoked, name)
+	if found {
+		return nil
+	}
+	s.revoked = slices.Insert(slices.Clone(s.revoked), index, name)
+	s.touchSettings()
+	if worker := s.workersByName[name]; worker != nil {
+		s.setLiveness(worker, Dead)
+	}
+	return nil
+}
