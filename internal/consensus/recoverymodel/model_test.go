@@ -53,7 +53,7 @@ func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 		{"do not campaign with a short log", model{2, 1, oneFault, omitOutboundVoteGate}, committedEntryLost},
 		{"keep asking", model{1, 1, budget{restarts: 1, diskFaults: 1}, omitRepeatedQueries}, deadlock},
 		{"answer while recovering", model{1, 1, oneFault, omitAnswersWhileAsking}, deadlock},
-		{"lose one disk at a time", model{2, 1, budget{diskFaults: 2}, omitSingleFaultAssumption}, committedEntryLost},
+		{"lose one disk at a time", model{2, 1, budget{diskFaults: 2}, omitSingleFaultAssumption}, twoLeadersInOneTerm},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			outcome := test.model.check()

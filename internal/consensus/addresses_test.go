@@ -1,0 +1,87 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (c *testCluster) startEmptyAt(name, address string) *testProcess {
+	config := c.buildConfig(name)
+	config.AdvertiseAddress, config.Directory = address, c.t.TempDir()
+	return c.startProcess(config)
+}
+
+func TestReplacementAtANewAddressJoinsRunningSurvivors(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, replaced, survivor := c.startAll()
+		c.commit(leader, "first")
+		c.stop(replaced)
+		c.processes[replaced] = c.startEmptyAt(replaced, "new:1")
+		c.requireCommands("first")
+		require.Contains(t, leader.ListMembers(t.Context()), Member{Name: replaced, Address: "new:1", State: StateFollower, SafeToRestart: true})
+
+		// The survivor must have stored the address: no announcement can reach it.
+		c.stop(survivor)
+		c.network.cutLink(replaced, survivor)
+		c.start(survivor)
+		c.requireCommands("first")
+
+		c.stop(replaced)
+		c.network.healAll()
+		c.start(replaced)
+		c.commit(c.waitForLeader(testNames...), "back at the configured address")
+		c.requireCommands("first", "back at the configured address")
+	})
+}
+
+func TestAnnouncedAddressDoesNotBypassAPartition(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, follower, _ := c.startAll()
+		c.network.cutLink(leader.name, follower)
+		time.Sleep(settleTime)
+		c.stop(follower)
+		c.wipeDisk(follower)
+		c.start(follower)
+		time.Sleep(settleTime)
+		require.Zero(t, c.network.getDialCount(follower+":1"))
+		require.False(t, c.processes[follower].IsReady())
+	})
+}
+
+func TestSecondProcessWithTheSameNameIsRefused(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, follower, _ := c.startAll()
+		duplicate := c.startEmptyAt(follower, "new:1")
+		defer c.stopProcess(duplicate)
+		time.Sleep(settleTime)
+		require.Nil(t, duplicate.raft.Load())
+		_, err := duplicate.queryPeer(t.Context(), duplicate.peers[leader.name], leader.name+":1")
+		require.ErrorContains(t, err, "is already running at "+follower+":1")
+	})
+}
+
+func TestAddressBook(t *testing.T) {
+	var stored addressRecord
+	save := func(record addressRecord) error { stored = record; return nil }
+	book := newAddressBook("proxy:1", stored, save)
+	require.NoError(t, book.recordAnnouncement("host:1"))
+	book.recordFailure()
+	require.Equal(t, "proxy:1", book.getActive(), "the first announcement is not a move")
+
+	require.NoError(t, book.recordAnnouncement("host:2"))
+	require.Equal(t, "proxy:1", book.getActive(), "the configured address has not failed")
+	require.NoError(t, book.recordSuccess("proxy:1", "host:2"))
+	require.NoError(t, book.recordAnnouncement("host:2"))
+	book.recordFailure()
+	require.Equal(t, "proxy:1", book.getActive(), "the proxy leads to the new address")
+
+	require.NoError(t, book.recordAnnouncement("host:3"))
+	book.recordFailure()
+	require.Equal(t, "host:3", book.getActive())
+	require.Equal(t, "host:3", newAddressBook("proxy:1", stored, save).getActive())
+	require.Equal(t, "other:1", newAddressBook("other:1", stored, save).getActive(), "a changed configuration wins")
+	book.recordFailure()
+	require.Equal(t, "proxy:1", book.getActive())
+}

@@ -1,0 +1,197 @@
+package consensus
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/hashicorp/raft"
+	"github.com/stretchr/testify/require"
+)
+
+func countLogEntries(t *testing.T, process *testProcess) int {
+	first, err := process.store.FirstIndex()
+	require.NoError(t, err)
+	last, err := process.store.LastIndex()
+	require.NoError(t, err)
+	return int(last-first) + 1
+}
+
+func TestCompactionBoundsTheEntryCountAndAWipedNodeGetsASnapshot(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.configure = func(config *Config) { config.SnapshotEntryCount = 20 }
+		leader, follower, _ := c.startAll()
+		commands := buildCommands("command", 100)
+		for _, command := range commands {
+			c.commit(leader, command)
+			synctest.Wait()
+			for _, process := range c.processes {
+				require.LessOrEqual(t, countLogEntries(t, process), 25)
+			}
+		}
+		c.stop(follower)
+		c.wipeDisk(follower)
+		c.start(follower)
+		c.requireCommands(commands...)
+		require.Equal(t, 1, c.processes[follower].machine.getRestoreCount())
+
+		c.stop(testNames...)
+		c.startAll()
+		c.requireCommands(commands...)
+	})
+}
+
+func TestCompactionBoundsTheFileSize(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, follower, _ := c.startAll()
+		c.stop(follower)
+		command := strings.Repeat("x", 1<<20)
+		for range 3 * minCompactionBytes / len(command) {
+			c.commit(leader, command)
+			synctest.Wait()
+		}
+		file, err := os.Stat(filepath.Join(c.directories[leader.name], logFileName))
+		require.NoError(t, err)
+		require.Less(t, file.Size(), int64(5*minCompactionBytes/2))
+	})
+}
+
+// The leader has a snapshot and no older entry. The follower, a deposed leader,
+// has uncommitted entries that end before, at or after that snapshot's index.
+func TestDivergentFollowerCatchesUpFromASnapshot(t *testing.T) {
+	const committedCount = 5
+	for name, excessCount := range map[string]int{"shorter": -2, "equal": 0, "longer": 30} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				deposed, successor := c.startWithDeposedLeader()
+				commands := buildCommands("committed", committedCount)
+				c.commit(successor, commands...)
+				// New terms have not reached the deposed leader, nor may its entries reach the others.
+				divergentCount := int(successor.store.getLastPosition().Index-deposed.store.getLastPosition().Index) + excessCount
+				proposeAll(deposed, buildCommands("divergent", divergentCount))
+				synctest.Wait()
+				instance := successor.raft.Load()
+				config := instance.ReloadableConfig()
+				config.TrailingLogs = 0
+				require.NoError(t, instance.ReloadConfig(config))
+				require.NoError(t, instance.Snapshot().Error())
+				// Closing the blocked connections discards the entries that wait in them.
+				time.Sleep(settleTime / 2)
+
+				c.network.healAll()
+				c.waitUntil("the snapshot is installed", func() bool { return deposed.machine.getRestoreCount() > 0 })
+				c.commit(successor, "after")
+				c.requireCommands(slices.Concat([]string{"before"}, commands, []string{"after"})...)
+				require.Equal(t, 1, countLogEntries(t, deposed), "no divergent entry may remain to be replicated")
+			})
+		})
+	}
+}
+
+func TestDelayedSnapshotDoesNotRewindTheState(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, follower, _ := c.startAll()
+		c.commit(leader, "first")
+		future := leader.raft.Load().Snapshot()
+		require.NoError(t, future.Error())
+		meta, content, err := future.Open()
+		require.NoError(t, err)
+		defer content.Close()
+		c.commit(leader, "second")
+		synctest.Wait()
+
+		request := &raft.InstallSnapshotRequest{
+			RPCHeader:       raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(leader.name), Addr: []byte(leader.name)},
+			SnapshotVersion: meta.Version, Term: meta.Term, LastLogIndex: meta.Index, LastLogTerm: meta.Term, Size: meta.Size,
+			Configuration: raft.EncodeConfiguration(meta.Configuration), ConfigurationIndex: meta.ConfigurationIndex,
+		}
+		var response raft.InstallSnapshotResponse
+		require.NoError(t, leader.transport.InstallSnapshot(raft.ServerID(follower), raft.ServerAddress(follower), request, &response, content))
+		require.True(t, response.Success)
+		require.Equal(t, []string{"first", "second"}, c.processes[follower].machine.getCommands())
+	})
+}
+
+func TestAppendRequestCommitsOnlyWhatItMatched(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		deposed, successor := c.startWithDeposedLeader()
+		common := deposed.store.getLastPosition()
+		c.commit(successor, "committed")
+		proposeAll(deposed, buildCommands("divergent", 5))
+		synctest.Wait()
+
+		responses := make(chan raft.RPCResponse, 1)
+		rpc := raft.RPC{RespChan: responses, Command: &raft.AppendEntriesRequest{
+			RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(successor.name), Addr: []byte(successor.name)},
+			Term:      c.getLeadership(successor).Term, PrevLogEntry: common.Index, PrevLogTerm: common.Term,
+			LeaderCommitIndex: successor.store.getLastPosition().Index,
+		}}
+		require.True(t, deposed.transport.filterRequest(rpc))
+		deposed.transport.deliver(rpc)
+		require.True(t, (<-responses).Response.(*raft.AppendEntriesResponse).Success)
+		synctest.Wait()
+		require.Equal(t, []string{"before"}, deposed.machine.getCommands())
+	})
+}
+
+// buildBackup returns a state that needs several log entries.
+func buildBackup(t *testing.T) (commands []string, encoded string) {
+	commands = buildCommands(strings.Repeat("r", 1000), 3*restorePartSize/1000)
+	content, err := json.Marshal(commands)
+	require.NoError(t, err)
+	return commands, string(content)
+}
+
+func TestRestoreReplacesTheStateOfEveryNode(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.history = nil
+		c.configure = func(config *Config) { config.SnapshotEntryCount = 2 } // Compaction is due during the restore.
+		leader, absent, follower := c.startAll()
+		c.commit(leader, "replaced")
+		c.stop(absent)
+		restored, backup := buildBackup(t)
+		require.ErrorIs(t, c.processes[follower].Restore(t.Context(), strings.NewReader(backup)), ErrNotLeader)
+		require.NoError(t, leader.Restore(t.Context(), strings.NewReader(backup)))
+		require.Equal(t, restored, leader.machine.getCommands())
+		c.commit(leader, "after")
+		c.start(absent)
+		c.requireCommands(append(restored, "after")...)
+
+		c.stop(testNames...)
+		c.startAll()
+		c.requireCommands(append(restored, "after")...)
+	})
+}
+
+func TestFailedRestoreChangesNothing(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, _, _ := c.startAll()
+		c.commit(leader, "first")
+		_, backup := buildBackup(t)
+		require.ErrorIs(t, leader.Restore(t.Context(), strings.NewReader(backup[:len(backup)-1])), io.ErrUnexpectedEOF)
+		errRead := errors.New("upload failed")
+		require.ErrorIs(t, leader.Restore(t.Context(), io.MultiReader(strings.NewReader(backup), iotest.ErrReader(errRead))), errRead)
+		c.commit(leader, "second")
+		c.requireCommands("first", "second")
+		require.NoError(t, leader.raft.Load().Snapshot().Error(), "an aborted restore must not block compaction")
+	})
+}
+
+// With raft.Restore the deposed leader would keep the restored state.
+func TestRestoreOnADeposedLeaderDoesNotDiverge(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		deposed, successor := c.startWithDeposedLeader()
+		c.commit(successor, "successor")
+		require.ErrorIs(t, deposed.Restore(t.Context(), strings.NewReader(`["restored"]`)), ErrLeadershipLost)
+		c.network.healAll()
+		c.requireCommands("before", "successor")
+	})
+}
