@@ -36,6 +36,7 @@ func (c *Credentials) MountIdentityService(mux *http.ServeMux) {
 	mux.Handle(chunkschedv1connect.IdentityServiceJoinProcedure, handler)
 	// Schedulers sign their own certificates.
 	mux.Handle(chunkschedv1connect.IdentityServiceRenewProcedure, c.Require(handler, RoleWorker, RoleGateway, RoleOrigin, RolePublisher, RoleAdmin))
+	mux.Handle(chunkschedv1connect.IdentityServiceFindRevokedProcedure, c.Require(handler, RoleOrigin))
 }
 
 type identityService struct{ credentials *Credentials }
@@ -62,6 +63,16 @@ func (s identityService) Renew(ctx context.Context, request *pb.RenewRequest) (*
 		return nil, err
 	}
 	return &pb.RenewResponse{Certificate: certificate}, nil
+}
+
+func (s identityService) FindRevoked(_ context.Context, request *pb.FindRevokedRequest) (*pb.FindRevokedResponse, error) {
+	response := &pb.FindRevokedResponse{}
+	for _, name := range request.Names {
+		if s.credentials.IsRevoked(name) {
+			response.Names = append(response.Names, name)
+		}
+	}
+	return response, nil
 }
 
 // signRequest takes only the public key from the request, never a name.

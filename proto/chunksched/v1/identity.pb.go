@@ -217,6 +217,95 @@ func (x *RenewResponse) GetCertificate() []byte {
 	return nil
 }
 
+type FindRevokedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRevokedRequest) Reset() {
+	*x = FindRevokedRequest{}
+	mi := &file_chunksched_v1_identity_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRevokedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRevokedRequest) ProtoMessage() {}
+
+func (x *FindRevokedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_identity_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRevokedRequest.ProtoReflect.Descriptor instead.
+func (*FindRevokedRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_identity_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FindRevokedRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type FindRevokedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the request's names that are revoked.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRevokedResponse) Reset() {
+	*x = FindRevokedResponse{}
+	mi := &file_chunksched_v1_identity_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRevokedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRevokedResponse) ProtoMessage() {}
+
+func (x *FindRevokedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_identity_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRevokedResponse.ProtoReflect.Descriptor instead.
+func (*FindRevokedResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_identity_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FindRevokedResponse) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // JoinToken is the signed content of a join token.
 type JoinToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -235,7 +324,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_chunksched_v1_identity_proto_msgTypes[4]
+	mi := &file_chunksched_v1_identity_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +336,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_identity_proto_msgTypes[4]
+	mi := &file_chunksched_v1_identity_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +349,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_identity_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_identity_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinToken) GetCaFingerprint() []byte {
@@ -326,7 +415,11 @@ const file_chunksched_v1_identity_proto_rawDesc = "" +
 	"\fRenewRequest\x12/\n" +
 	"\x13certificate_request\x18\x01 \x01(\fR\x12certificateRequest\"1\n" +
 	"\rRenewResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\xe9\x01\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"*\n" +
+	"\x12FindRevokedRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"+\n" +
+	"\x13FindRevokedResponse\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xe9\x01\n" +
 	"\tJoinToken\x12%\n" +
 	"\x0eca_fingerprint\x18\x01 \x01(\fR\rcaFingerprint\x12\x1e\n" +
 	"\n" +
@@ -336,10 +429,11 @@ const file_chunksched_v1_identity_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x05 \x01(\tR\boperator\x12\x1a\n" +
 	"\bdatasets\x18\x06 \x03(\tR\bdatasets\x125\n" +
-	"\x17expires_at_unix_seconds\x18\a \x01(\x03R\x14expiresAtUnixSeconds2\x96\x01\n" +
+	"\x17expires_at_unix_seconds\x18\a \x01(\x03R\x14expiresAtUnixSeconds2\xec\x01\n" +
 	"\x0fIdentityService\x12?\n" +
 	"\x04Join\x12\x1a.chunksched.v1.JoinRequest\x1a\x1b.chunksched.v1.JoinResponse\x12B\n" +
-	"\x05Renew\x12\x1b.chunksched.v1.RenewRequest\x1a\x1c.chunksched.v1.RenewResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\x05Renew\x12\x1b.chunksched.v1.RenewRequest\x1a\x1c.chunksched.v1.RenewResponse\x12T\n" +
+	"\vFindRevoked\x12!.chunksched.v1.FindRevokedRequest\x1a\".chunksched.v1.FindRevokedResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_identity_proto_rawDescOnce sync.Once
@@ -353,21 +447,25 @@ func file_chunksched_v1_identity_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_identity_proto_rawDescData
 }
 
-var file_chunksched_v1_identity_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_chunksched_v1_identity_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_chunksched_v1_identity_proto_goTypes = []any{
-	(*JoinRequest)(nil),   // 0: chunksched.v1.JoinRequest
-	(*JoinResponse)(nil),  // 1: chunksched.v1.JoinResponse
-	(*RenewRequest)(nil),  // 2: chunksched.v1.RenewRequest
-	(*RenewResponse)(nil), // 3: chunksched.v1.RenewResponse
-	(*JoinToken)(nil),     // 4: chunksched.v1.JoinToken
+	(*JoinRequest)(nil),         // 0: chunksched.v1.JoinRequest
+	(*JoinResponse)(nil),        // 1: chunksched.v1.JoinResponse
+	(*RenewRequest)(nil),        // 2: chunksched.v1.RenewRequest
+	(*RenewResponse)(nil),       // 3: chunksched.v1.RenewResponse
+	(*FindRevokedRequest)(nil),  // 4: chunksched.v1.FindRevokedRequest
+	(*FindRevokedResponse)(nil), // 5: chunksched.v1.FindRevokedResponse
+	(*JoinToken)(nil),           // 6: chunksched.v1.JoinToken
 }
 var file_chunksched_v1_identity_proto_depIdxs = []int32{
 	0, // 0: chunksched.v1.IdentityService.Join:input_type -> chunksched.v1.JoinRequest
 	2, // 1: chunksched.v1.IdentityService.Renew:input_type -> chunksched.v1.RenewRequest
-	1, // 2: chunksched.v1.IdentityService.Join:output_type -> chunksched.v1.JoinResponse
-	3, // 3: chunksched.v1.IdentityService.Renew:output_type -> chunksched.v1.RenewResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	4, // 2: chunksched.v1.IdentityService.FindRevoked:input_type -> chunksched.v1.FindRevokedRequest
+	1, // 3: chunksched.v1.IdentityService.Join:output_type -> chunksched.v1.JoinResponse
+	3, // 4: chunksched.v1.IdentityService.Renew:output_type -> chunksched.v1.RenewResponse
+	5, // 5: chunksched.v1.IdentityService.FindRevoked:output_type -> chunksched.v1.FindRevokedResponse
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -384,7 +482,7 @@ func file_chunksched_v1_identity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_identity_proto_rawDesc), len(file_chunksched_v1_identity_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

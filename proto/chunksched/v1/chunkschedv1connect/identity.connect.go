@@ -28,6 +28,9 @@ const (
 	IdentityServiceJoinProcedure = "/chunksched.v1.IdentityService/Join"
 	// IdentityServiceRenewProcedure is the procedure name of the IdentityService's Renew RPC.
 	IdentityServiceRenewProcedure = "/chunksched.v1.IdentityService/Renew"
+	// IdentityServiceFindRevokedProcedure is the procedure name of the IdentityService's FindRevoked
+	// RPC.
+	IdentityServiceFindRevokedProcedure = "/chunksched.v1.IdentityService/FindRevoked"
 )
 
 var (
@@ -45,6 +48,13 @@ var (
 			Procedure:  IdentityServiceRenewProcedure,
 		}
 	})
+	identityServiceFindRevokedSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_identity_proto.Services().ByName("IdentityService").Methods().ByName("FindRevoked"),
+			Procedure:  IdentityServiceFindRevokedProcedure,
+		}
+	})
 )
 
 // IdentityServiceClient is a client for the chunksched.v1.IdentityService service.
@@ -53,6 +63,8 @@ type IdentityServiceClient interface {
 	Join(context.Context, *v1.JoinRequest) (*v1.JoinResponse, error)
 	// Renew issues a certificate for the identity of the client certificate.
 	Renew(context.Context, *v1.RenewRequest) (*v1.RenewResponse, error)
+	// FindRevoked serves the file origin, which has no stream to carry revocations.
+	FindRevoked(context.Context, *v1.FindRevokedRequest) (*v1.FindRevokedResponse, error)
 }
 
 // NewIdentityServiceClient constructs a client for the chunksched.v1.IdentityService service.
@@ -67,6 +79,8 @@ type IdentityServiceHandler interface {
 	Join(context.Context, *v1.JoinRequest) (*v1.JoinResponse, error)
 	// Renew issues a certificate for the identity of the client certificate.
 	Renew(context.Context, *v1.RenewRequest) (*v1.RenewResponse, error)
+	// FindRevoked serves the file origin, which has no stream to carry revocations.
+	FindRevoked(context.Context, *v1.FindRevokedRequest) (*v1.FindRevokedResponse, error)
 }
 
 // RegisterIdentityServiceHandler registers svc as the chunksched.v1.IdentityService implementation
@@ -76,6 +90,7 @@ func RegisterIdentityServiceHandler(server *connect.Server, svc IdentityServiceH
 	server.Register(
 		connect.Method{Spec: identityServiceJoinSpec(), Handler: adapter.join},
 		connect.Method{Spec: identityServiceRenewSpec(), Handler: adapter.renew},
+		connect.Method{Spec: identityServiceFindRevokedSpec(), Handler: adapter.findRevoked},
 	)
 }
 
@@ -88,6 +103,10 @@ func (UnimplementedIdentityServiceHandler) Join(context.Context, *v1.JoinRequest
 
 func (UnimplementedIdentityServiceHandler) Renew(context.Context, *v1.RenewRequest) (*v1.RenewResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.IdentityService.Renew is not implemented")
+}
+
+func (UnimplementedIdentityServiceHandler) FindRevoked(context.Context, *v1.FindRevokedRequest) (*v1.FindRevokedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.IdentityService.FindRevoked is not implemented")
 }
 
 type identityServiceClient struct {
@@ -105,6 +124,14 @@ func (c *identityServiceClient) Join(ctx context.Context, req *v1.JoinRequest) (
 func (c *identityServiceClient) Renew(ctx context.Context, req *v1.RenewRequest) (*v1.RenewResponse, error) {
 	var res v1.RenewResponse
 	if err := c.client.CallUnary(ctx, identityServiceRenewSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *identityServiceClient) FindRevoked(ctx context.Context, req *v1.FindRevokedRequest) (*v1.FindRevokedResponse, error) {
+	var res v1.FindRevokedResponse
+	if err := c.client.CallUnary(ctx, identityServiceFindRevokedSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -130,6 +157,18 @@ func (h identityServiceHandler) renew(ctx context.Context, _ connect.Spec, strea
 		return err
 	}
 	res, err := h.svc.Renew(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h identityServiceHandler) findRevoked(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.FindRevokedRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FindRevoked(ctx, &req)
 	if err != nil {
 		return err
 	}

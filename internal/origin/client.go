@@ -1,0 +1,138 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"sync/atomic"
+
+	"github.com/fathom-archive/chunksched/internal/pki"
+)
+
+// Client reads ranges of objects. With another HTTP client it reads from any
+// server of ranges, such as a peer. It is safe for concurrent use.
+type Client struct {
+	HTTP      *http.Client
+	UserAgent string
+}
+
+// NewClient returns a Client on NewHTTPClient(credentials).
+func NewClient(credentials *pki.Credentials, userAgent string) *Client {
+	return &Client{HTTP: NewHTTPClient(credentials), UserAgent: userAgent}
+}
+
+// Range selects Length bytes at Offset, of an object that must have ObjectSize bytes.
+type Range struct{ Offset, Length, ObjectSize int64 }
+
+// OpenRange makes one GET request, without retries or a timeout of its own. The
+// reader yields exactly the range and then io.EOF, or fails. Errors of both are
+// classified by GetKind; those of OpenRange contain an *Error.
+func (c *Client) OpenRange(ctx context.Context, objectURL string, selected Range) (io.ReadCloser, error) {
+	body, err := c.openRange(ctx, objectURL, selected)
+	if err != nil {
+		return nil, fmt.Errorf("GET %s: %w", redactURL(objectURL), err)
+	}
+	return &exactReader{ReadCloser: body, remaining: selected.Length}, nil
+}
+
+func (c *Client) openRange(ctx context.Context, objectURL string, selected Range) (io.ReadCloser, error) {
+	if selected.Offset < 0 || selected.Length < min(1, max(selected.ObjectSize, 0)) || selected.Length > selected.ObjectSize-selected.Offset {
+		return nil, &Error{Kind: KindObject, Rejected: true, Err: fmt.Errorf("invalid range %+v", selected)}
+	}
+	rangeHeader := "" // No range of an empty object is satisfiable.
+	if selected.Length > 0 {
+		rangeHeader = fmt.Sprintf("bytes=%d-%d", selected.Offset, selected.Offset+selected.Length-1)
+	}
+	response, err := c.send(ctx, http.MethodGet, objectURL, rangeHeader)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkResponse(response, selected); err != nil {
+		// Closing an unread body closes the connection, which ends the transfer.
+		response.Body.Close()
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+func (c *Client) send(ctx context.Context, method, objectURL, rangeHeader string) (*http.Response, error) {
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	request, err := http.NewRequestWithContext(ctx, method, objectURL, nil)
+	if err != nil {
+		return nil, &Error{Kind: KindObject, Rejected: true, Err: errors.New("invalid URL")}
+	}
+	request.Header.Set("User-Agent", c.UserAgent)
+	request.Header.Set("Accept-Encoding", "identity")
+	if rangeHeader != "" {
+		request.Header.Set("Range", rangeHeader)
+	}
+	response, err := c.HTTP.Do(request)
+	if urlErr, ok := errors.AsType[*url.Error](err); ok {
+		// Its message quotes the whole URL, with the signature.
+		return nil, &Error{Kind: KindTransient, Rejected: !connected.Load(), Err: urlErr.Err}
+	}
+	return response, err
+}
+
+func checkResponse(response *http.Response, selected Range) error {
+	switch response.StatusCode {
+	case http.StatusPartialContent:
+		return checkContentRange(response, selected)
+	case http.StatusOK:
+		if response.ContentLength >= 0 && response.ContentLength != selected.ObjectSize {
+			return newSizeError(response.ContentLength, selected)
+		}
+		if selected.Length != selected.ObjectSize {
+			return newObjectError("the server ignores the Range header, which downloads need to keep their budget")
+		}
+		return nil
+	}
+	return classifyResponse(response)
+}
+
+func checkContentRange(response *http.Response, selected Range) error {
+	header := response.Header.Get("Content-Range")
+	var first, last, size int64
+	if _, err := fmt.Sscanf(header, "bytes %d-%d/%d", &first, &last, &size); err != nil {
+		return newObjectError("invalid Content-Range %.80q: expected bytes FIRST-LAST/SIZE", header)
+	}
+	switch {
+	case size != selected.ObjectSize:
+		return newSizeError(size, selected)
+	case first != selected.Offset || last != selected.Offset+selected.Length-1,
+		response.ContentLength >= 0 && response.ContentLength != selected.Length:
+		return newObjectError("the server answered with Content-Range %.80q and Content-Length %d, expected %d bytes at offset %d",
+			header, response.ContentLength, selected.Length, selected.Offset)
+	}
+	return nil
+}
+
+func newSizeError(size int64, selected Range) *Error {
+	return newObjectError("the object has %d bytes, but its declared size is %d", size, selected.ObjectSize)
+}
+
+// exactReader holds a body without Content-Length to the length of its range.
+type exactReader struct {
+	io.ReadCloser
+	remaining int64
+}
+
+func (r *exactReader) Read(buffer []byte) (int, error) {
+	if r.remaining == 0 {
+		if _, err := io.ReadFull(r.ReadCloser, make([]byte, 1)); err != nil {
+			return 0, err
+		}
+		return 0, newObjectError("the response is longer than the requested range")
+	}
+	byteCount, err := r.ReadCloser.Read(buffer[:min(int64(len(buffer)), r.remaining)])
+	r.remaining -= int64(byteCount)
+	if err == io.EOF && r.remaining > 0 {
+		err = fmt.Errorf("the response ended %d bytes before the end of the range: %w", r.remaining, io.ErrUnexpectedEOF)
+	}
+	return byteCount, err
+}

@@ -1,0 +1,126 @@
+package origin
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Kind says what to do about a failed read.
+type Kind int
+
+// The kinds of failure.
+const (
+	// KindTransient is a network error, a server error or throttling: retry.
+	KindTransient Kind = iota
+	// KindExpired means that the origin no longer accepts the presigned URL: get a new one.
+	KindExpired
+	// KindObject means that the object is missing, forbidden, of another size, or on
+	// a server without range requests. It fails a change once it persists.
+	KindObject
+)
+
+const (
+	maxErrorBodyBytes = 4096
+	maxRetryAfter     = 5 * time.Minute
+)
+
+// Error is a failed request to an origin. It never contains a URL's signature.
+type Error struct {
+	Kind Kind
+	// StatusCode is zero unless the server answered with an error status.
+	StatusCode int
+	// RetryAfter is the delay that the server asked for, if any, up to five minutes.
+	RetryAfter time.Duration
+	// Rejected means that certainly no byte of the object was transferred.
+	Rejected bool
+	Err      error
+}
+
+func (e *Error) Error() string { return e.Err.Error() }
+
+// Unwrap returns the cause.
+func (e *Error) Unwrap() error { return e.Err }
+
+// GetKind returns the kind of an *Error, and KindTransient for any other error.
+func GetKind(err error) Kind {
+	if originErr, ok := errors.AsType[*Error](err); ok {
+		return originErr.Kind
+	}
+	return KindTransient
+}
+
+func newObjectError(format string, arguments ...any) *Error {
+	return &Error{Kind: KindObject, Err: fmt.Errorf(format, arguments...)}
+}
+
+func isTransientStatus(status int) bool {
+	return status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
+}
+
+// classifyResponse converts a response with an unexpected status.
+func classifyResponse(response *http.Response) *Error {
+	status := response.StatusCode
+	code, detail := readErrorBody(response)
+	result := &Error{Kind: KindObject, StatusCode: status, Rejected: true}
+	switch {
+	case isTransientStatus(status), code == "RequestTimeout":
+		result.Kind, result.RetryAfter = KindTransient, parseRetryAfter(response.Header)
+	case response.Header.Get(fileOriginHeader) != "" && (status == http.StatusForbidden || status == http.StatusUnauthorized):
+		// A file origin refuses clients, never objects.
+		result.Kind = KindTransient
+	case response.Request.URL.Query().Has("X-Amz-Signature") && isSignatureError(code, detail):
+		result.Kind = KindExpired
+	case status == http.StatusRequestedRangeNotSatisfiable:
+		detail = fmt.Sprintf("the object is shorter than its declared size (Content-Range %q)", response.Header.Get("Content-Range"))
+	case status/100 == 3:
+		detail = "redirects are not followed: configure the target as the origin"
+	}
+	result.Err = fmt.Errorf("status %d %s: %.200q", status, http.StatusText(status), detail)
+	return result
+}
+
+// readErrorBody returns the code and message of an S3 error document, whose other
+// elements can repeat the signature, or else the body's text.
+func readErrorBody(response *http.Response) (code, detail string) {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
+	var document struct{ Code, Message string }
+	// A truncated document still yields its first elements.
+	_ = xml.Unmarshal(body, &document)
+	if document.Code == "" {
+		return "", string(bytes.TrimSpace(body))
+	}
+	return document.Code, document.Code + ": " + document.Message
+}
+
+// isSignatureError reports whether S3 objects to the signer's credentials or
+// clock, and not to the object.
+func isSignatureError(code, detail string) bool {
+	switch code {
+	case "ExpiredToken", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch", "RequestTimeTooSkewed":
+		return true
+	}
+	// S3 gives both of these the code AccessDenied.
+	detail = strings.ToLower(detail)
+	return strings.Contains(detail, "expired") || strings.Contains(detail, "not valid yet") || strings.Contains(detail, "not yet valid")
+}
+
+// parseRetryAfter measures a date against the server's own Date, not the local clock.
+func parseRetryAfter(header http.Header) time.Duration {
+	value := header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	}
+	retryAt, retryErr := http.ParseTime(value)
+	sentAt, dateErr := http.ParseTime(header.Get("Date"))
+	if retryErr != nil || dateErr != nil {
+		return 0
+	}
+	return min(max(retryAt.Sub(sentAt), 0), maxRetryAfter)
+}

@@ -1,0 +1,114 @@
+package origin
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/fathom-archive/chunksched/internal/pki"
+)
+
+const (
+	schemeS3     = "s3"
+	maxURLLength = 2048
+)
+
+var defaultPorts = map[string]string{"http": ":80", "https": ":443"}
+
+// location is a URL in canonical form. key is decoded and has no leading slash.
+type location struct{ scheme, host, key string }
+
+// parseLocation does not validate the key. Its errors never quote the URL, which
+// may hold a password or a signature.
+func parseLocation(text string) (location, error) {
+	if len(text) > maxURLLength {
+		return location{}, fmt.Errorf("it has %d bytes, above the limit of %d", len(text), maxURLLength)
+	}
+	scheme, rest, _ := strings.Cut(text, "://")
+	scheme = strings.ToLower(scheme)
+	host, path, _ := strings.Cut(rest, "/")
+	switch {
+	case scheme != schemeS3 && defaultPorts[scheme] == "":
+		return location{}, errors.New("expected the scheme s3://, https:// or http://")
+	case strings.Contains(host, "@"):
+		return location{}, errors.New("it must not contain a user name or password")
+	case strings.ContainsAny(rest, "?#"):
+		return location{}, errors.New("it must not contain a query or fragment")
+	}
+	if parsed, err := url.Parse("//" + host); err != nil || parsed.Hostname() == "" || parsed.Host != host {
+		return location{}, fmt.Errorf("invalid host %q", host)
+	}
+	if scheme == schemeS3 {
+		// By the convention of S3 tools, the key is literal and not percent-encoded.
+		return location{scheme, host, path}, nil
+	}
+	key, err := url.PathUnescape(path)
+	if err != nil {
+		return location{}, err
+	}
+	if strings.Count(key, "/") != strings.Count(path, "/") {
+		return location{}, errors.New("its path must not contain an encoded slash")
+	}
+	return location{scheme, strings.TrimSuffix(strings.ToLower(host), defaultPorts[scheme]), key}, nil
+}
+
+// validateKey refuses every key that a server or proxy might resolve to a path
+// outside its prefix, even one that decodes twice or strips ";" parameters.
+func validateKey(key string) error {
+	if !utf8.ValidString(key) || strings.ContainsFunc(key, unicode.IsControl) {
+		return errors.New("its path must be UTF-8 without control characters")
+	}
+	for segment := range strings.SplitSeq(key, "/") {
+		decoded := separatorDecoder.Replace(strings.ToLower(segment))
+		name, _, _ := strings.Cut(decoded, ";")
+		if name == "" || name == "." || name == ".." || strings.ContainsAny(decoded, `/\`) {
+			return fmt.Errorf("its path must not contain the segment %q", segment)
+		}
+	}
+	return nil
+}
+
+var separatorDecoder = strings.NewReplacer("%2e", ".", "%2f", "/", "%5c", `\`, "%3b", ";")
+
+// contains reports whether other lies below the prefix l.
+func (l location) contains(other location) bool {
+	return l.scheme == other.scheme && l.host == other.host && (l.key == "" || strings.HasPrefix(other.key, l.key+"/"))
+}
+
+func (l location) join(key string) location {
+	l.key = strings.TrimPrefix(l.key+"/"+key, "/")
+	return l
+}
+
+func (l location) String() string {
+	if l.scheme == schemeS3 {
+		return schemeS3 + "://" + l.host + "/" + l.key
+	}
+	return l.scheme + "://" + l.host + (&url.URL{Path: "/" + l.key}).EscapedPath()
+}
+
+// getUploadKey returns the content-addressed key of an upload, below an origin's prefix.
+func getUploadKey(dataset, digest string) (string, error) {
+	if err := pki.ValidateName("dataset", dataset); err != nil {
+		return "", err
+	}
+	if decoded, err := hex.DecodeString(digest); err != nil || len(decoded) != sha256.Size {
+		return "", fmt.Errorf("invalid sha256 %.80q: expected 64 hexadecimal digits", digest)
+	}
+	return dataset + "/" + strings.ToLower(digest), nil
+}
+
+// redactURL removes the parts of a URL that can be secret, for messages.
+func redactURL(text string) string {
+	text, _, _ = strings.Cut(text, "?")
+	if scheme, rest, ok := strings.Cut(text, "://"); ok {
+		host, _, _ := strings.Cut(rest, "/")
+		text = scheme + "://" + rest[strings.LastIndex(host, "@")+1:]
+	}
+	return text
+}

@@ -1,0 +1,186 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	defaultURLLifetime = time.Hour
+	// uploadURLLifetime covers the last part of a large upload on a slow link.
+	uploadURLLifetime = 24 * time.Hour
+	defaultPartSize   = 64 << 20
+	// maxPartCount keeps the presigned URLs of one upload within an RPC message.
+	maxPartCount = 1000
+	// Limits of S3.
+	maxURLLifetime = 7 * 24 * time.Hour
+	minPartSize    = 5 << 20
+	maxPartSize    = 5 << 30
+)
+
+// S3Config describes an S3-compatible service. An empty field takes the value of
+// the environment variable named. There is no other source of credentials: in
+// particular, no instance metadata service is ever contacted.
+type S3Config struct {
+	// Endpoint is a URL: AWS_ENDPOINT_URL_S3, AWS_ENDPOINT_URL, or else Amazon S3.
+	// Workers and publishers must be able to reach it.
+	Endpoint string
+	// Region is AWS_REGION, AWS_DEFAULT_REGION, or else us-east-1.
+	Region string
+	// These three are AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.
+	AccessKeyID, SecretAccessKey, SessionToken string
+	// URLLifetime is the validity of a download URL. Zero selects one hour.
+	URLLifetime time.Duration
+	// PartSize is the size above which an upload is multipart. Zero selects 64 MiB.
+	PartSize int64
+}
+
+func (c S3Config) applyDefaults() S3Config {
+	c.Endpoint = cmp.Or(c.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	// With a region, the client needs no request to presign a URL.
+	c.Region = cmp.Or(c.Region, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), "us-east-1")
+	if c.AccessKeyID == "" {
+		c.AccessKeyID, c.SessionToken = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SESSION_TOKEN")
+	}
+	c.SecretAccessKey = cmp.Or(c.SecretAccessKey, os.Getenv("AWS_SECRET_ACCESS_KEY"))
+	c.URLLifetime = cmp.Or(c.URLLifetime, defaultURLLifetime)
+	c.PartSize = cmp.Or(c.PartSize, defaultPartSize)
+	return c
+}
+
+type s3Backend struct {
+	core        *minio.Core
+	urlLifetime time.Duration
+	partSize    int64
+}
+
+func newS3Backend(config S3Config, bucket string) (*s3Backend, error) {
+	config = config.applyDefaults()
+	endpoint, err := parseLocation(strings.TrimSuffix(config.Endpoint, "/"))
+	switch {
+	case err != nil || endpoint.scheme == schemeS3 || endpoint.key != "":
+		return nil, fmt.Errorf("invalid S3 endpoint %q: expected https://HOST[:PORT] or http://HOST[:PORT]", redactURL(config.Endpoint))
+	case config.AccessKeyID == "" || config.SecretAccessKey == "":
+		return nil, errors.New("no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a public bucket by its https:// URL")
+	case config.URLLifetime < time.Second || config.URLLifetime > maxURLLifetime:
+		return nil, fmt.Errorf("invalid S3 URL lifetime %s: expected 1s to %s", config.URLLifetime, maxURLLifetime)
+	case config.PartSize < minPartSize || config.PartSize > maxPartSize:
+		return nil, fmt.Errorf("invalid S3 part size %d: expected 5 MiB to 5 GiB", config.PartSize)
+	}
+	if err := s3utils.CheckValidBucketName(bucket); err != nil {
+		return nil, err
+	}
+	core, err := minio.NewCore(endpoint.host, &minio.Options{
+		Creds:      credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, config.SessionToken),
+		Secure:     endpoint.scheme == "https",
+		Region:     config.Region,
+		MaxRetries: 3,
+	})
+	return &s3Backend{core: core, urlLifetime: config.URLLifetime, partSize: config.PartSize}, err
+}
+
+func (b *s3Backend) resolve(ctx context.Context, object location) (string, error) {
+	return b.presign(ctx, http.MethodGet, object, b.urlLifetime, nil)
+}
+
+func (b *s3Backend) presign(ctx context.Context, method string, object location, lifetime time.Duration, parameters url.Values) (string, error) {
+	presigned, err := b.core.Presign(ctx, method, object.host, object.key, lifetime, parameters)
+	if err != nil {
+		return "", classifyS3Error(err)
+	}
+	return presigned.String(), nil
+}
+
+func (b *s3Backend) getSize(ctx context.Context, object location) (size int64, exists bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	info, err := b.core.StatObject(ctx, object.host, object.key, minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return 0, false, nil
+	}
+	return info.Size, err == nil, classifyS3Error(err)
+}
+
+func (b *s3Backend) createUpload(ctx context.Context, object location, size int64) (*pb.CreateUploadResponse, error) {
+	existingSize, exists, err := b.getSize(ctx, object)
+	switch {
+	case err != nil:
+		return nil, err
+	case exists:
+		return &pb.CreateUploadResponse{}, checkExistingSize(existingSize, size)
+	case size > b.partSize:
+		return b.createMultipartUpload(ctx, object, size)
+	}
+	// The signature covers the checksum, so a service that verifies it stores no
+	// other bytes under this key. The last segment of the key is the SHA-256.
+	digest, err := hex.DecodeString(path.Base(object.key))
+	if err != nil {
+		return nil, err
+	}
+	putURL, err := b.presign(ctx, http.MethodPut, object, uploadURLLifetime, url.Values{"x-amz-checksum-sha256": {base64.StdEncoding.EncodeToString(digest)}})
+	return &pb.CreateUploadResponse{Parts: []*pb.UploadPart{{PutUrl: putURL, Size: size}}}, err
+}
+
+func (b *s3Backend) createMultipartUpload(ctx context.Context, object location, size int64) (*pb.CreateUploadResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	uploadID, err := b.core.NewMultipartUpload(ctx, object.host, object.key, minio.PutObjectOptions{})
+	if err != nil {
+		return nil, classifyS3Error(err)
+	}
+	response := &pb.CreateUploadResponse{UploadId: uploadID}
+	partSize := max(b.partSize, (size+maxPartCount-1)/maxPartCount)
+	for offset := int64(0); offset < size; offset += partSize {
+		parameters := url.Values{"uploadId": {uploadID}, "partNumber": {strconv.Itoa(len(response.Parts) + 1)}}
+		putURL, err := b.presign(ctx, http.MethodPut, object, uploadURLLifetime, parameters)
+		if err != nil {
+			return nil, err
+		}
+		response.Parts = append(response.Parts, &pb.UploadPart{PutUrl: putURL, Offset: offset, Size: min(partSize, size-offset)})
+	}
+	return response, nil
+}
+
+func (b *s3Backend) completeUpload(ctx context.Context, object location, uploadID string, etags []string) error {
+	_, exists, err := b.getSize(ctx, object)
+	if err != nil {
+		return err
+	}
+	if exists {
+		// This is a retry, or another upload finished first. Its bytes must not change.
+		// The abort only frees the parts, and fails for a completed upload.
+		_ = b.core.AbortMultipartUpload(ctx, object.host, object.key, uploadID)
+		return nil
+	}
+	parts := make([]minio.CompletePart, len(etags))
+	for index, etag := range etags {
+		parts[index] = minio.CompletePart{PartNumber: index + 1, ETag: etag}
+	}
+	_, err = b.core.CompleteMultipartUpload(ctx, object.host, object.key, uploadID, parts, minio.PutObjectOptions{})
+	return classifyS3Error(err)
+}
+
+func classifyS3Error(err error) error {
+	response := minio.ToErrorResponse(err)
+	if response.StatusCode/100 == 4 && !isTransientStatus(response.StatusCode) {
+		return newObjectError("S3 error %s: %s", response.Code, response.Error())
+	}
+	return err
+}

@@ -1,0 +1,187 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/fathom-archive/chunksched/internal/pki"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// MaxObjectSize limits an upload, in bytes.
+const MaxObjectSize int64 = 1 << 40
+
+// errReadOnly is the result of an upload to a plain HTTP origin.
+var errReadOnly = errors.New("the origin is read-only")
+
+// backend is one kind of origin. Every location is inside its prefix.
+type backend interface {
+	resolve(ctx context.Context, object location) (string, error)
+	// createUpload leaves the response's URL to the caller.
+	createUpload(ctx context.Context, object location, size int64) (*pb.CreateUploadResponse, error)
+}
+
+type configuredOrigin struct {
+	prefix  location
+	backend backend
+}
+
+// Set is the origins of a cluster. Every scheduler must have the same ones, in the
+// same order. It is safe for concurrent use. ResolveURL, CreateUpload and
+// CompleteUpload return a *connect.Error, for a handler to pass on.
+type Set struct{ origins []configuredOrigin }
+
+// SetConfig describes a Set.
+type SetConfig struct {
+	// URLs are prefixes: s3://BUCKET/PREFIX, the address of a file origin, or any
+	// other http:// or https:// prefix, which is read-only. Uploads go to the first
+	// that accepts them.
+	URLs []string
+	// S3 applies to every s3:// prefix.
+	S3 S3Config
+	// Credentials are the scheduler's, for a file origin with mutual TLS.
+	Credentials *pki.Credentials
+}
+
+// NewSet validates the configuration. It makes no network call.
+func NewSet(config SetConfig) (*Set, error) {
+	set := &Set{}
+	for _, text := range config.URLs {
+		origin, err := newOrigin(text, config)
+		if err != nil {
+			return nil, fmt.Errorf("invalid origin %q: %w", redactURL(text), err)
+		}
+		set.origins = append(set.origins, origin)
+	}
+	return set, nil
+}
+
+func newOrigin(text string, config SetConfig) (origin configuredOrigin, err error) {
+	if origin.prefix, err = parseLocation(strings.TrimSuffix(text, "/")); err != nil {
+		return origin, err
+	}
+	if err := validateKey(origin.prefix.key); err != nil && origin.prefix.key != "" {
+		return origin, err
+	}
+	if origin.prefix.scheme == schemeS3 {
+		origin.backend, err = newS3Backend(config.S3, origin.prefix.host)
+	} else {
+		origin.backend = httpBackend{NewClient(config.Credentials, "chunksched-scheduler")}
+	}
+	return origin, err
+}
+
+// CheckURL returns an error unless a chunk's URL lies inside a configured origin.
+// It makes no network call.
+func (s *Set) CheckURL(chunkURL string) error {
+	_, _, err := s.findOrigin(chunkURL)
+	return err
+}
+
+func (s *Set) findOrigin(chunkURL string) (backend, location, error) {
+	object, err := parseLocation(chunkURL)
+	if err == nil {
+		err = validateKey(object.key)
+	}
+	if err != nil {
+		return nil, object, fmt.Errorf("invalid url %.300q: %w", redactURL(chunkURL), err)
+	}
+	for _, origin := range s.origins {
+		if origin.prefix.contains(object) {
+			return origin.backend, object, nil
+		}
+	}
+	return nil, object, fmt.Errorf("url %q is outside the configured origins %q", chunkURL, s.getPrefixes())
+}
+
+func (s *Set) getPrefixes() []string {
+	prefixes := make([]string, len(s.origins))
+	for index, origin := range s.origins {
+		prefixes[index] = origin.prefix.String()
+	}
+	return prefixes
+}
+
+// ResolveURL returns the HTTP or HTTPS URL from which a worker downloads a chunk,
+// presigned for S3. It makes no network call.
+func (s *Set) ResolveURL(ctx context.Context, chunkURL string) (string, error) {
+	backend, object, err := s.findOrigin(chunkURL)
+	if err != nil {
+		return "", connect.NewError(connect.CodeFailedPrecondition, err.Error())
+	}
+	resolved, err := backend.resolve(ctx, object)
+	if err != nil {
+		return "", convertError(object, err)
+	}
+	return resolved, nil
+}
+
+// CreateUpload implements the RPC. The caller checks that the dataset exists and
+// that the client may change it.
+func (s *Set) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
+	key, err := getUploadKey(request.Dataset, request.Sha256)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	if request.Size < 0 || request.Size > MaxObjectSize {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid size %d: expected 0 to %d bytes", request.Size, MaxObjectSize)
+	}
+	for _, origin := range s.origins {
+		object := origin.prefix.join(key)
+		response, err := origin.backend.createUpload(ctx, object, request.Size)
+		if errors.Is(err, errReadOnly) {
+			continue
+		} else if err != nil {
+			return nil, convertError(object, err)
+		}
+		response.Url = object.String()
+		return response, nil
+	}
+	return nil, connect.Errorf(connect.CodeFailedPrecondition,
+		"none of the origins %q accepts uploads: store the object there yourself, and register it with `chunksched chunk import`", s.getPrefixes())
+}
+
+// CompleteUpload implements the RPC, and is idempotent. The caller checks that the
+// client may change the dataset.
+func (s *Set) CompleteUpload(ctx context.Context, request *pb.CompleteUploadRequest) (*pb.CompleteUploadResponse, error) {
+	key, err := getUploadKey(request.Dataset, request.Sha256)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	if request.UploadId == "" || len(request.Etags) == 0 || len(request.Etags) > maxPartCount {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "expected an upload_id and 1 to %d etags, got %d etags", maxPartCount, len(request.Etags))
+	}
+	// Only S3 has multipart uploads, and it is never read-only, so the first one has this upload.
+	for _, origin := range s.origins {
+		if s3, ok := origin.backend.(*s3Backend); ok {
+			object := origin.prefix.join(key)
+			if err := s3.completeUpload(ctx, object, request.UploadId, request.Etags); err != nil {
+				return nil, convertError(object, err)
+			}
+			return &pb.CompleteUploadResponse{}, nil
+		}
+	}
+	return nil, connect.Errorf(connect.CodeNotFound, "unknown upload_id %.80q: no origin has multipart uploads", request.UploadId)
+}
+
+// convertError gives a failure that a retry can resolve the code Unavailable.
+func convertError(object location, err error) error {
+	code := connect.CodeUnavailable
+	if GetKind(err) != KindTransient {
+		code = connect.CodeFailedPrecondition
+	}
+	return connect.Errorf(code, "origin object %s: %v", object, err)
+}
+
+// checkExistingSize fails if a content-addressed object has another size than a
+// new upload of it.
+func checkExistingSize(existingSize, size int64) error {
+	if existingSize != size {
+		return newObjectError("it exists with %d bytes, but the upload has %d: check the size and sha256, or remove the object", existingSize, size)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package origin
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Subdirectories of a file origin's data directory. Objects are stored as plain
+// files, so the layout has no format of its own.
+const (
+	objectsDirectory = "objects"
+	uploadsDirectory = "uploads"
+)
+
+var (
+	errInvalidUpload = errors.New("invalid upload")
+	errConflict      = errors.New("another file has this path")
+)
+
+// objectStore holds the files of a file origin. os.Root keeps every path,
+// including the target of a symbolic link, inside its directory.
+type objectStore struct{ data, objects *os.Root }
+
+func openObjectStore(directory string) (*objectStore, error) {
+	data, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(data.RemoveAll(uploadsDirectory), data.Mkdir(uploadsDirectory, 0o700),
+		data.MkdirAll(objectsDirectory, 0o755), syncDirectory(data, "."))
+	store := &objectStore{data: data}
+	if err == nil {
+		store.objects, err = data.OpenRoot(objectsDirectory)
+	}
+	if err != nil {
+		data.Close()
+		return nil, err
+	}
+	return store, nil
+}
+
+func (s *objectStore) close() {
+	s.objects.Close()
+	s.data.Close()
+}
+
+// open returns fs.ErrNotExist unless the key names a regular file inside the store.
+func (s *objectStore) open(key string) (*os.File, error) {
+	info, err := s.objects.Stat(key)
+	// A path that leaves the root has no Errno. Any other Errno, such as EIO or
+	// EMFILE, must not look like a missing object, which would fail a change.
+	var errno syscall.Errno
+	switch {
+	case errors.As(err, &errno) && errno != syscall.ENOTDIR && errno != syscall.ENAMETOOLONG && errno != syscall.ELOOP:
+		return nil, err
+	case err != nil || !info.Mode().IsRegular():
+		return nil, fs.ErrNotExist
+	}
+	return s.objects.Open(key)
+}
+
+// put stores content as dataset/digest, durably, if it has that SHA-256. It never
+// replaces a file.
+func (s *objectStore) put(dataset, digest string, content io.Reader) (created bool, err error) {
+	uploadPath := filepath.Join(uploadsDirectory, rand.Text())
+	defer s.data.Remove(uploadPath) //nolint:errcheck // The next start removes it otherwise.
+	if err := s.writeUpload(uploadPath, digest, content); err != nil {
+		return false, err
+	}
+	if err := s.objects.MkdirAll(dataset, 0o755); err != nil {
+		return false, err
+	}
+	key := filepath.Join(dataset, digest)
+	// Unlike a rename, a link fails if the target exists.
+	err = s.data.Link(uploadPath, filepath.Join(objectsDirectory, key))
+	if created = err == nil; errors.Is(err, fs.ErrExist) {
+		err = s.verifyExisting(key, digest)
+	}
+	if err != nil {
+		return false, err
+	}
+	// An existing file is synced too: its own upload may not have reached this point.
+	return created, errors.Join(syncDirectory(s.objects, dataset), syncDirectory(s.objects, "."))
+}
+
+func (s *objectStore) writeUpload(path, digest string, content io.Reader) error {
+	file, err := s.data.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o444)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	actual, err := computeDigest(io.TeeReader(content, file))
+	switch {
+	case errors.As(err, new(*fs.PathError)):
+		return err
+	case err != nil:
+		return fmt.Errorf("%w: read the body: %w", errInvalidUpload, err)
+	case actual != digest:
+		return fmt.Errorf("%w: the body has SHA-256 %s, expected %s", errInvalidUpload, actual, digest)
+	}
+	return file.Sync()
+}
+
+func (s *objectStore) verifyExisting(key, digest string) error {
+	file, err := s.open(key)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	actual, err := computeDigest(file)
+	if err == nil && actual != digest {
+		return fmt.Errorf("%w: %s has SHA-256 %s; remove it from the origin's disk", errConflict, key, actual)
+	}
+	return err
+}
+
+func computeDigest(content io.Reader) (string, error) {
+	hash := sha256.New()
+	_, err := io.Copy(hash, content)
+	return hex.EncodeToString(hash.Sum(nil)), err
+}
+
+func syncDirectory(root *os.Root, name string) error {
+	directory, err := root.Open(name)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}
