@@ -100,6 +100,18 @@ func (c *Client) dial(ctx context.Context, index int) (*connection, error) {
 // one succeeds: a lagging one may not know the version yet. The error has
 // connect.CodeNotFound only if no scheduler gave another one.
 func (c *Client) GetChunkSources(ctx context.Context, version uint64) (*pb.GetChunkSourcesResponse, error) {
+	return callSchedulers(ctx, c, fmt.Sprintf("get the sources of version %d", version),
+		chunkschedv1connect.NodeServiceClient.GetChunkSources, &pb.GetChunkSourcesRequest{Version: version})
+}
+
+// FindVersions asks each scheduler in turn, like GetChunkSources.
+func (c *Client) FindVersions(ctx context.Context, sha256 []string) (*pb.FindVersionsResponse, error) {
+	return callSchedulers(ctx, c, "find versions by hash", chunkschedv1connect.NodeServiceClient.FindVersions, &pb.FindVersionsRequest{Sha256: sha256})
+}
+
+type unaryMethod[Request, Response any] = func(chunkschedv1connect.NodeServiceClient, context.Context, *Request) (*Response, error)
+
+func callSchedulers[Request, Response any](ctx context.Context, c *Client, action string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	shared, first := c.established.Load(), rand.IntN(len(c.addresses))
 	if shared != nil {
 		first = shared.index
@@ -107,12 +119,12 @@ func (c *Client) GetChunkSources(ctx context.Context, version uint64) (*pb.GetCh
 	var failure error
 	for offset := range c.addresses {
 		index := (first + offset) % len(c.addresses)
-		response, err := c.callGetChunkSources(ctx, shared, index, version)
+		response, err := callScheduler(ctx, c, shared, index, method, request)
 		if err == nil {
 			return response, nil
 		}
 		if failure == nil || connect.CodeOf(failure) == connect.CodeNotFound {
-			failure = fmt.Errorf("get the sources of version %d from scheduler %s: %w", version, c.addresses[index], err)
+			failure = fmt.Errorf("%s from scheduler %s: %w", action, c.addresses[index], err)
 		}
 		if ctx.Err() != nil {
 			return nil, errors.Join(ctx.Err(), failure)
@@ -121,7 +133,7 @@ func (c *Client) GetChunkSources(ctx context.Context, version uint64) (*pb.GetCh
 	return nil, failure
 }
 
-func (c *Client) callGetChunkSources(ctx context.Context, shared *connection, index int, version uint64) (*pb.GetChunkSourcesResponse, error) {
+func callScheduler[Request, Response any](ctx context.Context, c *Client, shared *connection, index int, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	target, timeout := shared, c.getTimeout(0)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -132,5 +144,5 @@ func (c *Client) callGetChunkSources(ctx context.Context, shared *connection, in
 		}
 		defer target.Close()
 	}
-	return target.service.GetChunkSources(ctx, &pb.GetChunkSourcesRequest{Version: version})
+	return method(target.service, ctx, request)
 }

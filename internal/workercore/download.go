@@ -39,10 +39,9 @@ type download struct {
 	roundCount, timeoutCount int
 	retryAt                  time.Duration
 	lastError                string
-	// originFault and originError describe the last failure of the origin.
-	originError string
-	originFault Fault
-	failure     *pb.DownloadFailure
+	// originResult is the last failure of the origin.
+	originResult FetchResult
+	failure      *pb.DownloadFailure
 }
 
 // fetch is a range in flight.
@@ -159,9 +158,9 @@ func (c *Core) FetchFinished(version uint64, result FetchResult, now time.Durati
 	case finished.timedOut:
 		message := "no data for " + c.getFetchTimeout(d).String()
 		d.timeoutCount++
-		c.switchSource(d, FaultTransient, message, now)
+		c.switchSource(d, FetchResult{Fault: FaultTransient, Message: message}, now)
 	case finished.deadline != Never:
-		c.switchSource(d, result.Fault, result.Message, now)
+		c.switchSource(d, result, now)
 	}
 	held := c.replicas[version]
 	if held.state == stateAssigned && d.failure == nil && d.received == d.order.Chunk.Size {
@@ -174,22 +173,21 @@ func (c *Core) FetchFinished(version uint64, result FetchResult, now time.Durati
 
 // switchSource handles a failed range. A round tries the origin and then a few
 // peers without delay, and ends with a backoff.
-func (c *Core) switchSource(d *download, fault Fault, message string, now time.Duration) {
+func (c *Core) switchSource(d *download, result FetchResult, now time.Duration) {
 	if !d.fromPeer {
-		d.fromPeer, d.originFault, d.originError = true, fault, message
-		d.lastError = truncateMessage(message)
+		d.fromPeer, d.originResult, d.lastError = true, result, truncateMessage(result.Message)
 		return
 	}
-	if fault == FaultNoPeer && d.originFault == FaultObject {
-		d.fail(pb.FailureKind_FAILURE_KIND_OBJECT, d.originError)
+	if result.Fault == FaultNoPeer && d.originResult.Fault == FaultObject {
+		d.fail(pb.FailureKind_FAILURE_KIND_OBJECT, d.originResult.Message)
 		d.fromPeer = false
 		return
 	}
-	d.lastError = truncateMessage(d.originError + "; from a peer: " + message)
+	d.lastError = truncateMessage(d.originResult.Message + "; from a peer: " + result.Message)
 	d.peerFailureCount++
-	if fault == FaultNoPeer || d.peerFailureCount%peersPerRound == 0 {
+	if result.Fault == FaultNoPeer || d.peerFailureCount%peersPerRound == 0 {
 		backoff := min(c.settings.Cycle/4<<min(d.roundCount, 10), 2*c.settings.HeartbeatInterval)
-		d.fromPeer, d.retryAt = false, now+c.addJitter(backoff)+1
+		d.fromPeer, d.retryAt = false, now+d.originResult.RetryAfter+c.addJitter(backoff)+1
 		d.roundCount++
 	}
 }

@@ -1,6 +1,10 @@
 package workercore
 
-import pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+import (
+	"time"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
 
 // Output receives the actions of a Core. Its methods must not block or call the
 // Core. At most one Fetch, Verify or Delete is unanswered for a version.
@@ -51,6 +55,8 @@ type FetchResult struct {
 	Rejected bool
 	Fault    Fault
 	Message  string
+	// RetryAfter is the delay that a throttling origin has asked for.
+	RetryAfter time.Duration
 }
 
 // VerifyRequest names a file to verify.

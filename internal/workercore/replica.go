@@ -109,15 +109,17 @@ func (c *Core) DeleteFinished(version uint64, now time.Duration) {
 }
 
 // CopyCorrupted tells the Core that a complete copy has failed a checksum or has
-// disappeared. The Core reports it absent and deletes what is left of it.
-func (c *Core) CopyCorrupted(version uint64, now time.Duration) {
+// disappeared. The Core reports it absent and deletes what is left of it. The
+// result is false if the Core has no complete copy of version.
+func (c *Core) CopyCorrupted(version uint64, now time.Duration) bool {
 	held := c.replicas[version]
 	if held.file != fileComplete {
-		return
+		return false
 	}
 	c.beginDelete(version, &held, DeleteCorrupt)
 	c.reconcile(version, held)
 	c.finishEvent(now)
+	return true
 }
 
 // AdoptLocalFile makes a file of the adopt directory a copy of version, without

@@ -53,8 +53,11 @@ func (c *Core) GetSettings() settings.Settings { return c.settings }
 // IsReplaced reports whether the worker knows that a version it holds is replaced.
 func (c *Core) IsReplaced(version uint64) bool { return c.replicas[version].replaced }
 
-// IsRevoked reports whether the worker knows that a node name is revoked.
-func (c *Core) IsRevoked(name string) bool { return slices.Contains(c.revokedNodes, name) }
+// GetRevokedNodes returns the revoked names of the last assignment that had them.
+// known is false before the first.
+func (c *Core) GetRevokedNodes() (names []string, known bool) {
+	return c.revokedNodes, c.hasCommittedSettings
+}
 
 // ReplicaStatus describes one version that has an entry or a file.
 type ReplicaStatus struct {

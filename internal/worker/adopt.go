@@ -1,0 +1,83 @@
+package worker
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/assignment"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxOfferHeartbeats is the longest interval between two searches for the
+// versions of the local files, in heartbeat intervals.
+const maxOfferHeartbeats = 16
+
+var errNoLocalFile = errors.New("no file of the adopt directory has this SHA-256")
+
+func (w *worker) adoptFile(version uint64, order *pb.DownloadOrder) error {
+	found, err := w.adopter.Adopt(w.ctx, version, order.Chunk, order.KeyField)
+	if err != nil {
+		return err
+	}
+	if !found {
+		return errNoLocalFile
+	}
+	w.fetcher.forgetVersion(version)
+	w.metrics.adoptedBytes.Add(float64(order.Chunk.Size))
+	return nil
+}
+
+// offerLocalFiles hashes the adopt directory, and turns the files that belong to
+// a version into copies without an entry, which the planner prefers to downloads.
+// It offers a file once, so that a copy that the scheduler drops stays dropped.
+func (w *worker) offerLocalFiles() {
+	unoffered := map[string]bool{}
+	lastOfferAt := time.Now()
+	w.adopter.HashFiles(w.ctx, func(sha256 string) {
+		unoffered[sha256] = true
+		if time.Since(lastOfferAt) >= w.settings.Load().HeartbeatInterval {
+			w.offerHashes(unoffered)
+			lastOfferAt = time.Now()
+		}
+	})
+	w.logger.Info("hashed the adopt directory", "directory", w.config.AdoptDirectory)
+	for heartbeatCount := 1; len(unoffered) > 0; {
+		delay := w.settings.Load().Cycle
+		if w.offerHashes(unoffered) {
+			delay = time.Duration(heartbeatCount) * w.settings.Load().HeartbeatInterval
+			heartbeatCount = min(2*heartbeatCount, maxOfferHeartbeats)
+		}
+		if sleep(w.ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+// offerHashes removes the hashes that it has offered. It returns false if the
+// worker is not yet able to offer any.
+func (w *worker) offerHashes(unoffered map[string]bool) bool {
+	if status := w.getStatus(false); !status.InContact || status.Leaving || status.Draining {
+		return false
+	}
+	for hashes := range slices.Chunk(slices.Sorted(maps.Keys(unoffered)), assignment.MaxReportEntries) {
+		response, err := w.schedulers.FindVersions(w.ctx, hashes)
+		if err != nil {
+			w.logger.Warn("cannot look up the files of the adopt directory; retrying", "error", err)
+			break
+		}
+		for _, found := range response.Versions {
+			if found.Order.GetChunk() == nil {
+				continue
+			}
+			w.runEvent(func(now time.Duration) {
+				if w.store.HasCopy(found.Version) || w.core.AdoptLocalFile(found.Version, found.Order, now) {
+					delete(unoffered, strings.ToLower(found.Order.Chunk.Sha256))
+				}
+			})
+		}
+	}
+	return true
+}

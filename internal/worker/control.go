@@ -1,0 +1,69 @@
+package worker
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+func (w *worker) newControlHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc(http.MethodGet+" "+statusPath, w.serveStatus)
+	mux.Handle(http.MethodPut+" "+leavingPath, newChangeHandler(w, w.setLeaving))
+	mux.Handle(http.MethodPatch+" "+limitsPath, newChangeHandler(w, w.setLimits))
+	return mux
+}
+
+func (w *worker) serveStatus(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Content-Type", "application/json")
+	// The only possible failure is that the client has gone.
+	_ = json.NewEncoder(writer).Encode(w.getStatus(request.URL.Query().Get(replicasParameter) == "true"))
+}
+
+func newChangeHandler[T any](w *worker, apply func(value T) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		var value T
+		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, 4096))
+		decoder.DisallowUnknownFields()
+		err := decoder.Decode(&value)
+		if err == nil {
+			w.controlMutex.Lock()
+			err = apply(value)
+			w.controlMutex.Unlock()
+		}
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
+		w.serveStatus(writer, request)
+	}
+}
+
+func (w *worker) setLeaving(leaving bool) error {
+	if err := w.state.updateState(func(state *storedState) { state.Leaving = leaving }); err != nil {
+		return err
+	}
+	w.logger.Info("the operator has changed the request to leave", "leaving", leaving)
+	w.runEvent(func(now time.Duration) { w.core.SetLeaving(leaving, now) })
+	return nil
+}
+
+func (w *worker) setLimits(changes LimitChanges) error {
+	previous := w.state.getState().Limits
+	limits := previous.applyChanges(changes)
+	if err := limits.validate(); err != nil || limits == previous {
+		return err
+	}
+	if err := w.state.updateState(func(state *storedState) { state.Limits = limits }); err != nil {
+		return err
+	}
+	if limits.UploadLimit != previous.UploadLimit {
+		if err := w.replaceQueryServer(limits.UploadLimit); err != nil {
+			return fmt.Errorf("apply upload limit %g: %w", limits.UploadLimit, err)
+		}
+	}
+	w.logger.Info("the operator has changed the limits", "limits", limits)
+	w.runEvent(func(now time.Duration) { w.core.SetSpec(w.buildSpec(limits), now) })
+	return nil
+}

@@ -1,0 +1,163 @@
+// Package worker runs a worker process: package workercore connected to a chunk
+// store, a scheduler stream, the origin, a query server and a control socket.
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/internal/chunkstore"
+	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/pki"
+)
+
+// credentialsDirectory is inside the data directory.
+const credentialsDirectory = "credentials"
+
+// Config configures a worker.
+type Config struct {
+	// DataDirectory holds the chunks, the credentials and the control socket.
+	DataDirectory string
+	// JoinToken may be empty once DataDirectory has credentials.
+	JoinToken string
+	// Schedulers, if not empty, replaces the addresses of the token.
+	Schedulers []string
+	// Listen is the host:port of the query server.
+	Listen string
+	// AdvertiseAddress is the host:port that other nodes dial. A host alone takes
+	// the listener's port. The default is the listener's address, if it has one host.
+	AdvertiseAddress string
+	// MetricsListen is the host:port of /healthz, /readyz and /metrics, or empty.
+	MetricsListen string
+	// Profiling adds /debug/pprof/ to those endpoints.
+	Profiling bool
+
+	// Capacity, DownloadBudget and UploadLimit are those of Limits.
+	Capacity       int64
+	DownloadBudget float64
+	UploadLimit    float64
+	// QueryCapacity limits chunk reads per second. With zero there is no limit, and
+	// the scheduler assumes the setting worker_query_capacity.
+	QueryCapacity float64
+	// EngineURL is the HTTP endpoint of a query engine, or empty.
+	EngineURL string
+	// AdoptDirectory holds chunk files to use in place of downloads, or is empty.
+	AdoptDirectory string
+
+	SoftwareVersion string
+	// Logger may be nil, for slog.Default.
+	Logger *slog.Logger
+}
+
+func (c Config) getLimits() Limits {
+	return Limits{Capacity: c.Capacity, DownloadBudget: c.DownloadBudget, UploadLimit: c.UploadLimit}
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.DataDirectory == "":
+		return errors.New("a data directory is required")
+	case c.Listen == "":
+		return errors.New("a listen address is required")
+	case !(c.QueryCapacity >= 0) || math.IsInf(c.QueryCapacity, 0):
+		return fmt.Errorf("invalid query capacity %g: expected a rate such as 400/s, or 0 for no limit", c.QueryCapacity)
+	}
+	return c.getLimits().validate()
+}
+
+func resolveAdvertiseAddress(configured string, listener net.Addr) (string, error) {
+	address := cmp.Or(configured, listener.String())
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		host = address
+		_, port, _ = net.SplitHostPort(listener.String())
+	}
+	if ip := net.ParseIP(host); host == "" || ip != nil && ip.IsUnspecified() {
+		return "", fmt.Errorf("other nodes cannot dial %s: set --advertise-address to this machine's HOST:PORT", address)
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return "", fmt.Errorf("invalid advertise address %q: expected HOST:PORT", address)
+	}
+	return net.JoinHostPort(host, port), nil
+}
+
+// Run runs a worker until ctx ends, and then returns nil.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	// The store's lock comes first, so that a second process changes nothing.
+	store, err := chunkstore.Open(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	for _, err := range store.ListDiscarded() {
+		config.Logger.Error("discarded a corrupt copy", "error", err)
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if config.AdvertiseAddress, err = resolveAdvertiseAddress(config.AdvertiseAddress, listener.Addr()); err != nil {
+		return err
+	}
+	credentials, err := pki.Obtain(ctx, pki.JoinConfig{
+		Role: pki.RoleWorker, Token: config.JoinToken, Schedulers: config.Schedulers, Logger: config.Logger,
+		Directory: filepath.Join(config.DataDirectory, credentialsDirectory),
+	})
+	if err == nil {
+		err = runWorker(ctx, config, store, credentials, listener)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func runWorker(ctx context.Context, config Config, store *chunkstore.Store, credentials *pki.Credentials, listener net.Listener) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	group, ctx := errgroup.WithContext(ctx)
+	w, err := newWorker(ctx, stop, config, store, credentials)
+	if err != nil {
+		return err
+	}
+	defer w.finishTasks()
+	w.logger.Info("worker started", "address", config.AdvertiseAddress, "copies", len(store.ListCopies()), "limits", w.state.getState().Limits)
+
+	roles := []pki.Role{pki.RoleGateway, pki.RoleScheduler, pki.RoleWorker}
+	group.Go(func() error {
+		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: credentials.Require(w, roles...), TLS: credentials.ServerTLS(roles...), Logger: w.logger})
+	})
+	group.Go(func() error {
+		monitoring := httpserver.Monitoring{Registry: w.newRegistry(), CheckReady: w.checkReady, Profiling: config.Profiling}
+		return monitoring.ListenAndServe(ctx, config.MetricsListen)
+	})
+	if control, err := listenControl(config.DataDirectory); err != nil {
+		// A full disk must not keep the worker from serving its copies.
+		w.logger.Error("the commands worker status, leave and set are unavailable", "error", err)
+	} else {
+		group.Go(func() error {
+			return httpserver.Serve(ctx, control, httpserver.Config{Handler: w.newControlHandler(), Logger: w.logger})
+		})
+	}
+	w.startTask(func() { w.stream.Run(ctx) })
+	w.startTask(func() { credentials.RunRenewal(ctx, w.logger) })
+	w.startTask(func() { store.Scrub(ctx, scrubBytesPerSecond, scrubPause, w.reportCorruption) })
+	if w.adopter != nil {
+		w.startTask(w.offerLocalFiles)
+	}
+	return cmp.Or(group.Wait(), context.Cause(ctx))
+}

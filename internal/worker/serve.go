@@ -1,0 +1,64 @@
+package worker
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/queryserver"
+)
+
+// budgetPollsPerCycle is how often an upload that has no budget asks again.
+const budgetPollsPerCycle = 16
+
+// ServeHTTP serves a request that has passed authorization.
+func (w *worker) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	w.queryServer.Load().ServeHTTP(writer, request)
+}
+
+// replaceQueryServer applies uploadLimit to all later requests.
+func (w *worker) replaceQueryServer(uploadLimit float64) error {
+	server, err := queryserver.New(queryserver.Config{
+		Store: w.store, UploadLimit: uploadLimit, QueryCapacity: w.config.QueryCapacity, EngineURL: w.config.EngineURL,
+		IsReplaced: w.isReplaced, OnCorrupt: w.reportCorruption, IsPeer: isPeer, WaitPeerBudget: w.waitPeerBudget,
+		GetMaxQueryDuration: func() time.Duration { return w.settings.Load().MaxQueryDuration },
+	})
+	if err == nil {
+		w.queryServer.Store(server)
+	}
+	return err
+}
+
+func isPeer(request *http.Request) bool {
+	identity, _ := pki.GetIdentity(request.Context())
+	return identity.Role == pki.RoleWorker
+}
+
+func (w *worker) isReplaced(version uint64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.core.IsReplaced(version)
+}
+
+// waitPeerBudget charges the bytes as sent, because the query server writes and
+// flushes them next.
+func (w *worker) waitPeerBudget(ctx context.Context, maxByteCount int) (int, error) {
+	for {
+		var granted int64
+		w.runEvent(func(now time.Duration) {
+			if granted = w.core.BeginUpload(int64(maxByteCount), now); granted > 0 {
+				w.core.FinishUpload(granted, now)
+			}
+		})
+		if granted > 0 {
+			return int(granted), nil
+		}
+		if err := w.ctx.Err(); err != nil {
+			return 0, err
+		}
+		if err := sleep(ctx, w.settings.Load().Cycle/budgetPollsPerCycle); err != nil {
+			return 0, err
+		}
+	}
+}

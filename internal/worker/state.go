@@ -1,0 +1,150 @@
+package worker
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	stateFileName = "worker.json"
+	stateFormat   = 1
+)
+
+// Limits are the values that an operator can change while the worker runs.
+type Limits struct {
+	// Capacity is the bytes of chunks that the worker stores.
+	Capacity int64 `json:"capacity"`
+	// DownloadBudget limits downloads and uploads to peers, in bytes per second.
+	DownloadBudget float64 `json:"download_budget"`
+	// UploadLimit limits all responses, in bytes per second. Zero is unlimited.
+	UploadLimit float64 `json:"upload_limit"`
+}
+
+func (l Limits) validate() error {
+	switch {
+	case l.Capacity <= 0:
+		return fmt.Errorf("invalid capacity %d: expected a size above 0, such as 200GB", l.Capacity)
+	case !(l.DownloadBudget > 0) || math.IsInf(l.DownloadBudget, 0):
+		return fmt.Errorf("invalid download budget %g: expected a rate above 0, such as 50GB/h", l.DownloadBudget)
+	case !(l.UploadLimit >= 0) || math.IsInf(l.UploadLimit, 0):
+		return fmt.Errorf("invalid upload limit %g: expected a rate such as 10MB/s, or 0 for no limit", l.UploadLimit)
+	}
+	return nil
+}
+
+// LimitChanges names the limits to change. A nil field keeps its value.
+type LimitChanges struct {
+	Capacity       *int64   `json:"capacity,omitempty"`
+	DownloadBudget *float64 `json:"download_budget,omitempty"`
+	UploadLimit    *float64 `json:"upload_limit,omitempty"`
+}
+
+func (l Limits) applyChanges(changes LimitChanges) Limits {
+	if changes.Capacity != nil {
+		l.Capacity = *changes.Capacity
+	}
+	if changes.DownloadBudget != nil {
+		l.DownloadBudget = *changes.DownloadBudget
+	}
+	if changes.UploadLimit != nil {
+		l.UploadLimit = *changes.UploadLimit
+	}
+	return l
+}
+
+// storedState is what a worker remembers besides its chunks and its identity.
+type storedState struct {
+	Format       int      `json:"format"`
+	Epoch        uint64   `json:"epoch"`
+	Leaving      bool     `json:"leaving"`
+	RevokedNodes []string `json:"revoked_nodes"`
+	// Limits are in force, and Configured are those of the last Config.
+	Limits     Limits `json:"limits"`
+	Configured Limits `json:"configured"`
+}
+
+// applyConfigured lets the later change of each limit win: a value set at run time
+// survives a restart with the same configuration, and yields to a new one.
+func (s *storedState) applyConfigured(configured Limits) {
+	if configured.Capacity != s.Configured.Capacity {
+		s.Limits.Capacity = configured.Capacity
+	}
+	if configured.DownloadBudget != s.Configured.DownloadBudget {
+		s.Limits.DownloadBudget = configured.DownloadBudget
+	}
+	if configured.UploadLimit != s.Configured.UploadLimit {
+		s.Limits.UploadLimit = configured.UploadLimit
+	}
+	s.Configured = configured
+}
+
+// stateFile holds the storedState of a data directory.
+type stateFile struct {
+	path  string
+	mutex sync.Mutex
+	state storedState
+}
+
+func openStateFile(directory string) (*stateFile, error) {
+	file := &stateFile{path: filepath.Join(directory, stateFileName), state: storedState{Format: stateFormat}}
+	data, err := os.ReadFile(file.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return file, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &file.state)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", file.path, err)
+	}
+	if file.state.Format != stateFormat {
+		return nil, fmt.Errorf("%s has format %d, and this release reads format %d", file.path, file.state.Format, stateFormat)
+	}
+	return file, nil
+}
+
+func (f *stateFile) getState() storedState {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.state
+}
+
+// updateState applies change durably or not at all. It writes only if the state
+// differs, so that a worker restarts on a full disk.
+func (f *stateFile) updateState(change func(state *storedState)) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	next := f.state
+	change(&next)
+	previousData, previousErr := json.Marshal(f.state)
+	data, err := json.Marshal(next)
+	if err := errors.Join(previousErr, err); err != nil || slices.Equal(data, previousData) {
+		return err
+	}
+	directory := filepath.Dir(f.path)
+	if err = renameio.WriteFile(f.path, data, 0o644, renameio.WithTempDir(directory)); err == nil {
+		err = syncDirectory(directory)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", f.path, err)
+	}
+	f.state = next
+	return nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,144 @@
+package worker
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/fathom-archive/chunksched/internal/controlstream"
+	"github.com/fathom-archive/chunksched/internal/workercore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Status is a worker's own view of itself.
+type Status struct {
+	Name      string `json:"name"`
+	Operator  string `json:"operator"`
+	Address   string `json:"address"`
+	ClusterID string `json:"cluster_id"`
+	Limits
+	// UsedBytes counts downloads in progress at their full size.
+	UsedBytes int64 `json:"used_bytes"`
+	// Applied is the number of the assignment in force, or zero.
+	Applied   uint64 `json:"applied"`
+	InContact bool   `json:"in_contact"`
+	// Problem says why the worker is not ready, and is empty if it is.
+	Problem  string `json:"problem"`
+	Leaving  bool   `json:"leaving"`
+	Draining bool   `json:"draining"`
+	// SafeToSwitchOff means that the cluster drains the worker and has no record
+	// of a replica on it.
+	SafeToSwitchOff bool `json:"safe_to_switch_off"`
+	// EntryCount is the number of replicas in the assignment.
+	EntryCount    int `json:"entry_count"`
+	DownloadCount int `json:"download_count"`
+	FailureCount  int `json:"failure_count"`
+	// Replicas is set only on request.
+	Replicas []Replica `json:"replicas,omitempty"`
+}
+
+// Replica is a version that the worker holds or is assigned.
+type Replica struct {
+	Version uint64 `json:"version"`
+	// State is the replica state in lower case, or "unassigned".
+	State    string `json:"state"`
+	Size     int64  `json:"size"`
+	Complete bool   `json:"complete"`
+	// Received is the progress of a download.
+	Received int64 `json:"received,omitempty"`
+	// Explanation says why the worker has the replica.
+	Explanation string `json:"explanation"`
+	Error       string `json:"error,omitempty"`
+}
+
+func (w *worker) getStatus(listReplicas bool) *Status {
+	limits, identity := w.state.getState().Limits, w.credentials.Identity()
+	var replicas []workercore.ReplicaStatus
+	w.mutex.Lock()
+	core := w.core.GetStatus()
+	problem := describeProblem(core, w.getStreamError())
+	if listReplicas {
+		replicas = w.core.ListReplicas()
+	}
+	w.mutex.Unlock()
+	status := &Status{
+		Name: identity.Name, Operator: identity.Operator, Address: core.Spec.Address, ClusterID: core.ClusterID,
+		Limits: limits, UsedBytes: core.UsedBytes, Applied: core.Applied, InContact: core.InContact, Problem: problem,
+		Leaving: core.Leaving, Draining: core.Worker.GetDraining(), SafeToSwitchOff: isDrained(core),
+		EntryCount: core.EntryCount, DownloadCount: core.DownloadCount, FailureCount: core.FailureCount,
+	}
+	for _, replica := range replicas {
+		status.Replicas = append(status.Replicas, describeReplica(replica))
+	}
+	return status
+}
+
+func isDrained(core workercore.Status) bool {
+	return core.InContact && core.Worker.GetReconciled() && core.Worker.GetDraining() && core.EntryCount == 0
+}
+
+func describeProblem(core workercore.Status, streamError error) string {
+	switch {
+	case core.Session == 0:
+		return "the scheduler has ended this worker's session: another process has registered under its name, or its record was removed"
+	case !core.InContact && streamError != nil:
+		return "no contact with a scheduler: " + streamError.Error()
+	case !core.InContact:
+		return startingProblem
+	case core.Worker.GetProbeError() != "":
+		return "the schedulers cannot reach the advertised address " + core.Spec.Address +
+			", so this worker gets no chunks; check --advertise-address and the firewall: " + core.Worker.GetProbeError()
+	case !core.Worker.GetReconciled() || !core.Worker.GetReachable():
+		return startingProblem
+	}
+	return ""
+}
+
+const startingProblem = "registering with the scheduler"
+
+var downloadReasons = map[pb.Reason]string{
+	pb.Reason_REASON_LAST_COPY:    "to repair a chunk that has one copy left",
+	pb.Reason_REASON_REPAIR:       "to replace a lost replica",
+	pb.Reason_REASON_CHANGE:       "for a change",
+	pb.Reason_REASON_LARGE_CHANGE: "for a large change",
+	pb.Reason_REASON_DRAIN:        "to drain another worker",
+	pb.Reason_REASON_HOT:          "as an extra replica of a hot chunk",
+	pb.Reason_REASON_BULK_CHANGE:  "for a bulk change",
+	pb.Reason_REASON_BALANCE:      "to balance disk use",
+}
+
+func describeReplica(replica workercore.ReplicaStatus) Replica {
+	described := Replica{
+		Version: replica.Version, Size: replica.Charge, Complete: replica.Complete, Received: replica.Received, Error: replica.Error,
+		State: strings.ToLower(strings.TrimPrefix(replica.State.String(), "REPLICA_STATE_")),
+	}
+	switch replica.State {
+	case pb.ReplicaState_REPLICA_STATE_ASSIGNED:
+		described.Size = replica.Order.Chunk.Size
+		described.Explanation = strings.TrimSpace("assigned " + downloadReasons[replica.Order.Reason])
+	case pb.ReplicaState_REPLICA_STATE_CANCELLING:
+		described.Explanation = "the download was withdrawn"
+	case pb.ReplicaState_REPLICA_STATE_CONFIRMED:
+		described.Explanation = "verified, and waiting to be listed"
+	case pb.ReplicaState_REPLICA_STATE_LISTED:
+		described.Explanation = "gateways read it from this worker"
+	case pb.ReplicaState_REPLICA_STATE_RETIRED:
+		described.Explanation = "no longer listed, and kept for queries on older snapshots"
+		if replica.Replaced {
+			described.Explanation = "replaced, and kept for queries on older snapshots"
+		}
+	case pb.ReplicaState_REPLICA_STATE_DROPPING:
+		described.Explanation = "to be deleted once its reads have ended"
+	default:
+		described.State, described.Explanation = "unassigned", "kept until the scheduler decides on it"
+	}
+	return described
+}
+
+// getStreamError prefers the core's reason when the stream's error is merely that
+// the core has closed it.
+func (w *worker) getStreamError() error {
+	if err := w.stream.Err(); w.streamError == nil || errors.Is(err, controlstream.ErrRefused) {
+		return err
+	}
+	return w.streamError
+}

@@ -1,0 +1,288 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/fathom-archive/chunksched/internal/chunkstore"
+	"github.com/fathom-archive/chunksched/internal/controlstream"
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/queryserver"
+	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/workercore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// worker is the driver of a workercore.Core. It implements workercore.Output,
+// whose methods run under mutex, and controlstream.Handler.
+type worker struct {
+	// ctx ends every task, and stop ends ctx.
+	ctx         context.Context
+	stop        context.CancelCauseFunc
+	config      Config
+	logger      *slog.Logger
+	credentials *pki.Credentials
+	store       *chunkstore.Store
+	// adopter is nil without an adopt directory.
+	adopter     *chunkstore.Adopter
+	state       *stateFile
+	schedulers  *controlstream.Client
+	stream      *controlstream.WorkerStream
+	fetcher     *fetcher
+	queryServer atomic.Pointer[queryserver.Server]
+	// settings lets a query read the core's settings without mutex.
+	settings atomic.Pointer[settings.Settings]
+	metrics  metrics
+	// fetchLog limits the log during an outage of the origin.
+	fetchLog rate.Sometimes
+
+	// partials maps a version to its open *chunkstore.Partial.
+	partials    sync.Map
+	verifySlots *semaphore.Weighted
+	tasks       sync.WaitGroup
+	// controlMutex orders the changes that arrive on the control socket.
+	controlMutex sync.Mutex
+
+	// mutex serializes the events of core, and guards the fields below.
+	mutex     sync.Mutex
+	core      *workercore.Core
+	startedAt time.Time
+	timer     *time.Timer
+	// timerDeadline is when timer fires, which may be before the core's deadline.
+	timerDeadline time.Duration
+	cancelFetches map[uint64]context.CancelFunc
+	// reconnecting means that the core has abandoned the current connection.
+	reconnecting bool
+	// streamError is why the core last abandoned a connection.
+	streamError error
+	// loggedProblem and loggedDrained are the condition that was last logged.
+	loggedProblem string
+	loggedDrained bool
+}
+
+func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config, store *chunkstore.Store, credentials *pki.Credentials) (*worker, error) {
+	w := &worker{
+		ctx: ctx, stop: stop, config: config, store: store, credentials: credentials,
+		logger:        config.Logger.With("worker", credentials.Identity().Name),
+		metrics:       newMetrics(),
+		fetchLog:      rate.Sometimes{First: 10, Interval: 10 * time.Second},
+		verifySlots:   semaphore.NewWeighted(maxVerifyCount),
+		cancelFetches: map[uint64]context.CancelFunc{},
+		loggedProblem: startingProblem,
+	}
+	var err error
+	if w.state, err = openStateFile(config.DataDirectory); err != nil {
+		return nil, err
+	}
+	if err := w.state.updateState(func(state *storedState) { state.applyConfigured(config.getLimits()) }); err != nil {
+		return nil, err
+	}
+	state := w.state.getState()
+	credentials.SetRevokedNames(state.RevokedNodes)
+	if err := w.replaceQueryServer(state.Limits.UploadLimit); err != nil {
+		return nil, err
+	}
+	if w.schedulers, err = controlstream.NewClient(credentials, w.logger); err != nil {
+		return nil, err
+	}
+	w.stream = controlstream.NewWorkerStream(w.schedulers, w)
+	w.fetcher = newFetcher(credentials, w.schedulers)
+	coreConfig, err := w.buildCoreConfig(state)
+	if err != nil {
+		return nil, err
+	}
+	w.startedAt = time.Now()
+	w.core = workercore.New(coreConfig, w, 0)
+	w.settings.Store(new(w.core.GetSettings()))
+	w.timerDeadline = workercore.Never
+	w.timer = time.AfterFunc(workercore.Never, w.runTimers)
+	return w, nil
+}
+
+func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
+	config := workercore.Config{
+		Seed: rand.Uint64(), Spec: w.buildSpec(state.Limits),
+		ClusterID: w.store.ClusterID(), Epoch: state.Epoch, Leaving: state.Leaving,
+	}
+	for _, held := range w.store.ListCopies() {
+		config.Copies = append(config.Copies, workercore.Copy{Version: held.Version, Size: held.Size, SHA256: w.store.GetSHA256(held.Version)})
+	}
+	partials, err := w.store.ListPartials()
+	for _, partial := range partials {
+		config.Partials = append(config.Partials, workercore.Partial{Version: partial.Version, Received: partial.ResumeOffset})
+	}
+	if err == nil && w.config.AdoptDirectory != "" {
+		w.adopter, err = w.store.NewAdopter(w.config.AdoptDirectory)
+		config.HasLocalFile = func(chunk *pb.ChunkSpec) bool { return w.adopter.HasFileOfSize(chunk.Size) }
+	}
+	return config, err
+}
+
+func (w *worker) buildSpec(limits Limits) *pb.WorkerSpec {
+	return &pb.WorkerSpec{
+		Address: w.config.AdvertiseAddress, Capacity: limits.Capacity, DownloadBudget: limits.DownloadBudget,
+		QueryCapacity: w.config.QueryCapacity, SoftwareVersion: w.config.SoftwareVersion,
+	}
+}
+
+// runEvent runs event with exclusive access to the core, unless the worker has stopped.
+func (w *worker) runEvent(event func(now time.Duration)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.ctx.Err() != nil {
+		return
+	}
+	event(time.Since(w.startedAt))
+	if deadline := w.core.NextDeadline(); deadline < w.timerDeadline {
+		w.timerDeadline = deadline
+		w.timer.Reset(deadline - time.Since(w.startedAt))
+	}
+}
+
+func (w *worker) runTimers() {
+	w.runEvent(func(now time.Duration) {
+		w.timerDeadline = workercore.Never
+		w.core.Tick(now)
+	})
+}
+
+// startTask starts nothing once the worker has stopped, so no file changes after
+// a failed SaveCluster.
+func (w *worker) startTask(task func()) {
+	if w.ctx.Err() == nil {
+		w.tasks.Go(task)
+	}
+}
+
+func (w *worker) finishTasks() {
+	// Once mutex is free after stop, no event can start a task.
+	w.stop(nil)
+	w.mutex.Lock()
+	w.timer.Stop()
+	w.mutex.Unlock()
+	w.tasks.Wait()
+	w.closePartials()
+	w.fetcher.closeConnections()
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
+
+// Connected implements controlstream.Handler.
+func (w *worker) Connected() {
+	w.runEvent(func(now time.Duration) {
+		w.reconnecting = false
+		w.core.StreamOpened(now)
+	})
+}
+
+// Received implements controlstream.Handler.
+func (w *worker) Received(update *pb.WorkerUpdate) {
+	var revoked []string
+	var hasRevoked bool
+	w.runEvent(func(now time.Duration) {
+		if w.reconnecting {
+			// The stream ignores a Reconnect during its handshake.
+			w.stream.Reconnect()
+			return
+		}
+		w.core.Receive(update, now)
+		if update.GetHeartbeat() == nil {
+			w.settings.Store(new(w.core.GetSettings()))
+			revoked, hasRevoked = w.core.GetRevokedNodes()
+		}
+		w.logCondition()
+	})
+	if hasRevoked && !slices.Equal(revoked, w.state.getState().RevokedNodes) {
+		w.credentials.SetRevokedNames(revoked)
+		if err := w.state.updateState(func(state *storedState) { state.RevokedNodes = revoked }); err != nil {
+			w.logger.Warn("cannot store the revoked nodes", "error", err)
+		}
+	}
+}
+
+// Disconnected implements controlstream.Handler.
+func (w *worker) Disconnected(error) {
+	w.runEvent(func(time.Duration) { w.core.StreamClosed() })
+}
+
+// logCondition logs each change that the operator has to know of. The stream
+// logs the loss of contact itself.
+func (w *worker) logCondition() {
+	status := w.core.GetStatus()
+	if !status.InContact && status.Session != 0 {
+		return
+	}
+	w.streamError = nil
+	if problem := describeProblem(status, nil); problem != w.loggedProblem {
+		w.loggedProblem = problem
+		if problem == "" {
+			w.logger.Info("ready", "incarnation", status.Incarnation, "replicas", status.EntryCount)
+		} else if problem != startingProblem {
+			w.logger.Error(problem)
+		}
+	}
+	if drained := isDrained(status); drained != w.loggedDrained {
+		if w.loggedDrained = drained; drained {
+			w.logger.Info("drained: it is safe to switch this worker off")
+		}
+	}
+}
+
+func (w *worker) checkReady() error {
+	if problem := w.getStatus(false).Problem; problem != "" {
+		return errors.New(problem)
+	}
+	return nil
+}
+
+// SendHello implements workercore.Output.
+func (w *worker) SendHello(hello *pb.Hello) {
+	w.stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Hello{Hello: hello}})
+}
+
+// SendReport implements workercore.Output.
+func (w *worker) SendReport(report *pb.WorkerReport) {
+	w.stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Report{Report: report}})
+}
+
+// Reconnect implements workercore.Output.
+func (w *worker) Reconnect(reason error) {
+	if w.streamError == nil || w.streamError.Error() != reason.Error() {
+		level := slog.LevelError
+		if errors.Is(reason, workercore.ErrNewSession) || errors.Is(reason, workercore.ErrContactTimeout) {
+			level = slog.LevelWarn
+		}
+		w.logger.Log(w.ctx, level, "leaving the scheduler", "reason", reason)
+	}
+	w.reconnecting, w.streamError = true, reason
+	w.stream.Reconnect()
+}
+
+// SaveCluster implements workercore.Output. It blocks the core for an fsync, at
+// the first contact and after a restore only.
+func (w *worker) SaveCluster(clusterID string, epoch uint64) {
+	err := w.store.SetClusterID(clusterID)
+	if err == nil {
+		err = w.state.updateState(func(state *storedState) { state.Epoch = epoch })
+	}
+	if err != nil {
+		w.stop(fmt.Errorf("store cluster ID %s and epoch %d: %w", clusterID, epoch, err))
+	}
+}
