@@ -39,7 +39,7 @@ type Set struct{ origins []configuredOrigin }
 type SetConfig struct {
 	// URLs are prefixes: s3://BUCKET/PREFIX, the address of a file origin, or any
 	// other http:// or https:// prefix, which is read-only. Uploads go to the first
-	// that accepts them.
+	// that accepts them. FORMER=CURRENT names a prefix whose objects have moved.
 	URLs []string
 	// S3 applies to every s3:// prefix.
 	S3 S3Config
@@ -61,6 +61,9 @@ func NewSet(config SetConfig) (*Set, error) {
 }
 
 func newOrigin(text string, config SetConfig) (origin configuredOrigin, err error) {
+	if match := movedPattern.FindStringSubmatch(text); match != nil {
+		return newMovedOrigin(match[1], match[2], config)
+	}
 	if origin.prefix, err = parseLocation(strings.TrimSuffix(text, "/")); err != nil {
 		return origin, err
 	}

@@ -1,0 +1,37 @@
+package origin
+
+import (
+	"context"
+	"regexp"
+	"strings"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// movedPattern splits FORMER=CURRENT at an equals sign that precedes a scheme.
+var movedPattern = regexp.MustCompile(`^(.+?)=([A-Za-z0-9]+://.*)$`)
+
+// movedBackend serves the URLs of a former prefix from the current one, because
+// the URL of a chunk version never changes.
+type movedBackend struct {
+	former  location
+	current configuredOrigin
+}
+
+func newMovedOrigin(formerText, currentText string, config SetConfig) (configuredOrigin, error) {
+	former, err := parseLocation(strings.TrimSuffix(formerText, "/"))
+	if err != nil {
+		return configuredOrigin{}, err
+	}
+	current, err := newOrigin(currentText, config)
+	return configuredOrigin{former, movedBackend{former, current}}, err
+}
+
+func (b movedBackend) resolve(ctx context.Context, object location) (string, error) {
+	key := strings.TrimPrefix(strings.TrimPrefix(object.key, b.former.key), "/")
+	return b.current.backend.resolve(ctx, b.current.prefix.join(key))
+}
+
+func (movedBackend) createUpload(context.Context, location, int64) (*pb.CreateUploadResponse, error) {
+	return nil, errReadOnly
+}
