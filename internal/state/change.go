@@ -42,9 +42,9 @@ func (c *Change) FindPendingDependency() *Change {
 	return nil
 }
 
-// HasUnstartedDependency reports whether a change that must become visible first has not started.
-func (c *Change) HasUnstartedDependency() bool {
-	return slices.ContainsFunc(c.dependencies, func(other *Change) bool { return other.IsPending() && !other.Started })
+// HasPendingDependency reports whether a change that must become visible first matches.
+func (c *Change) HasPendingDependency(matches func(*Change) bool) bool {
+	return slices.ContainsFunc(c.dependencies, func(other *Change) bool { return other.IsPending() && matches(other) })
 }
 
 func (c *Change) toProto() *pb.Change {

@@ -1,0 +1,246 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/units"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Shares of the fleet's capacity that changes leave free.
+const (
+	repairHeadroom = 0.02
+	// correctionHeadroom is left by bulk changes as well.
+	correctionHeadroom = 0.01
+)
+
+func (p *Planner) getHeadroom(isBulk bool) int64 {
+	share := repairHeadroom
+	if isBulk {
+		share += correctionHeadroom
+	}
+	return int64(share * float64(p.fleet.capacity))
+}
+
+// getSpareBytes returns the disk space that is neither used, reserved nor headroom.
+func (p *Planner) getSpareBytes(isBulk bool) int64 {
+	return p.fleet.freeBytes - p.admission.reservedBytes - p.getHeadroom(isBulk)
+}
+
+func getFootprint(change *state.Change) int64 {
+	return change.AddedBytes * int64(change.Dataset.Replicas)
+}
+
+func getLargestSize(change *state.Change) int64 {
+	var size int64
+	for _, version := range change.Adds {
+		size = max(size, version.Size)
+	}
+	return size
+}
+
+// startChanges starts waiting changes, oldest first, as far as their whole
+// footprints fit. It starts no more than the fleet can soon download, because an
+// unstarted change can still be superseded at no cost.
+func (p *Planner) startChanges() {
+	a := &p.admission
+	p.resynchronizeChanges()
+	for current := range a.timers.popDue(p.now) {
+		if current.change.IsPending() && !current.isStarted {
+			a.getWaiting(current.change).Set(current.change.ID, current)
+		}
+	}
+	for i, reason := range []pb.Reason{smallChange, bulkChange} {
+		versionsLeft := maxReviewsPerStep/2 - len(p.queues[reason].tasks)
+		for a.waiting[i].Len() > 0 && versionsLeft > 0 && p.visitsLeft > maxVisitsPerStep/2 && !p.step.IsFull() {
+			_, current, _ := a.waiting[i].PopMin()
+			versionsLeft--
+			if reason := p.findStartObstacle(current); reason != "" {
+				p.postponeChange(current, reason, p.settings.HeartbeatInterval)
+				continue
+			}
+			p.startChange(current)
+			if current.reason != largeChange {
+				versionsLeft -= len(current.change.Adds)
+			}
+		}
+	}
+}
+
+func (p *Planner) postponeChange(current *changeTask, reason string, delay time.Duration) {
+	current.waitingReason = reason
+	p.admission.timers.push(p.now+delay, current)
+}
+
+func (p *Planner) startChange(current *changeTask) {
+	p.proposeOnChange(current, state.OpStartChange, "")
+	p.setStarted(current, true)
+	p.admission.clearStarved(current)
+	// A correction to a hot chunk places its extra replicas along with its floor.
+	current.inheritedExtras = nil
+	for _, removed := range current.change.Removes {
+		if removed.ExtraReplicas == 0 {
+			continue
+		}
+		successors := state.FindOverlapping(current.change.Adds, removed.Start, removed.End)
+		for _, added := range successors {
+			if current.inheritedExtras == nil {
+				current.inheritedExtras = map[*state.Version]int{}
+			}
+			current.inheritedExtras[added] += (int(removed.ExtraReplicas) + len(successors) - 1) / len(successors)
+			p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: added.ID, Amount: int64(current.inheritedExtras[added])})
+		}
+	}
+}
+
+// findStartObstacle returns why the change cannot start now, or "".
+func (p *Planner) findStartObstacle(current *changeTask) string {
+	a, change := &p.admission, current.change
+	if p.hasUnstartedDependency(change) {
+		return fmt.Sprintf("waiting for change %d, which overlaps it", change.FindPendingDependency().ID)
+	}
+	if len(change.Adds) == 0 {
+		return ""
+	}
+	if a.starved != nil && a.starved.outranks(current) {
+		return fmt.Sprintf("waiting for disk space, which change %d gets first", a.starved.change.ID)
+	}
+	largestSize := getLargestSize(change)
+	hasRoom := func(candidate *node) bool { return candidate.getFreeBytes() >= largestSize }
+	if getFootprint(change) <= p.getSpareBytes(change.IsBulk())+countHeldBytes(change) && p.countOperators(p.fleet.usable, change, hasRoom) >= change.Dataset.Replicas {
+		return ""
+	}
+	if reason := p.explainMisfit(change); reason != "" {
+		current.noRoomSince = 0
+		a.clearStarved(current)
+		return reason
+	}
+	// Younger changes overtake it for one retention, in which the copies that
+	// are now retired are dropped. It gets the space that they free from then on.
+	if waited := current.recordNoRoom(p.now); waited > 3*p.state.Retention() {
+		current.noRoomSince = 0
+		a.clearStarved(current)
+	} else if waited > p.state.Retention() {
+		a.setStarved(current)
+	}
+	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(getFootprint(change)), change.Dataset.Replicas)
+}
+
+func (p *Planner) hasUnstartedDependency(change *state.Change) bool {
+	return change.HasPendingDependency(func(other *state.Change) bool { return !p.admission.changes[other].isStarted })
+}
+
+// countHeldBytes returns the size of the copies that the change can adopt.
+func countHeldBytes(change *state.Change) int64 {
+	var size int64
+	for _, version := range change.Adds {
+		size += version.Size * int64(min(version.CountConnected(state.Retired), version.Floor()))
+	}
+	return size
+}
+
+// countOperators counts, up to the change's floor, the operators that have a
+// matching worker in the index or a copy of its first addition.
+func (p *Planner) countOperators(index nodeIndex, change *state.Change, matches func(*node) bool) int {
+	var operators []string
+	addOperator := func(worker *state.Worker) {
+		if !slices.Contains(operators, worker.Operator) {
+			operators = append(operators, worker.Operator)
+		}
+	}
+	for _, replica := range change.Adds[0].Replicas {
+		if replica.State == state.Retired && isMember(replica.Worker) {
+			addOperator(replica.Worker)
+		}
+	}
+	index.Reverse(func(item indexItem) bool {
+		if p.visitsLeft--; matches(item.node) {
+			addOperator(item.node.worker)
+		}
+		return len(operators) < change.Dataset.Replicas
+	})
+	return len(operators)
+}
+
+// explainMisfit returns why the change would not fit even if only the listed
+// replicas remained, or "". Such a change reserves nothing and blocks nothing.
+func (p *Planner) explainMisfit(change *state.Change) string {
+	largestSize := getLargestSize(change)
+	hasRoom := func(candidate *node) bool {
+		return candidate.worker.Spec.GetCapacity()-candidate.worker.Usage.Bytes[state.Listed] >= largestSize
+	}
+	if count := p.countOperators(p.fleet.members, change, hasRoom); count < change.Dataset.Replicas {
+		return fmt.Sprintf("no capacity: a chunk of %s does not fit on workers of %d distinct operators, only of %d",
+			units.FormatSize(largestSize), change.Dataset.Replicas, count)
+	}
+	if room := p.fleet.capacity - p.state.Totals().Bytes[state.Listed] - p.getHeadroom(change.IsBulk()); getFootprint(change) > room {
+		return fmt.Sprintf("no capacity: the change needs %s and does not fit in the %s that the fleet has for changes",
+			units.FormatSize(getFootprint(change)), units.FormatSize(room))
+	}
+	return ""
+}
+
+func (c *changeTask) recordNoRoom(now time.Duration) time.Duration {
+	if c.noRoomSince == 0 {
+		c.noRoomSince = now
+	}
+	return now - c.noRoomSince
+}
+
+// outranks reports whether c has the first claim to disk space.
+func (c *changeTask) outranks(other *changeTask) bool {
+	if c.change.IsBulk() != other.change.IsBulk() {
+		return other.change.IsBulk()
+	}
+	return c.change.ID < other.change.ID
+}
+
+func (a *admission) setStarved(current *changeTask) {
+	if a.starved == nil || current.outranks(a.starved) {
+		a.starved = current
+	}
+}
+
+func (a *admission) clearStarved(current *changeTask) {
+	if a.starved == current {
+		a.starved = nil
+	}
+}
+
+// resolveStarvation handles a started change for which no worker has room,
+// because the reserved space is fragmented or has left the fleet.
+func (p *Planner) resolveStarvation(current *changeTask) {
+	a := &p.admission
+	waited := current.recordNoRoom(p.now)
+	if waited < p.settings.RepairDelay || current.proposedIn == p.stepCount {
+		return
+	}
+	if reason := p.explainMisfit(current.change); reason != "" {
+		p.suspendChange(current, reason, p.settings.HeartbeatInterval)
+		return
+	}
+	if waited > p.settings.RepairDelay+3*p.state.Retention() {
+		p.suspendChange(current, "no capacity: the free disk space is too fragmented for its chunks", 3*p.state.Retention())
+		return
+	}
+	if a.setStarved(current); a.starved != current {
+		return
+	}
+	// Younger changes that cannot finish by themselves give up what they hold.
+	for _, other := range a.started.Values() {
+		if current.outranks(other) && other.proposedIn != p.stepCount && (other.noRoomSince != 0 || other.change.FindPendingDependency() != nil) {
+			p.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID), p.settings.HeartbeatInterval)
+		}
+	}
+}
+
+func (p *Planner) suspendChange(current *changeTask, reason string, delay time.Duration) {
+	p.proposeOnChange(current, state.OpSuspendChange, "")
+	p.setStarted(current, false)
+	p.admission.clearStarved(current)
+	current.noRoomSince = 0
+	p.postponeChange(current, reason, max(delay, 2*p.settings.Cycle))
+}

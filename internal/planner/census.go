@@ -1,0 +1,121 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// census classifies the replicas of a live version, as the current step leaves them.
+type census struct {
+	// holders have a complete copy that is expected to stay.
+	holders []*state.Worker
+	// incoming are expected to finish a download. doubtful have a download too,
+	// but are silent, lagging or slow.
+	incoming, doubtful []*state.Worker
+	// hasSlowDownload means that a download is doubtful because of its rate.
+	hasSlowDownload bool
+	// aliveCount counts complete copies on workers that are not silent, and
+	// drainingCount those on draining workers that are not dead.
+	aliveCount, drainingCount int
+}
+
+// getState returns the state of a replica once the current step's reports are recorded.
+func (p *Planner) getState(version *state.Version, replica *state.Replica) pb.ReplicaState {
+	if replica.State == state.Assigned && p.confirming[replicaKey{version.ID, replica.Worker.ID}] {
+		return state.Confirmed
+	}
+	return replica.State
+}
+
+func (p *Planner) takeCensus(task *task) census {
+	version := task.version
+	var c census
+	if task.reviewedIn == p.stepCount {
+		c.incoming = append(c.incoming, task.planned...)
+	}
+	for i := range version.Replicas {
+		worker := version.Replicas[i].Worker
+		switch p.getState(version, &version.Replicas[i]) {
+		case state.Confirmed, state.Listed:
+			c.addCopy(version, worker)
+		case state.Assigned:
+			current := p.fleet.getNode(worker)
+			switch entry := current.findDownload(version); {
+			case !isMember(worker) || entry == nil || entry.hasFailed:
+			case worker.Liveness != state.Alive || current.isLagging:
+				c.doubtful = append(c.doubtful, worker)
+			case p.now >= task.replaceAfter && p.isTooSlow(current, entry):
+				c.doubtful, c.hasSlowDownload = append(c.doubtful, worker), true
+			default:
+				c.incoming = append(c.incoming, worker)
+			}
+		}
+	}
+	return c
+}
+
+func (c *census) addCopy(version *state.Version, worker *state.Worker) {
+	if worker.Liveness == state.Alive {
+		c.aliveCount++
+	}
+	switch {
+	case version.Phase == state.Pending:
+		// Nothing waits for repair_delay before the change is visible.
+		if worker.Liveness == state.Alive {
+			c.holders = append(c.holders, worker)
+		}
+	case isMember(worker):
+		c.holders = append(c.holders, worker)
+	case worker.Liveness != state.Dead:
+		c.drainingCount++
+	}
+}
+
+func getTarget(version *state.Version) int { return version.Floor() + int(version.ExtraReplicas) }
+
+// listOperators returns the distinct operators of the workers.
+func listOperators(groups ...[]*state.Worker) []string {
+	operators := make([]string, 0, 4)
+	for _, workers := range groups {
+		for _, worker := range workers {
+			if !slices.Contains(operators, worker.Operator) {
+				operators = append(operators, worker.Operator)
+			}
+		}
+	}
+	return operators
+}
+
+// getDeficit returns the most urgent reason to add replicas, and how many, if the
+// given downloads finish.
+func (p *Planner) getDeficit(task *task, c *census, incoming []*state.Worker) (pb.Reason, int) {
+	version := task.version
+	floor, count := version.Floor(), len(c.holders)+len(incoming)
+	missingOperators := floor - len(listOperators(c.holders, incoming))
+	if version.Phase == state.Pending {
+		if missing := max(p.getPendingTarget(task)-count, missingOperators); missing > 0 {
+			return task.change.reason, missing
+		}
+		return noReason, 0
+	}
+	switch missingCopies := min(2, floor) - c.aliveCount - len(incoming); {
+	case missingCopies > 0:
+		return lastCopy, missingCopies
+	case count+c.drainingCount < floor:
+		return repair, floor - count - c.drainingCount
+	case count < floor:
+		return drain, floor - count
+	case count < getTarget(version):
+		return hot, getTarget(version) - count
+	case missingOperators > 0:
+		return balance, 1
+	}
+	return noReason, 0
+}
+
+// getPendingTarget counts the extra replicas that the current step gives the version.
+func (p *Planner) getPendingTarget(task *task) int {
+	return max(getTarget(task.version), task.version.Floor()+task.change.inheritedExtras[task.version])
+}

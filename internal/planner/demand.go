@@ -1,0 +1,143 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/units"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxBlockedDemands is the number of demands that may find every suitable worker
+// busy before the rest of their queue is left for the next step.
+const maxBlockedDemands = 8
+
+// servingOrder is the order in which the queues get the free download slots.
+var servingOrder = []pb.Reason{lastCopy, smallChange, repair, largeChange, drain, hot, bulkChange, balance}
+
+// demandQueue holds the versions that wait for a destination, oldest first. An
+// element is obsolete unless its task's queuedAs names this queue.
+type demandQueue struct {
+	tasks []*task
+	// servedAt is when a demand was last served, or the queue was last empty.
+	servedAt time.Duration
+}
+
+func (p *Planner) enqueue(task *task, reason pb.Reason) {
+	if task.queuedAs == reason {
+		return
+	}
+	task.queuedAs = noReason
+	if p.now >= task.retryAt {
+		task.queuedAs, task.queuedAt = reason, p.now
+		p.queues[reason].tasks = append(p.queues[reason].tasks, task)
+	}
+}
+
+func (p *Planner) serveDemands() {
+	for _, reason := range servingOrder {
+		isDeferred := p.step.MassFailure && (reason == repair || reason == drain || reason == hot || reason == balance)
+		if !isDeferred && (reason != balance || !p.settings.PauseRebalance) {
+			p.serveQueue(reason)
+		}
+	}
+}
+
+func (p *Planner) serveQueue(reason pb.Reason) {
+	queue := &p.queues[reason]
+	var blocked []*task
+	index := 0
+	for ; index < len(queue.tasks) && len(blocked) < maxBlockedDemands && p.visitsLeft > 0 && !p.step.IsFull(); index++ {
+		task := queue.tasks[index]
+		if task.queuedAs != reason {
+			continue
+		}
+		if p.serveDemand(task, reason) {
+			task.queuedAs = noReason
+		} else {
+			blocked = append(blocked, task)
+		}
+	}
+	if len(blocked) == 0 || index > len(blocked) {
+		queue.servedAt = p.now
+	}
+	index -= len(blocked)
+	copy(queue.tasks[index:], blocked)
+	clear(queue.tasks[:index])
+	queue.tasks = queue.tasks[index:]
+}
+
+// serveDemand assigns the missing replicas. It returns false if the task must
+// stay in its queue because the suitable workers are busy.
+func (p *Planner) serveDemand(task *task, reason pb.Reason) bool {
+	version := task.version
+	if task.reviewedIn != p.stepCount {
+		if task.isDirty {
+			// Its review is overdue, and may find that it needs nothing.
+			return false
+		}
+		task.reviewedIn, task.planned = p.stepCount, nil
+	}
+	if version.Phase != state.Visible && (task.change == nil || !task.change.isStarted) {
+		return true
+	}
+	c := p.takeCensus(task)
+	for {
+		if current, _ := p.getDeficit(task, &c, c.incoming); current != reason {
+			p.markDirty(task)
+			return true
+		}
+		request := p.newRequest(task, &c, reason)
+		if !p.relaxUntilFeasible(&request) {
+			p.handleNoRoom(task, &request)
+			return true
+		}
+		destination := p.selectDestination(&request)
+		if destination == nil {
+			task.waitingReason = p.describeBusyWorkers()
+			return false
+		}
+		p.assign(task, destination, reason)
+		c.incoming = append(c.incoming, destination.worker)
+	}
+}
+
+func (p *Planner) assign(task *task, destination *node, reason pb.Reason) {
+	version := task.version
+	p.emit(task, state.OpAssign, destination.worker, reason)
+	task.planned, task.waitingReason, task.retryCount = append(task.planned, destination.worker), "", 0
+	destination.setDownload(version, reason, p.now)
+	destination.plannedBytes += version.Size
+	if p.isHot(task) {
+		destination.hotLoad += p.getReplicaLoad()
+	}
+	p.fleet.reindex(destination)
+	p.fleet.markStale(destination)
+	if reason != balance {
+		p.balancer.inflowBytes += float64(version.Size)
+	}
+	if task.change != nil {
+		task.change.noRoomSince = 0
+		p.admission.clearStarved(task.change)
+	}
+}
+
+func (p *Planner) handleNoRoom(task *task, request *request) {
+	reason := fmt.Sprintf("no connected worker without a copy has %s free", units.FormatSize(task.version.Size))
+	if len(request.excludedOperators) > 0 {
+		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(request.excludedOperators)))
+	}
+	p.backOff(task, reason)
+	if task.change != nil && !request.isExtra {
+		p.resolveStarvation(task.change)
+	}
+}
+
+func (p *Planner) describeBusyWorkers() string {
+	if p.settings.OriginBudget > 0 {
+		return "waiting for download budget: the suitable workers are busy, or origin_budget is in use"
+	}
+	return "waiting for download budget: the suitable workers are busy"
+}

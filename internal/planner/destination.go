@@ -1,0 +1,228 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// fillClass restricts a search to workers that are empty enough.
+type fillClass int
+
+const (
+	// underfilled workers are far below the mean, as joiners are. Bytes sent
+	// there would have to move there anyway.
+	underfilled fillClass = iota
+	// inBand workers can take the chunk without having to shed one later.
+	inBand
+	anyFill
+)
+
+// rung is one attempt to find a destination. A search takes the emptiest worker
+// of the first rung that has any.
+type rung struct {
+	fill fillClass
+	// deadline limits the expected finish time, in multiples of the chunk's
+	// transfer time on a typical worker.
+	deadline float64
+	// preempts lets the download overtake the worker's repairs.
+	preempts bool
+	// afterWait skips the rung until the demand has waited for emptier workers.
+	afterWait bool
+}
+
+// unlimited as a deadline accepts a worker of any speed, if it is about to idle.
+var unlimited = math.Inf(1)
+
+// ladders trade finish time against bytes moved for each reason. The repair
+// ladder is what adapts the queue limit to demand: queues on underfilled workers
+// grow only once the workers in the band are busy or full.
+var ladders = [...][]rung{
+	lastCopy: {
+		{fill: anyFill, deadline: 1}, {fill: anyFill, deadline: 1, preempts: true}, {fill: anyFill, deadline: 2, preempts: true},
+		{fill: anyFill, deadline: unlimited, preempts: true},
+	},
+	smallChange: {
+		{fill: anyFill, deadline: 1.05}, {fill: anyFill, deadline: 1.05, preempts: true}, {fill: anyFill, deadline: 2, preempts: true},
+		{fill: anyFill, deadline: 4, preempts: true}, {fill: anyFill, deadline: unlimited, preempts: true},
+	},
+	repair: {
+		{fill: underfilled, deadline: 2}, {fill: inBand, deadline: 1}, {fill: inBand, deadline: 2},
+		{fill: underfilled, deadline: 3}, {fill: underfilled, deadline: 6},
+		{fill: anyFill, deadline: 2}, {fill: anyFill, deadline: unlimited},
+	},
+	hot:         {{fill: anyFill, deadline: 1.05}, {fill: anyFill, deadline: 2}, {fill: anyFill, deadline: unlimited}},
+	drain:       {{fill: underfilled, deadline: unlimited}, {fill: inBand, deadline: unlimited, afterWait: true}, {fill: anyFill, deadline: unlimited, afterWait: true}},
+	largeChange: {{fill: inBand, deadline: 4}, {fill: anyFill, deadline: unlimited, afterWait: true}},
+	bulkChange:  {{fill: inBand, deadline: unlimited}, {fill: anyFill, deadline: unlimited, afterWait: true}},
+	balance:     {{fill: inBand, deadline: unlimited}, {fill: anyFill, deadline: unlimited, afterWait: true}},
+}
+
+const (
+	// maxDrainWait and maxQueueStall are the waits of afterWait, and maxRepairWait is
+	// the age at which a repair is no longer preempted; all in transfer times.
+	maxDrainWait  = 10
+	maxQueueStall = 1
+	maxRepairWait = 3
+)
+
+// request describes one replica to place.
+type request struct {
+	version           *state.Version
+	reason            pb.Reason
+	excludedWorkers   []*state.Worker
+	excludedOperators []string
+	// failedOn is excluded too, while there is an alternative.
+	failedOn []*state.Worker
+	// isExtra means that the floor is met without this replica.
+	isExtra bool
+	// isHot avoids workers that already serve hot chunks, while there is an alternative.
+	isHot bool
+	// isReplacement means that a slow download is under way.
+	isReplacement bool
+	hasWaited     bool
+}
+
+func (p *Planner) newRequest(task *task, c *census, reason pb.Reason) request {
+	version := task.version
+	r := request{version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn, isHot: p.isHot(task), isReplacement: c.hasSlowDownload}
+	if operators := listOperators(c.holders, c.incoming); len(operators) < version.Floor() || reason == lastCopy {
+		r.excludedOperators = operators
+	} else {
+		r.isExtra = true
+	}
+	transferTime := p.fleet.getTransferTime(version.Size) + p.fleet.slackSeconds
+	if reason == drain {
+		emptiest, _ := p.fleet.members.Min()
+		r.hasWaited = (p.now-task.queuedAt).Seconds() > maxDrainWait*transferTime || emptiest.key >= p.fleet.getMeanFill()*underfilledRatio
+	} else {
+		r.hasWaited = (p.now - p.queues[reason].servedAt).Seconds() > maxQueueStall*transferTime
+	}
+	return r
+}
+
+// canHold checks the constraints that waiting for a download slot does not lift.
+func (p *Planner) canHold(r *request, candidate *node) bool {
+	worker := candidate.worker
+	p.visitsLeft--
+	return candidate.getFreeBytes() >= r.version.Size &&
+		!slices.Contains(r.excludedOperators, worker.Operator) &&
+		r.version.FindReplica(worker) == nil &&
+		!slices.Contains(r.excludedWorkers, worker) && !slices.Contains(r.failedOn, worker) &&
+		(!r.isHot || p.hasQueryHeadroom(candidate))
+}
+
+// relaxUntilFeasible drops preferences until some usable worker, busy or not, can
+// hold the replica, and reports whether one can.
+func (p *Planner) relaxUntilFeasible(r *request) bool {
+	if r.isExtra && r.reason == hot && p.getSpareBytes(false) < r.version.Size {
+		return false
+	}
+	for {
+		isFeasible := false
+		p.fleet.usable.Reverse(func(item indexItem) bool {
+			isFeasible = p.canHold(r, item.node)
+			return !isFeasible && item.key >= float64(r.version.Size)
+		})
+		switch {
+		case isFeasible:
+			return true
+		case r.isHot:
+			r.isHot = false
+		case len(r.failedOn) > 0:
+			r.failedOn = nil
+		case len(r.excludedOperators) > 0 && (r.reason == lastCopy || r.reason == repair || r.reason == drain):
+			r.excludedOperators = nil
+		default:
+			return false
+		}
+	}
+}
+
+// selectDestination returns nil if every suitable worker is busy.
+func (p *Planner) selectDestination(r *request) *node {
+	for _, current := range ladders[r.reason] {
+		if current.afterWait && !r.hasWaited {
+			continue
+		}
+		if destination := p.searchRung(r, current); destination != nil {
+			return destination
+		}
+	}
+	return nil
+}
+
+func (p *Planner) searchRung(r *request, current rung) *node {
+	f := &p.fleet
+	deadline := unlimited
+	if current.deadline != unlimited {
+		deadline = current.deadline*f.getTransferTime(r.version.Size) + f.slackSeconds
+	}
+	indexes := f.byBacklog[:]
+	switch {
+	case precedes(repair, r.reason) && r.reason != hot:
+		indexes = []nodeIndex{f.available}
+	case current.preempts:
+	case current.deadline == unlimited:
+		indexes = indexes[:2]
+	default:
+		// A faster worker could have a longer backlog, but this bound keeps the search short.
+		maxBacklog := deadline - f.getTransferTime(r.version.Size)
+		indexes = indexes[:int(min(maxBacklog/f.levelSeconds+2, backlogLevels))]
+	}
+
+	meanFill := f.getMeanFill()
+	fillLimit := [...]float64{underfilled: meanFill * underfilledRatio, inBand: meanFill * placementRatio, anyFill: unlimited}[current.fill]
+	var best *node
+	for _, index := range indexes {
+		index.Scan(func(item indexItem) bool {
+			if item.key > fillLimit || (best != nil && item.key >= best.entry.fill) {
+				return false
+			}
+			// A worker at or below the mean is in the band even if one chunk is a large part of its disk.
+			leavesBand := current.fill == inBand && item.key > meanFill && item.key+item.node.getShare(r.version.Size) > fillLimit
+			if p.canHold(r, item.node) && !leavesBand && p.canStart(r, current, item.node, deadline) {
+				best = item.node
+				return false
+			}
+			return true
+		})
+	}
+	return best
+}
+
+// canStart checks the worker's queue, its speed and the origin budget.
+func (p *Planner) canStart(r *request, current rung, candidate *node, deadline float64) bool {
+	f := &p.fleet
+	if r.isReplacement && candidate.throughput.isSlow || !p.isWithinOriginBudget(candidate) {
+		return false
+	}
+	waitsFor := r.reason
+	if !current.preempts && precedes(waitsFor, repair) {
+		waitsFor = repair
+	}
+	backlog := candidate.getBacklog(waitsFor)
+	// One change at a time leaves room for a repair behind it.
+	if (deadline == unlimited || r.reason == smallChange) && !f.isAboutToIdle(backlog) {
+		return false
+	}
+	if current.preempts && r.reason == smallChange && p.hasOverdueRepair(candidate) {
+		return false
+	}
+	return backlog+float64(r.version.Size)/candidate.getRate() <= deadline
+}
+
+func (p *Planner) hasOverdueRepair(candidate *node) bool {
+	return slices.ContainsFunc(candidate.downloads, func(entry download) bool {
+		return entry.reason == repair && (p.now-entry.assignedAt).Seconds() > maxRepairWait*(p.fleet.getTransferTime(entry.version.Size)+p.fleet.slackSeconds)
+	})
+}
+
+// isWithinOriginBudget charges each downloading worker its whole budget. One
+// worker may always download, so that a low setting cannot stop the fleet.
+func (p *Planner) isWithinOriginBudget(candidate *node) bool {
+	inUse := float64(p.fleet.downloadingBudget)
+	return p.settings.OriginBudget == 0 || candidate.entry.isDownloading || inUse == 0 || inUse+candidate.entry.budget <= p.settings.OriginBudget
+}

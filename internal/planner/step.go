@@ -1,0 +1,27 @@
+package planner
+
+import (
+	"time"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxOperations keeps a cycle's log entry below 512 KiB.
+const maxOperations = 12_000
+
+// Step is the input and the output of one cycle.
+type Step struct {
+	Now time.Duration
+	// ExpiredNumber is the highest commit that is older than the retention.
+	ExpiredNumber uint64
+	// MassFailure restricts repairs to last copies.
+	MassFailure bool
+	Operations  []*pb.Operation
+}
+
+// Add appends an operation.
+func (s *Step) Add(operation *pb.Operation) { s.Operations = append(s.Operations, operation) }
+
+// IsFull reports whether further work must wait for the next cycle. A unit of
+// work that has begun may still add its operations.
+func (s *Step) IsFull() bool { return len(s.Operations) >= maxOperations }
