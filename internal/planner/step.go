@@ -25,3 +25,6 @@ func (s *Step) Add(operation *pb.Operation) { s.Operations = append(s.Operations
 // IsFull reports whether further work must wait for the next cycle. A unit of
 // work that has begun may still add its operations.
 func (s *Step) IsFull() bool { return len(s.Operations) >= maxOperations }
+
+// IsHalfFull is like IsFull, for the operations that precede the planner's.
+func (s *Step) IsHalfFull() bool { return len(s.Operations) >= maxOperations/2 }

@@ -62,7 +62,8 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 	return change, nil
 }
 
-func validateRange(start, end int64) error {
+// ValidateRange refuses an empty or inverted key range.
+func ValidateRange(start, end int64) error {
 	if start >= end {
 		return Errorf(Invalid, "invalid range %d:%d: start must be below end", start, end)
 	}
@@ -74,7 +75,7 @@ func parseAdditions(dataset *Dataset, chunks []*pb.ChunkSpec) ([]*Version, error
 	adds := make([]*Version, len(chunks))
 	for i, chunk := range chunks {
 		version := &Version{Dataset: dataset, Start: chunk.GetStart(), End: chunk.GetEnd(), Size: chunk.GetSize(), URL: chunk.GetUrl(), Format: chunk.GetFormat()}
-		if err := validateRange(version.Start, version.End); err != nil {
+		if err := ValidateRange(version.Start, version.End); err != nil {
 			return nil, err
 		}
 		digest, err := hex.DecodeString(chunk.GetSha256())
@@ -106,7 +107,7 @@ func matchRemovals(dataset *Dataset, adds []*Version, replace []*pb.KeyRange) ([
 	// Sorted ranges let each version be visited about once, however they overlap.
 	replace = slices.SortedStableFunc(slices.Values(replace), func(a, b *pb.KeyRange) int { return cmp.Compare(a.GetStart(), b.GetStart()) })
 	for _, keys := range replace {
-		if err := validateRange(keys.GetStart(), keys.GetEnd()); err != nil {
+		if err := ValidateRange(keys.GetStart(), keys.GetEnd()); err != nil {
 			return nil, err
 		}
 		start := keys.GetStart()

@@ -84,6 +84,9 @@ func (s *State) Number() uint64 { return s.number }
 // Watermark is the highest number known to be applied by a quorum of workers.
 func (s *State) Watermark() uint64 { return s.watermark }
 
+// LastVersion is the highest version ID issued.
+func (s *State) LastVersion() uint64 { return s.lastVersion }
+
 // Settings returns the cluster settings.
 func (s *State) Settings() settings.Settings { return s.settings }
 

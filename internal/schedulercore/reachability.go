@@ -1,0 +1,79 @@
+package schedulercore
+
+import (
+	"maps"
+	"strings"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/state"
+)
+
+// reachability is the evidence on whether a worker's advertised address works.
+// A worker that reports but cannot be reached counts as silent.
+type reachability struct {
+	isProbing   bool
+	nextProbeAt time.Duration
+	// probeResult is that of the last probe until it is committed: "" for success.
+	probeResult *string
+	// complaints holds when each gateway last failed to reach the worker.
+	complaints map[string]time.Duration
+}
+
+// probeWorker probes an address that no scheduler has reached in this incarnation.
+func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
+	if r, worker := &tracker.reachability, tracker.worker; !worker.Reachable && !r.isProbing && r.probeResult == nil && now >= r.nextProbeAt {
+		r.isProbing = true
+		l.core.output.Probe(worker.Name, worker.Spec.GetAddress(), worker.Session)
+	}
+}
+
+// ProbeFinished answers Output.Probe.
+func (c *Core) ProbeFinished(name string, session uint64, err error, now time.Duration) {
+	const maxMessageBytes = 400
+	if c.leader == nil {
+		return
+	}
+	tracker := c.leader.workers.byName[name]
+	if tracker == nil || tracker.session != session {
+		return
+	}
+	message := ""
+	if err != nil {
+		message = "cannot reach " + tracker.worker.Spec.GetAddress() + ": " + err.Error()
+		message = strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], "")
+	}
+	r := &tracker.reachability
+	r.isProbing, r.nextProbeAt, r.probeResult = false, now+c.leader.settings.HeartbeatInterval, &message
+	c.leader.workers.markChanged(tracker)
+}
+
+func (l *leader) recordComplaints(gateway string, workerIDs []uint32, now time.Duration) {
+	// A gateway that reaches less than half of the fleet has a fault of its own.
+	const minSuspiciousCount = 4
+	if len(workerIDs) >= minSuspiciousCount && 2*len(workerIDs) > len(l.workers.byName) {
+		return
+	}
+	for _, id := range workerIDs {
+		if worker := l.state.Worker(id); worker != nil {
+			r := &l.workers.byName[worker.Name].reachability
+			if r.complaints == nil {
+				r.complaints = map[string]time.Duration{}
+			}
+			r.complaints[gateway] = now
+		}
+	}
+}
+
+// isUnreachable reports whether the last probe failed, or whether two gateways,
+// and a tenth of all, currently complain. A sole gateway suffices.
+func (l *leader) isUnreachable(tracker *workerTracker, now time.Duration) bool {
+	r := &tracker.reachability
+	if len(r.complaints) > 0 {
+		maps.DeleteFunc(r.complaints, func(_ string, at time.Duration) bool { return now-at > 2*l.settings.HeartbeatInterval })
+		gatewayCount := l.gateways.byName.Len()
+		if len(r.complaints) >= max(min(gatewayCount, 2), gatewayCount/10, 1) {
+			return true
+		}
+	}
+	return tracker.worker.ProbeError != "" || (tracker.liveness != state.Alive && !tracker.worker.Reachable)
+}

@@ -1,0 +1,161 @@
+package schedulercore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/planner"
+	"github.com/fathom-archive/chunksched/internal/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file turns workers' reports into operations of the next cycle.
+
+// receiveWorkerReport marks the worker as lagging if it has not applied expectedNumber.
+func (l *leader) receiveWorkerReport(report *pb.WorkerReport, expectedNumber uint64, now time.Duration) {
+	t := &l.workers
+	tracker := t.byName[report.GetName()]
+	if tracker == nil || tracker.session != report.GetSession() {
+		if report.GetIncarnation() == 0 && (tracker == nil || tracker.formerSession != report.GetSession()) {
+			t.registrations = append(t.registrations, report)
+		}
+		return
+	}
+	worker := tracker.worker
+	if report.GetSequence() <= tracker.sequence || (tracker.liveness == state.Dead && l.state.IsRevoked(worker.Name)) {
+		return
+	}
+	tracker.sequence = report.GetSequence()
+	l.probeWorker(tracker, now)
+	if !l.isUnreachable(tracker, now) {
+		tracker.heardAt = now
+		t.setVerdict(tracker, state.Alive)
+	}
+	if report.GetIncarnation() != worker.Incarnation {
+		return
+	}
+	tracker.applied = min(report.GetApplied(), l.state.Number())
+	if tracker.applied < expectedNumber {
+		// A late worker catches up whenever commits pause, and is still late.
+		tracker.laggingUntil = now + l.settings.SilenceTimeout()
+	}
+	tracker.isLagging = now < tracker.laggingUntil
+	l.planner.ObserveReport(worker, report, tracker.isLagging, now)
+
+	tracker.report = nil
+	hasDifferences := len(report.GetComplete())+len(report.GetAbsent())+len(report.GetUnknown()) > 0
+	if hasDifferences || !worker.Reconciled || (report.GetLeaving() && !worker.Draining) {
+		tracker.report = report
+		t.markChanged(tracker)
+	}
+}
+
+// addWorkerOperations leaves half of the step to the planner.
+func (l *leader) addWorkerOperations(step *planner.Step) {
+	const maxRegistrations = 500
+	t := &l.workers
+	// Only a worker's latest session registers.
+	isRegistering := map[string]bool{}
+	for _, report := range slices.Backward(t.registrations) {
+		name := report.GetName()
+		if worker := l.state.WorkerByName(name); !isRegistering[name] && len(isRegistering) < maxRegistrations && (worker == nil || worker.Session != report.GetSession()) {
+			isRegistering[name] = true
+			registration := &pb.Registration{Name: name, Operator: report.GetOperator(), Session: report.GetSession(), Spec: report.GetSpec()}
+			step.Add(&pb.Operation{Kind: state.OpRegisterWorker, Registration: registration})
+		}
+	}
+	t.registrations = nil
+
+	for len(t.changed) > 0 && !step.IsHalfFull() {
+		tracker := t.changed[0]
+		t.changed[0], t.changed = nil, t.changed[1:]
+		tracker.isChanged = false
+		if name := tracker.worker.Name; t.byName[name] != tracker {
+			continue
+		} else if isRegistering[name] {
+			tracker.isRemovable = false
+		}
+		countBefore := len(step.Operations)
+		l.addStatusOperations(step, tracker)
+		if report := tracker.report; report != nil {
+			l.addReportOperations(step, tracker.worker, report)
+		}
+		if len(step.Operations) > countBefore {
+			tracker.proposedReport = tracker.report
+			t.proposed = append(t.proposed, tracker)
+		}
+		tracker.report = nil
+	}
+}
+
+// finishCycle brings the operations of a rejected cycle up again.
+func (t *workerTable) finishCycle(isRejected bool) {
+	for _, tracker := range t.proposed {
+		if isRejected {
+			if tracker.report == nil && tracker.proposedReport.GetSequence() == tracker.sequence {
+				tracker.report = tracker.proposedReport
+			}
+			t.markChanged(tracker)
+		}
+		tracker.proposedReport = nil
+	}
+	t.proposed = nil
+}
+
+func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker) {
+	worker := tracker.worker
+	if tracker.liveness != worker.Liveness {
+		step.Add(&pb.Operation{Kind: state.OpSetLiveness, Worker: worker.ID, Liveness: tracker.liveness})
+	}
+	if result := tracker.reachability.probeResult; result != nil {
+		// Failures differ in details such as port numbers, which are not worth a commit.
+		if isSuccess := *result == ""; isSuccess && !worker.Reachable || !isSuccess && !worker.Reachable && worker.ProbeError == "" {
+			step.Add(&pb.Operation{Kind: state.OpRecordProbe, Worker: worker.ID, Incarnation: worker.Incarnation, Message: *result})
+		} else {
+			tracker.reachability.probeResult = nil
+		}
+	}
+	if tracker.isRemovable && len(worker.Versions) == 0 {
+		step.Add(&pb.Operation{Kind: state.OpRemoveWorker, Worker: worker.ID})
+	}
+}
+
+// addReportOperations omits what the state already holds, since a report repeats
+// a difference until the worker has applied its resolution.
+func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, report *pb.WorkerReport) {
+	applied := report.GetApplied()
+	add := func(kind pb.OperationKind, version uint64, amount int64) {
+		step.Add(&pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: report.GetIncarnation(), Applied: applied, Version: version, Amount: amount})
+	}
+	findReplica := func(id uint64) *state.Replica {
+		if version := l.state.Version(id); version != nil {
+			return version.FindReplica(worker)
+		}
+		return nil
+	}
+	// Unknown copies come first, because a removal makes the report too old for them.
+	for _, unknown := range report.GetUnknown() {
+		if id := unknown.GetVersion(); id > l.state.LastVersion() && l.state.IsRestoring() {
+			l.foreignNumber = max(l.foreignNumber, id)
+		} else if id != 0 && id <= l.state.LastVersion() && applied >= worker.LastRemoval && findReplica(id) == nil {
+			add(state.OpRecordUnknown, id, unknown.GetSize())
+		}
+	}
+	for _, id := range report.GetComplete() {
+		if replica := findReplica(id); replica != nil && applied >= replica.Since {
+			add(state.OpRecordComplete, id, 0)
+		}
+	}
+	for _, id := range report.GetAbsent() {
+		if replica := findReplica(id); replica != nil && applied >= replica.Since {
+			add(state.OpRecordAbsent, id, 0)
+		}
+	}
+	matchesRecords := len(report.GetUnknown())+len(report.GetAbsent()) == 0 && !report.GetTruncated() && applied >= worker.LastRemoval
+	if !worker.Reconciled && matchesRecords && l.workers.byName[worker.Name].liveness != state.Dead {
+		add(state.OpReconcileWorker, 0, 0)
+	}
+	if report.GetLeaving() && !worker.Draining {
+		add(state.OpDrainWorker, 0, 0)
+	}
+}
