@@ -91,6 +91,15 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 	return chosen, chosenTier
 }
 
+// RankReplicas returns the replicas in the order in which a read would try them.
+func (s *Selector) RankReplicas(request ReadRequest, now time.Duration) (workers []*snapshot.Worker) {
+	r := s.newRead(request, nil)
+	for next, _ := r.chooseCandidate(now); next != nil; next, _ = r.chooseCandidate(now) {
+		workers, next.state = append(workers, next.worker), candidateExcluded
+	}
+	return workers
+}
+
 // drawFraction returns a uniform number in [0, 1).
 func (r *Read) drawFraction() float64 { return float64(r.random.Uint64()>>11) / (1 << 53) }
 

@@ -30,8 +30,6 @@ import (
 const Never = time.Duration(math.MaxInt64)
 
 const (
-	// epochShift extracts the restore epoch from a commit number.
-	epochShift = 40
 	// maxContactBackoff limits how often consecutive contact timeouts double the
 	// next one. The doubling lets a stream start over a slow link or behind a
 	// queue of full transfers.
@@ -48,7 +46,7 @@ type Output interface {
 	// Reconnect closes the current stream and opens one to another scheduler.
 	Reconnect(reason error)
 	// Probe requests the health endpoint of an ejected worker. The driver answers
-	// with Selector.ProbeFinished, within the heartbeat interval.
+	// with Selector.ProbeFinished, within the silence timeout.
 	Probe(worker *snapshot.Worker)
 }
 
@@ -203,7 +201,7 @@ func (c *Core) checkSource(number uint64) error {
 	if !c.welcomed {
 		return errors.New("scheduler sent an update before Welcome")
 	}
-	if epoch, expected := number>>epochShift, c.current.Number()>>epochShift; epoch < expected {
+	if epoch, expected := snapshot.GetEpoch(number), snapshot.GetEpoch(c.current.Number()); epoch < expected {
 		return fmt.Errorf("scheduler is in restore epoch %d, expected at least %d", epoch, expected)
 	}
 	return nil

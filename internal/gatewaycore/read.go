@@ -104,11 +104,16 @@ type Read struct {
 	roundCount int
 }
 
-// StartRead starts the first attempt of a read, or fails it if the version has no replica.
-func (s *Selector) StartRead(request ReadRequest, output ReadOutput, now time.Duration) *Read {
+func (s *Selector) newRead(request ReadRequest, output ReadOutput) *Read {
 	r := &Read{selector: s, output: output, request: request, active: true, hedgeAt: Never, bypassAt: Never, retryAt: Never, retryUntil: Never}
 	r.random.Seed(request.Seed, request.Chunk.Version)
 	r.candidates = r.storage[:0]
+	return r
+}
+
+// StartRead starts the first attempt of a read, or fails it if the version has no replica.
+func (s *Selector) StartRead(request ReadRequest, output ReadOutput, now time.Duration) *Read {
+	r := s.newRead(request, output)
 	s.budget.creditRead()
 	r.continueRead(FirstAttempt, now)
 	return r

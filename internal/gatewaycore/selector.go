@@ -67,6 +67,9 @@ func NewSelector(newest *snapshot.Snapshot) *Selector {
 // revocations and further replicas to all reads.
 func (s *Selector) SetSnapshot(newest *snapshot.Snapshot) { s.newest.Store(newest) }
 
+// Snapshot returns the snapshot of the last SetSnapshot.
+func (s *Selector) Snapshot() *snapshot.Snapshot { return s.newest.Load() }
+
 func (s *Selector) getHeartbeatInterval() time.Duration {
 	return s.newest.Load().Settings().HeartbeatInterval
 }

@@ -118,32 +118,39 @@ func (n *treeNode) truncateEntries(count int) {
 	n.count = count
 }
 
-// insertChunk adds a key that the tree does not have.
-func (t *chunkTree) insertChunk(key int64, chunk *Chunk, owner *treeOwner) {
-	t.length++
+// putChunk sets the key's chunk, and reports whether the key is new.
+func (t *chunkTree) putChunk(key int64, chunk *Chunk, owner *treeOwner) bool {
+	isNew := t.getChunk(key) == nil
+	if isNew {
+		t.length++
+	}
 	if t.root == nil {
 		t.root = &treeNode{owner: owner}
 	}
 	t.root = t.root.cloneFor(owner)
-	if right := t.root.insertChunk(key, chunk, true); right != nil {
+	if right := t.root.putChunk(key, chunk, true); right != nil {
 		left := t.root
 		t.root = &treeNode{owner: owner, count: 2, keys: [fanout]int64{left.keys[0], right.keys[0]}, children: &[fanout]*treeNode{left, right}}
 	}
+	return isNew
 }
 
-// insertChunk returns the new right sibling if n had to split.
-func (n *treeNode) insertChunk(key int64, chunk *Chunk, isRightmost bool) (right *treeNode) {
+// putChunk returns the new right sibling if n had to split.
+func (n *treeNode) putChunk(key int64, chunk *Chunk, isRightmost bool) (right *treeNode) {
 	index := n.findFloorIndex(key)
 	var newChild *treeNode
 	if n.children != nil {
 		index = max(index, 0)
 		child := n.children[index].cloneFor(n.owner)
-		newChild = child.insertChunk(key, chunk, isRightmost && index == n.count-1)
+		newChild = child.putChunk(key, chunk, isRightmost && index == n.count-1)
 		n.children[index], n.keys[index] = child, child.keys[0]
 		if newChild == nil {
 			return nil
 		}
 		key = newChild.keys[0]
+	} else if index >= 0 && n.keys[index] == key {
+		n.chunks[index] = chunk
+		return nil
 	}
 	index++
 	target := n

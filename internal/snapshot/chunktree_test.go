@@ -24,10 +24,10 @@ func TestChunkTreeMatchesMap(t *testing.T) {
 				owner := new(treeOwner)
 				for _, index := range batch {
 					key := int64(2*index - keyCount)
-					if insert := random.Float64() < insertShare; insert && !model[key] {
-						tree.insertChunk(key, &Chunk{Start: key}, owner)
+					if random.Float64() < insertShare {
+						require.Equal(t, !model[key], tree.putChunk(key, &Chunk{Start: key}, owner))
 						model[key] = true
-					} else if !insert && model[key] {
+					} else if model[key] {
 						tree.deleteChunk(key, owner)
 						delete(model, key)
 					}

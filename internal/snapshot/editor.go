@@ -155,6 +155,7 @@ func (e *editor) removeChunk(version uint64) *Chunk {
 	dataset := e.editDataset(chunk.Dataset())
 	if chunk.ReplacedAt == 0 {
 		dataset.visible.deleteChunk(chunk.Start, e.owner)
+		dataset.removeCoverage(chunk.Start, chunk.End, e.owner)
 		dataset.visibleSize -= chunk.Size
 	} else {
 		dataset.replaced.Delete(chunk)
@@ -198,15 +199,15 @@ func (e *editor) insertChunk(message *pb.RoutingChunk) error {
 		VisibleFrom: message.VisibleFrom, ReplacedAt: message.ReplacedAt,
 		Replicas: slices.Clone(message.Replicas), dataset: dataset.handle,
 	}
-	if e.versions.getChunk(int64(chunk.Version)) != nil {
+	if !e.versions.putChunk(int64(chunk.Version), chunk, e.owner) {
 		return errors.New("version ID is repeated")
 	}
-	e.versions.insertChunk(int64(chunk.Version), chunk, e.owner)
 	if chunk.ReplacedAt == 0 {
 		if _, other := dataset.visible.findFloor(chunk.End - 1); other != nil && other.End > chunk.Start {
 			return fmt.Errorf("key range [%d, %d) overlaps [%d, %d) of version %d", chunk.Start, chunk.End, other.Start, other.End, other.Version)
 		}
-		dataset.visible.insertChunk(chunk.Start, chunk, e.owner)
+		dataset.visible.putChunk(chunk.Start, chunk, e.owner)
+		dataset.addCoverage(chunk.Start, chunk.End, e.owner)
 		dataset.visibleSize += chunk.Size
 	} else {
 		dataset.replaced.Set(chunk)

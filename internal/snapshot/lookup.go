@@ -41,9 +41,9 @@ func (d *Dataset) scanVisible(from, to int64, yield func(*Chunk) bool) {
 
 // ChunksAsOf returns the chunks that Chunks returned in the earlier snapshot
 // `number`, with their current replicas. ok is false unless number is in
-// [HistoryStart, Number].
+// [HistoryStart, Number] and in the same epoch, because a restore loses history.
 func (s *Snapshot) ChunksAsOf(number uint64, dataset string, from, to int64) (chunks iter.Seq[*Chunk], ok bool) {
-	if number < s.historyStart || number > s.number {
+	if number < s.historyStart || number > s.number || GetEpoch(number) != GetEpoch(s.number) {
 		return nil, false
 	}
 	index := s.Dataset(dataset)
@@ -73,16 +73,4 @@ func (s *Snapshot) ChunksAsOf(number uint64, dataset string, from, to int64) (ch
 			yieldReplacedThrough(math.MaxInt64)
 		}
 	}, true
-}
-
-// FindGap returns the first range within [from, to) that no visible chunk of
-// the dataset covers. found is false if there is none.
-func (s *Snapshot) FindGap(dataset string, from, to int64) (start, end int64, found bool) {
-	for chunk := range s.Chunks(dataset, from, to) {
-		if chunk.Start > from {
-			return from, chunk.Start, true
-		}
-		from = chunk.End
-	}
-	return from, to, from < to
 }

@@ -115,6 +115,19 @@ func TestSnapshotsMatchModel(t *testing.T) {
 				require.Equal(t, expected, collectVersions(chunks))
 			}
 
+			var expectedBounds, bounds []int64
+			for _, chunk := range visibleLists[index] {
+				if last := len(expectedBounds) - 1; last > 0 && expectedBounds[last] == chunk.Start {
+					expectedBounds[last] = chunk.End
+				} else {
+					expectedBounds = append(expectedBounds, chunk.Start, chunk.End)
+				}
+			}
+			for start, end := range old.Dataset("events").Ranges() {
+				bounds = append(bounds, start, end)
+			}
+			require.Equal(t, expectedBounds, bounds)
+
 			firstUncovered := from
 			for firstUncovered < to && filterVersions(visibleLists[index], firstUncovered, firstUncovered+1) != nil {
 				require.NotNil(t, old.Lookup("events", firstUncovered))

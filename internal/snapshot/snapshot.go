@@ -55,6 +55,8 @@ type Dataset struct {
 	handle unique.Handle[string]
 	// visible is keyed by Start. Its chunks are disjoint.
 	visible chunkTree
+	// runs is keyed by Start; see coverage.go.
+	runs chunkTree
 	// replaced holds the retained versions, ordered by (End, Version).
 	replaced    *btree.BTreeG[*Chunk]
 	visibleSize int64
@@ -120,6 +122,9 @@ func Empty() *Snapshot {
 
 // Number returns the number of the commit that published the snapshot.
 func (s *Snapshot) Number() uint64 { return s.number }
+
+// GetEpoch returns the restore epoch of a commit number.
+func GetEpoch(number uint64) uint64 { return number >> 40 }
 
 // IsPartial reports whether further pages of a full snapshot are missing.
 func (s *Snapshot) IsPartial() bool { return s.partial }

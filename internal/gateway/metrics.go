@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	requests  *prometheus.CounterVec
+	durations *prometheus.HistogramVec
+	sentBytes *prometheus.CounterVec
+}
+
+func newMetrics(registry prometheus.Registerer, queryCount *atomic.Int64) *metrics {
+	factory := promauto.With(registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "chunksched_gateway_queries_in_flight", Help: "API requests being served."},
+		func() float64 { return float64(queryCount.Load()) })
+	return &metrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "chunksched_gateway_requests_total", Help: "API requests by result: ok, client_closed, or the code of the problem.",
+		}, []string{"endpoint", "code"}),
+		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "chunksched_gateway_request_duration_seconds", Help: "Time until the last byte of an API request.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2.5, 16),
+		}, []string{"endpoint"}),
+		sentBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "chunksched_gateway_response_bytes_total", Help: "Body bytes of answers, without problem documents.",
+		}, []string{"endpoint"}),
+	}
+}
+
+// newObserver resolves an endpoint's series once, because a label lookup takes a lock.
+func (m *metrics) newObserver(endpoint string) func(result code, startedAt time.Time, sentBytes int64) {
+	successes := m.requests.WithLabelValues(endpoint, string(codeOK))
+	durations, byteCounter := m.durations.WithLabelValues(endpoint), m.sentBytes.WithLabelValues(endpoint)
+	return func(result code, startedAt time.Time, sentBytes int64) {
+		if result == codeOK {
+			successes.Inc()
+		} else {
+			m.requests.WithLabelValues(endpoint, string(result)).Inc()
+		}
+		durations.Observe(time.Since(startedAt).Seconds())
+		byteCounter.Add(float64(sentBytes))
+	}
+}

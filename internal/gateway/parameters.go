@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fathom-archive/chunksched/router"
+)
+
+const (
+	fromParameter        = "from"
+	toParameter          = "to"
+	allowGapsParameter   = "allow_gaps"
+	minSnapshotParameter = "min_snapshot"
+	cursorParameter      = "cursor"
+	limitParameter       = "limit"
+)
+
+// keyRange is the half-open range [Start, End).
+type keyRange struct {
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
+}
+
+// parseParameters refuses unknown and repeated parameters: a misspelled bound
+// would otherwise silently select the whole dataset.
+func (e *exchange) parseParameters(accepted []string) (err error) {
+	if e.parameters, err = url.ParseQuery(e.request.URL.RawQuery); err != nil {
+		return newProblem(codeInvalidParameter, "invalid query string: %v", err)
+	}
+	for name, values := range e.parameters {
+		if name != minSnapshotParameter && !slices.Contains(accepted, name) {
+			return newProblem(codeInvalidParameter, "unknown parameter %q: expected %s", name, strings.Join(slices.Concat(accepted, []string{minSnapshotParameter}), ", "))
+		}
+		if len(values) > 1 {
+			return newProblem(codeInvalidParameter, "parameter %s has the values %q: expected one", name, values)
+		}
+	}
+	if e.parameters.Has(minSnapshotParameter) {
+		e.minSnapshot, err = parseNumber(minSnapshotParameter, e.parameters.Get(minSnapshotParameter))
+	}
+	return err
+}
+
+func parseNumber(name, text string) (uint64, error) {
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, newProblem(codeInvalidParameter, "invalid %s %q: expected a non-negative integer", name, text)
+	}
+	return number, nil
+}
+
+// rangeRequest holds the parameters from, to and allow_gaps.
+type rangeRequest struct {
+	keyRange
+	hasFrom, hasTo, allowGaps bool
+}
+
+func (e *exchange) parseKey(name string) (key int64, present bool, err error) {
+	if !e.parameters.Has(name) {
+		return 0, false, nil
+	}
+	if key, err = strconv.ParseInt(e.parameters.Get(name), 10, 64); err != nil {
+		return 0, false, newProblem(codeInvalidParameter, "invalid %s %q: expected a 64-bit integer", name, e.parameters.Get(name))
+	}
+	return key, true, nil
+}
+
+func (e *exchange) parseRangeRequest() (request rangeRequest, err error) {
+	if request.Start, request.hasFrom, err = e.parseKey(fromParameter); err != nil {
+		return request, err
+	}
+	if request.End, request.hasTo, err = e.parseKey(toParameter); err != nil {
+		return request, err
+	}
+	if request.hasFrom && request.hasTo && request.Start > request.End {
+		return request, newProblem(codeInvalidParameter, "from %d is above to %d", request.Start, request.End)
+	}
+	if text := e.parameters.Get(allowGapsParameter); e.parameters.Has(allowGapsParameter) {
+		if request.allowGaps, err = strconv.ParseBool(text); err != nil {
+			return request, newProblem(codeInvalidParameter, "invalid allow_gaps %q: expected true or false", text)
+		}
+	}
+	return request, nil
+}
+
+// pinKeyRange pins a snapshot, and returns the requested dataset and range once
+// it has checked that the range has no gap. An omitted bound is the dataset's
+// own. A request with neither bound asks for whatever exists, so it has no gap.
+func (e *exchange) pinKeyRange() (*router.Dataset, keyRange, error) {
+	request, err := e.parseRangeRequest()
+	if err != nil {
+		return nil, keyRange{}, err
+	}
+	if err := e.pinSnapshot(0); err != nil {
+		return nil, keyRange{}, err
+	}
+	dataset, err := e.findDataset()
+	if err != nil {
+		return nil, keyRange{}, err
+	}
+	if !request.hasFrom || !request.hasTo {
+		start, end, hasChunks := dataset.Bounds()
+		if !hasChunks {
+			return dataset, keyRange{}, nil
+		}
+		if !request.hasFrom {
+			request.Start = start
+		}
+		if !request.hasTo {
+			request.End = end
+		}
+	}
+	if request.allowGaps || !request.hasFrom && !request.hasTo {
+		return dataset, request.keyRange, nil
+	}
+	if start, end, found := e.query.Snapshot().FindGap(dataset.Name, request.Start, request.End); found {
+		failure := newProblem(codeRangeGap, "no visible chunk of dataset %q covers the keys [%d, %d) in snapshot %d; set allow_gaps=true to skip gaps",
+			dataset.Name, start, end, e.query.Snapshot().Number())
+		failure.Gap = &keyRange{start, end}
+		return nil, keyRange{}, failure
+	}
+	return dataset, request.keyRange, nil
+}

@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/fathom-archive/chunksched/router"
+)
+
+// code identifies a kind of failure. The values are part of the API.
+type code string
+
+const (
+	codeInvalidParameter    code = "invalid_parameter"
+	codeInvalidCursor       code = "invalid_cursor"
+	codeInvalidBody         code = "invalid_body"
+	codeQueryRejected       code = "query_rejected"
+	codeUnknownRoute        code = "unknown_route"
+	codeUnknownDataset      code = "unknown_dataset"
+	codeUnknownVersion      code = "unknown_version"
+	codeRangeGap            code = "range_gap"
+	codeMethodNotAllowed    code = "method_not_allowed"
+	codeVersionExpired      code = "version_expired"
+	codeCursorExpired       code = "cursor_expired"
+	codePreconditionFailed  code = "precondition_failed"
+	codeBodyTooLarge        code = "body_too_large"
+	codeRangeNotSatisfiable code = "range_not_satisfiable"
+	codeNotRows             code = "not_rows"
+	codeTooManyQueries      code = "too_many_queries"
+	codeInternal            code = "internal"
+	codeNoEngine            code = "no_engine"
+	codeEngineFailed        code = "engine_failed"
+	codeNotReady            code = "not_ready"
+	codeSnapshotBehind      code = "snapshot_behind"
+	codeStaleSnapshot       code = "stale_snapshot"
+	codeChunkUnavailable    code = "chunk_unavailable"
+	codeWorkersOverloaded   code = "workers_overloaded"
+	codeQueryTimeout        code = "query_timeout"
+	codeHTTPVersion         code = "http_version_not_supported"
+
+	// These two appear only in metrics.
+	codeOK           code = "ok"
+	codeClientClosed code = "client_closed"
+)
+
+var statusByCode = map[code]int{
+	codeInvalidParameter:    http.StatusBadRequest,
+	codeInvalidCursor:       http.StatusBadRequest,
+	codeInvalidBody:         http.StatusBadRequest,
+	codeQueryRejected:       http.StatusBadRequest,
+	codeUnknownRoute:        http.StatusNotFound,
+	codeUnknownDataset:      http.StatusNotFound,
+	codeUnknownVersion:      http.StatusNotFound,
+	codeRangeGap:            http.StatusNotFound,
+	codeMethodNotAllowed:    http.StatusMethodNotAllowed,
+	codeVersionExpired:      http.StatusGone,
+	codeCursorExpired:       http.StatusGone,
+	codePreconditionFailed:  http.StatusPreconditionFailed,
+	codeBodyTooLarge:        http.StatusRequestEntityTooLarge,
+	codeRangeNotSatisfiable: http.StatusRequestedRangeNotSatisfiable,
+	codeNotRows:             http.StatusUnprocessableEntity,
+	codeTooManyQueries:      http.StatusTooManyRequests,
+	codeInternal:            http.StatusInternalServerError,
+	codeNoEngine:            http.StatusNotImplemented,
+	codeEngineFailed:        http.StatusBadGateway,
+	codeNotReady:            http.StatusServiceUnavailable,
+	codeSnapshotBehind:      http.StatusServiceUnavailable,
+	codeStaleSnapshot:       http.StatusServiceUnavailable,
+	codeChunkUnavailable:    http.StatusServiceUnavailable,
+	codeWorkersOverloaded:   http.StatusServiceUnavailable,
+	codeQueryTimeout:        http.StatusGatewayTimeout,
+	codeHTTPVersion:         http.StatusHTTPVersionNotSupported,
+}
+
+var codeByRouterError = map[error]code{
+	router.ErrNotReady:       codeNotReady,
+	router.ErrSnapshotBehind: codeSnapshotBehind,
+	router.ErrUnavailable:    codeChunkUnavailable,
+	router.ErrOverloaded:     codeWorkersOverloaded,
+	router.ErrReplaced:       codeStaleSnapshot,
+	router.ErrNotRows:        codeNotRows,
+	router.ErrNoEngine:       codeNoEngine,
+	router.ErrEngineFailed:   codeEngineFailed,
+	router.ErrRejected:       codeQueryRejected,
+	router.ErrQueryTimeout:   codeQueryTimeout,
+}
+
+// problem is an RFC 9457 document. Its type is "about:blank", so the title is the status text.
+type problem struct {
+	Type   string `json:"type"`
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Code   code   `json:"code"`
+	Detail string `json:"detail"`
+	// Gap is the first uncovered range, with codeRangeGap.
+	Gap *keyRange `json:"gap,omitempty"`
+}
+
+func (p *problem) Error() string { return p.Detail }
+
+func newProblem(kind code, format string, arguments ...any) *problem {
+	status := statusByCode[kind]
+	return &problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: kind, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+func convertError(err error) *problem {
+	if known, ok := errors.AsType[*problem](err); ok {
+		return known
+	}
+	for cause, kind := range codeByRouterError {
+		if errors.Is(err, cause) {
+			return newProblem(kind, "%v", err)
+		}
+	}
+	return newProblem(codeInternal, "%v", err)
+}
+
+func (p *problem) write(writer http.ResponseWriter) {
+	header := writer.Header()
+	// The handler may already have described a successful answer.
+	header.Del("Content-Length")
+	header.Del("Etag")
+	if p.Code != codeRangeNotSatisfiable {
+		header.Del("Content-Range")
+	}
+	header.Set("Content-Type", "application/problem+json")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	if p.Status == http.StatusServiceUnavailable || p.Status == http.StatusTooManyRequests {
+		header.Set("Retry-After", "1")
+	}
+	writer.WriteHeader(p.Status)
+	_ = json.NewEncoder(writer).Encode(p) // It fails only if the client has gone.
+}

@@ -1,0 +1,32 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+)
+
+// The errors of a Router, for errors.Is. Each is returned with details.
+var (
+	// ErrNotReady means that the router has not yet confirmed a current snapshot.
+	ErrNotReady = errors.New("the gateway is starting")
+	// ErrSnapshotBehind means that the requested snapshot has not arrived in time.
+	ErrSnapshotBehind = errors.New("the gateway is behind the requested snapshot")
+	// ErrUnavailable means that every replica was tried and none served the read.
+	ErrUnavailable = errors.New("no replica could serve the chunk")
+	// ErrOverloaded means that every replica that answered was at its query capacity.
+	ErrOverloaded = errors.New("the chunk's replicas are overloaded")
+	// ErrReplaced means that the query is stale and a worker knows the version to be replaced.
+	ErrReplaced = errors.New("the gateway's snapshot is stale and the version has been replaced")
+	// ErrNotRows means that the chunk is not in the JSON Lines format.
+	ErrNotRows = errors.New("the chunk has no rows")
+	// ErrNoEngine means that no replica has a query engine.
+	ErrNoEngine = errors.New("the chunk's replicas have no query engine")
+	// ErrEngineFailed means that the engines failed, or one failed after its first byte.
+	ErrEngineFailed = errors.New("the query engine failed")
+	// ErrRejected means that a worker or its engine refused the request as invalid.
+	ErrRejected = errors.New("the request was rejected")
+	// ErrQueryTimeout means that the query ran longer than the setting max_query_duration.
+	ErrQueryTimeout = errors.New("the query exceeded max_query_duration")
+)
+
+var errNoSnapshot = fmt.Errorf("%w: no scheduler has confirmed a current snapshot since its start", ErrNotReady)

@@ -1,0 +1,81 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+)
+
+var (
+	attemptKindLabels = [...]string{
+		gatewaycore.FirstAttempt: "first", gatewaycore.RetryAttempt: "retry",
+		gatewaycore.HedgeAttempt: "hedge", gatewaycore.BypassAttempt: "bypass",
+	}
+	outcomeLabels = [...]string{
+		gatewaycore.Succeeded: "succeeded", gatewaycore.Unreachable: "unreachable", gatewaycore.Broken: "broken",
+		gatewaycore.Overloaded: "overloaded", gatewaycore.Missing: "missing", gatewaycore.Rejected: "rejected",
+	}
+)
+
+// metrics holds resolved counters, because a label lookup takes a lock.
+type metrics struct {
+	attempts          [len(attemptKindLabels)]prometheus.Counter
+	outcomes          [len(outcomeLabels)]prometheus.Counter
+	fullHandshakes    prometheus.Counter
+	resumedHandshakes prometheus.Counter
+	resumes           prometheus.Counter
+	reconnects        prometheus.Counter
+}
+
+func (r *Router) newMetrics() (*metrics, error) {
+	const prefix = "chunksched_gateway_"
+	var collectors []prometheus.Collector
+	addCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		counters := prometheus.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, labels)
+		collectors = append(collectors, counters)
+		return counters
+	}
+	addGauge := func(name, help string, getValue func() float64) {
+		collectors = append(collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, getValue))
+	}
+
+	handshakes := addCounters("worker_handshakes_total", "TLS handshakes with workers.", "resumed")
+	m := &metrics{
+		fullHandshakes:    handshakes.WithLabelValues("false"),
+		resumedHandshakes: handshakes.WithLabelValues("true"),
+		resumes:           addCounters("read_resumes_total", "Answers of workers that broke or stalled in mid-stream.").WithLabelValues(),
+		reconnects:        addCounters("scheduler_switches_total", "Streams abandoned after lost contact or an invalid update.").WithLabelValues(),
+	}
+	attempts := addCounters("read_attempts_total", "Requests sent to workers, by cause.", "kind")
+	for kind, label := range attemptKindLabels {
+		m.attempts[kind] = attempts.WithLabelValues(label)
+	}
+	outcomes := addCounters("read_outcomes_total", "Requests to workers that ended before they were cancelled.", "outcome")
+	for outcome, label := range outcomeLabels {
+		m.outcomes[outcome] = outcomes.WithLabelValues(label)
+	}
+	addGauge("snapshot", "Number of the newest snapshot applied.", func() float64 { return float64(r.selector.Snapshot().Number()) })
+	addGauge("stale", "1 while the gateway is starting or stale.", func() float64 {
+		if r.published.Load().IsStale(r.getTime()) {
+			return 1
+		}
+		return 0
+	})
+	addGauge("ejected_workers", "Workers that this gateway tries last.", func() float64 { return float64(r.selector.EjectedCount()) })
+	addGauge("hedge_delay_seconds", "Time without an answer after which a read is hedged.", func() float64 { return r.selector.HedgeDelay().Seconds() })
+
+	if r.config.Registerer == nil {
+		return m, nil
+	}
+	var err error
+	for _, collector := range collectors {
+		err = errors.Join(err, r.config.Registerer.Register(collector))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("register the router's metrics: %w", err)
+	}
+	return m, nil
+}

@@ -1,0 +1,113 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/workerapi"
+)
+
+// Query is one pinned snapshot. Workers keep its chunks until Deadline, unless
+// it is stale. It is safe for concurrent use, and needs no release.
+type Query struct {
+	router   *Router
+	snapshot *Snapshot
+	stale    bool
+	deadline time.Duration
+}
+
+// Pin starts a query on the router's current snapshot. If minSnapshot is not
+// zero, it first waits for that number, for one cycle plus one heartbeat interval
+// at most. It fails with ErrNotReady, ErrSnapshotBehind or the error of ctx.
+func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
+	view := r.published.Load()
+	if minSnapshot > 0 && (view.Snapshot == nil || view.Snapshot.Number() < minSnapshot) {
+		settings := r.selector.Snapshot().Settings()
+		waitCtx, cancel := context.WithTimeout(ctx, settings.Cycle+settings.HeartbeatInterval)
+		defer cancel()
+		if _, err := r.WaitForSnapshot(waitCtx, minSnapshot); err != nil && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		view = r.published.Load()
+	}
+	if view.Snapshot == nil {
+		return nil, errNoSnapshot
+	}
+	if number := view.Snapshot.Number(); number < minSnapshot {
+		return nil, fmt.Errorf("%w: it has snapshot %d, expected at least %d", ErrSnapshotBehind, number, minSnapshot)
+	}
+	now := r.getTime()
+	return &Query{router: r, snapshot: view.Snapshot, stale: view.IsStale(now), deadline: now + view.Snapshot.Settings().MaxQueryDuration}, nil
+}
+
+// Snapshot returns the pinned snapshot.
+func (q *Query) Snapshot() *Snapshot { return q.snapshot }
+
+// IsStale reports whether, at Pin, the router could not tell that the snapshot
+// had been the newest within the grace window. Reads of a stale query fail with
+// ErrReplaced if the worker knows the version to be replaced.
+func (q *Query) IsStale() bool { return q.stale }
+
+// Deadline returns the time of Pin plus max_query_duration. Reads then fail with ErrQueryTimeout.
+func (q *Query) Deadline() time.Time { return q.router.startedAt.Add(q.deadline) }
+
+func (q *Query) newReadRequest(chunk *Chunk) gatewaycore.ReadRequest {
+	return gatewaycore.ReadRequest{Snapshot: q.snapshot, Chunk: chunk, Deadline: q.deadline, Seed: rand.Uint64()}
+}
+
+// RankReplicas returns the workers that hold a chunk of the pinned snapshot, in
+// the order in which to try them: healthy ones first, drawn by load and latency.
+// It is for callers that reach workers by a protocol of their own.
+func (q *Query) RankReplicas(chunk *Chunk) ([]*Worker, error) {
+	if err := q.checkChunk(chunk); err != nil {
+		return nil, err
+	}
+	q.router.reads.countRead(chunk.Version)
+	return q.router.selector.RankReplicas(q.newReadRequest(chunk), q.router.getTime()), nil
+}
+
+// checkChunk refuses a chunk of another snapshot, whose replicas the pinned one may not know.
+func (q *Query) checkChunk(chunk *Chunk) error {
+	if chunk == nil {
+		return fmt.Errorf("%w: chunk is nil", ErrRejected)
+	}
+	for _, id := range chunk.Replicas {
+		if q.snapshot.Worker(id) == nil {
+			return fmt.Errorf("%w: version %d does not come from the pinned snapshot %d", ErrRejected, chunk.Version, q.snapshot.Number())
+		}
+	}
+	return nil
+}
+
+// OpenBytes opens length bytes of a chunk of the pinned snapshot, from offset on.
+// Like the other Open methods, it returns once a worker has started to answer,
+// and ctx also governs the Reader.
+func (q *Query) OpenBytes(ctx context.Context, chunk *Chunk, offset, length int64) (*Reader, error) {
+	if chunk != nil && (offset < 0 || length <= 0 || length > chunk.Size-offset) {
+		return nil, fmt.Errorf("%w: offset %d and length %d are not a range within the %d bytes of version %d", ErrRejected, offset, length, chunk.Size, chunk.Version)
+	}
+	return q.openReader(ctx, chunk, readTarget{from: offset, to: offset + length})
+}
+
+// OpenRows opens the rows of a JSON Lines chunk whose keys are in [from, to).
+func (q *Query) OpenRows(ctx context.Context, chunk *Chunk, from, to int64) (*Reader, error) {
+	return q.openReader(ctx, chunk, readTarget{suffix: workerapi.RowsSuffix, from: from, to: to})
+}
+
+// EngineRequest is what a worker passes to its query engine.
+type EngineRequest struct {
+	Body []byte
+	// ContentType and Accept are optional HTTP header values.
+	ContentType, Accept string
+}
+
+// OpenEngine opens the answer of a worker's engine for the keys [from, to) of a
+// chunk. The request may run on several replicas, so it must have no side
+// effects. Engines need not be deterministic, so an answer that breaks after its
+// first byte is not resumed: Read fails with ErrEngineFailed.
+func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, request EngineRequest) (*Reader, error) {
+	return q.openReader(ctx, chunk, readTarget{suffix: workerapi.QuerySuffix, from: from, to: to, engine: &request})
+}

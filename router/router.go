@@ -1,0 +1,179 @@
+// Package router lets a program act as a gateway of a chunksched cluster.
+//
+// A Router joins with a gateway token and subscribes to routing snapshots. Each
+// query calls Pin, looks chunks up in the pinned snapshot, and opens them. The
+// Reader of a chunk chooses a replica, hedges and fails over, also in
+// mid-stream, and returns io.EOF only after the complete answer.
+package router
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fathom-archive/chunksched/internal/controlstream"
+	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/snapshot"
+)
+
+// The routing state. Values of these types are shared, and must not be modified.
+type (
+	// Snapshot is the routing state after one commit. Its main methods are Number,
+	// Datasets, Dataset, Lookup, Chunks, FindGap, Version and Worker.
+	Snapshot = snapshot.Snapshot
+	// Dataset is a dataset in one snapshot, with the fields Name, KeyField and Replicas.
+	Dataset = snapshot.Dataset
+	// Chunk is an immutable chunk version, with the fields Version, Start, End,
+	// Size, Replicas, VisibleFrom and ReplacedAt.
+	Chunk = snapshot.Chunk
+	// Worker is a worker in one snapshot, with the fields ID, Name, Address and Liveness.
+	Worker = snapshot.Worker
+)
+
+// DefaultMaxIdleConnections keeps two connections to each of 2,000 workers.
+const DefaultMaxIdleConnections = 4096
+
+// Config configures a Router.
+type Config struct {
+	// JoinToken is a token of the role gateway. It may be empty if DataDirectory holds credentials.
+	JoinToken string
+	// DataDirectory stores the credentials and nothing else. Empty keeps them in memory.
+	DataDirectory string
+	// Schedulers, if not empty, replaces the token's host:port addresses.
+	Schedulers []string
+	// MaxIdleConnections limits the pool of connections to all workers. Zero
+	// selects DefaultMaxIdleConnections.
+	MaxIdleConnections int
+	// Registerer, if not nil, receives the router's metrics.
+	Registerer prometheus.Registerer
+	// Logger may be nil, for slog.Default.
+	Logger *slog.Logger
+}
+
+// Router follows a cluster's snapshots and reads chunks from its workers. It is
+// safe for concurrent use.
+type Router struct {
+	config    Config
+	logger    *slog.Logger
+	startedAt time.Time
+	selector  *gatewaycore.Selector
+	transport *http.Transport
+	metrics   *metrics
+	reads     readCounters
+	// published is the only state that a query reads from the control stream.
+	published atomic.Pointer[publishedView]
+
+	// mutex guards the fields below. No query takes it.
+	mutex  sync.Mutex
+	core   *gatewaycore.Core
+	stream *controlstream.GatewayStream
+	timer  *time.Timer
+	// credentials and runCtx are set before the first view that has a snapshot.
+	credentials *pki.Credentials
+	runCtx      context.Context
+	probes      sync.WaitGroup
+}
+
+type publishedView struct {
+	gatewaycore.View
+	// replaced is closed when the next view is published.
+	replaced chan struct{}
+}
+
+// New returns a router that connects once Run is called.
+func New(config Config) (*Router, error) {
+	if config.MaxIdleConnections < 0 {
+		return nil, fmt.Errorf("invalid limit of %d idle connections: expected a positive number", config.MaxIdleConnections)
+	}
+	r := &Router{config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now()}
+	r.core = gatewaycore.New(gatewaycore.Config{Seed: rand.Uint64()}, (*subscription)(r), 0)
+	r.selector = r.core.Selector()
+	r.published.Store(&publishedView{r.core.View(), make(chan struct{})})
+	r.transport = r.newTransport()
+	var err error
+	if r.metrics, err = r.newMetrics(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// getTime returns the monotonic time that the core uses.
+func (r *Router) getTime() time.Duration { return time.Since(r.startedAt) }
+
+// Run joins the cluster and follows its snapshots until ctx ends, and then
+// returns nil. It retries while schedulers are unreachable, and fails only if
+// the token or the data directory is refused. Call it once.
+func (r *Router) Run(ctx context.Context) error {
+	credentials, err := pki.Obtain(ctx, pki.JoinConfig{
+		Role: pki.RoleGateway, Token: r.config.JoinToken, Directory: r.config.DataDirectory,
+		Schedulers: r.config.Schedulers, Logger: r.logger,
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	credentials.SetRevoked(func(name string) bool { return r.selector.Snapshot().IsRevoked(name) })
+	if r.config.Registerer != nil {
+		if err := r.config.Registerer.Register(credentials.Collector()); err != nil {
+			return fmt.Errorf("register the certificate metric: %w", err)
+		}
+	}
+	client, err := controlstream.NewClient(credentials, r.logger)
+	if err != nil {
+		return err
+	}
+	stream := controlstream.NewGatewayStream(client, (*subscription)(r))
+	r.mutex.Lock()
+	r.credentials, r.runCtx, r.stream = credentials, ctx, stream
+	r.timer = time.AfterFunc(0, (*subscription)(r).runTimers)
+	r.mutex.Unlock()
+
+	var renewal sync.WaitGroup
+	renewal.Go(func() { credentials.RunRenewal(ctx, r.logger) })
+	stream.Run(ctx)
+	renewal.Wait()
+
+	r.mutex.Lock()
+	r.timer.Stop()
+	r.mutex.Unlock()
+	r.probes.Wait()
+	r.transport.CloseIdleConnections()
+	return nil
+}
+
+// CheckReady returns nil once Pin succeeds, and until then an error that matches
+// ErrNotReady. A stale router stays ready, so that a scheduler outage stops no query.
+func (r *Router) CheckReady() error {
+	if r.published.Load().Snapshot != nil {
+		return nil
+	}
+	return errNoSnapshot
+}
+
+// WaitForSnapshot returns the router's snapshot as soon as it is ready and its
+// number is at least minNumber. To follow snapshots, call it again with the
+// result's number plus one. It fails only with the error of ctx.
+func (r *Router) WaitForSnapshot(ctx context.Context, minNumber uint64) (*Snapshot, error) {
+	for {
+		view := r.published.Load()
+		if view.Snapshot != nil && view.Snapshot.Number() >= minNumber {
+			return view.Snapshot, nil
+		}
+		select {
+		case <-view.replaced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package router
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// subscription connects the control stream to the core. It is the Router under
+// another type, which keeps these callbacks out of the public API.
+type subscription Router
+
+// handleEvent runs one event of the core, and publishes the resulting view.
+func (s *subscription) handleEvent(event func(now time.Duration)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.runCtx.Err() != nil {
+		return
+	}
+	getTime := (*Router)(s).getTime
+	event(getTime())
+	s.timer.Reset(s.core.NextDeadline() - getTime())
+
+	previous, view := s.published.Load(), s.core.View()
+	if view == previous.View {
+		return
+	}
+	s.published.Store(&publishedView{view, make(chan struct{})})
+	close(previous.replaced)
+	if previous.Snapshot == nil {
+		s.logger.Info("ready to serve", "snapshot", view.Snapshot.Number())
+	}
+}
+
+func (s *subscription) runTimers() {
+	s.handleEvent(func(now time.Duration) {
+		s.reads.drainCounts(s.core.CountReads)
+		s.core.Tick(now)
+	})
+}
+
+// Connected implements controlstream.Handler.
+func (s *subscription) Connected() { s.handleEvent(s.core.StreamOpened) }
+
+// Received implements controlstream.Handler.
+func (s *subscription) Received(update *pb.GatewayUpdate) {
+	s.handleEvent(func(now time.Duration) {
+		// Frequent changes trigger reports that keep postponing the timer.
+		s.reads.drainCounts(s.core.CountReads)
+		s.core.Receive(update, now)
+	})
+}
+
+// Disconnected implements controlstream.Handler.
+func (s *subscription) Disconnected(error) {
+	s.handleEvent(func(time.Duration) { s.core.StreamClosed() })
+}
+
+// Send implements gatewaycore.Output.
+func (s *subscription) Send(message *pb.GatewayMessage) { s.stream.Send(message) }
+
+// Reconnect implements gatewaycore.Output.
+func (s *subscription) Reconnect(reason error) {
+	s.logger.Warn("switching to another scheduler", "reason", reason)
+	s.metrics.reconnects.Inc()
+	s.stream.Reconnect()
+}
+
+// Probe implements gatewaycore.Output.
+func (s *subscription) Probe(worker *Worker) {
+	s.probes.Go(func() { s.selector.ProbeFinished(worker.ID, (*Router)(s).probeWorker(s.runCtx, worker)) })
+}
+
+// readCounters counts reads by version between events of the core. The shard is
+// random, so that the readers of one hot version do not share a lock.
+type readCounters [16]struct {
+	mutex   sync.Mutex
+	counter gatewaycore.ReadCounter
+	_       [48]byte // fills the cache line
+}
+
+func (c *readCounters) countRead(version uint64) {
+	shard := &c[rand.N(len(c))]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.counter.Add(version, 1)
+}
+
+func (c *readCounters) drainCounts(add func(version uint64, readCount uint32)) {
+	for index := range c {
+		c[index].mutex.Lock()
+		c[index].counter.Drain(add)
+		c[index].mutex.Unlock()
+	}
+}
