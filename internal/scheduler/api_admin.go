@@ -1,0 +1,87 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/pki"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func (s apiService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	response, err := readLinearizable(ctx, s.server, s.core.GetStatus)
+	if err != nil {
+		return nil, err
+	}
+	response.Leader, response.Schedulers = s.name, s.listSchedulers(ctx)
+	return response, nil
+}
+
+func (s apiService) ListNodes(ctx context.Context, _ *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
+	response, err := readLinearizable(ctx, s.server, s.core.ListNodes)
+	if err != nil {
+		return nil, err
+	}
+	response.Schedulers = s.listSchedulers(ctx)
+	return response, nil
+}
+
+func (s *server) listSchedulers(ctx context.Context) []*pb.SchedulerInfo {
+	var schedulers []*pb.SchedulerInfo
+	for _, member := range s.node.ListMembers(ctx) {
+		schedulers = append(schedulers, &pb.SchedulerInfo{Name: member.Name, Address: member.Address, State: string(member.State), SafeToRestart: member.SafeToRestart})
+	}
+	return schedulers
+}
+
+func (s apiService) DrainNode(ctx context.Context, request *pb.DrainNodeRequest) (*pb.DrainNodeResponse, error) {
+	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: request.GetName(), Draining: !request.GetUndrain()}}})
+	return &pb.DrainNodeResponse{}, err
+}
+
+func (s apiService) MarkNodesDead(ctx context.Context, request *pb.MarkNodesDeadRequest) (*pb.MarkNodesDeadResponse, error) {
+	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_MarkDead{MarkDead: &pb.MarkDead{Names: request.GetNames()}}})
+	return &pb.MarkNodesDeadResponse{}, err
+}
+
+// RevokeNode guards against the two revocations that would lock the cluster, since none can be undone.
+func (s apiService) RevokeNode(ctx context.Context, request *pb.RevokeNodeRequest) (*pb.RevokeNodeResponse, error) {
+	name := request.GetName()
+	if err := pki.ValidateName("node", name); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	if slices.Contains(s.memberNames, name) {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "cannot revoke %q: the three schedulers are permanent members and hold the CA key", name)
+	}
+	if name == getCaller(ctx).Name {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "cannot revoke %q with its own credentials: use those of another administrator", name)
+	}
+	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: name}}})
+	return &pb.RevokeNodeResponse{}, err
+}
+
+func (s apiService) TransferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.TransferLeaderResponse, error) {
+	err := s.node.TransferLeadership(ctx, request.GetName())
+	if errors.Is(err, consensus.ErrNotLeader) || errors.Is(err, consensus.ErrLeadershipLost) {
+		return nil, err
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
+	}
+	leader, _ := s.node.GetLeader()
+	return &pb.TransferLeaderResponse{Leader: leader}, nil
+}
+
+func (s apiService) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
+	err := s.node.Barrier(ctx)
+	return &pb.GetSettingsResponse{Settings: s.getSettings().ToProto()}, err
+}
+
+func (s apiService) UpdateSettings(ctx context.Context, request *pb.UpdateSettingsRequest) (*pb.UpdateSettingsResponse, error) {
+	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: request.GetSettings()}})
+	return &pb.UpdateSettingsResponse{Settings: s.getSettings().ToProto()}, err
+}

@@ -1,0 +1,182 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	maxChangeWait = time.Minute
+	// minRecheckInterval bounds the share of the core's mutex that one waiting call takes.
+	minRecheckInterval = 5 * time.Millisecond
+	// dryRunBatchSize is the number of requests validated under one hold of the mutex.
+	dryRunBatchSize = 1024
+)
+
+func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
+	if request.GetChange() == nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, "the request has no change")
+	}
+	submissions, err := s.submitChanges(ctx, []*pb.ChangeRequest{request.GetChange()}, request.GetDryRun())
+	if err != nil {
+		return nil, err
+	}
+	return &pb.SubmitChangeResponse{Change: submissions[0].Change}, submissions[0].Err
+}
+
+func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
+	submissions, err := s.submitChanges(ctx, request.GetChanges(), request.GetDryRun())
+	if err != nil {
+		return nil, err
+	}
+	results := make([]*pb.SubmitResult, len(submissions))
+	for index, submission := range submissions {
+		if submission.Err == nil {
+			results[index] = &pb.SubmitResult{Change: submission.Change}
+			continue
+		}
+		refusal := convertError(submission.Err)
+		if refusal.Code() == connect.CodeUnavailable {
+			// A result's error is final, whereas the client retries this one.
+			return nil, refusal
+		}
+		results[index] = &pb.SubmitResult{Error: refusal.Message()}
+	}
+	return &pb.SubmitChangesResponse{Results: results}, nil
+}
+
+// submitChanges answers each request, in order.
+func (s apiService) submitChanges(ctx context.Context, requests []*pb.ChangeRequest, isDryRun bool) ([]state.Submission, error) {
+	submissions := make([]state.Submission, len(requests))
+	var admitted []*pb.ChangeRequest
+	for index, request := range requests {
+		if submissions[index].Err = s.admitChange(ctx, request); submissions[index].Err == nil {
+			admitted = append(admitted, request)
+		}
+	}
+	process := s.commitChanges
+	if isDryRun {
+		process = s.validateChanges
+	}
+	answers, err := process(ctx, admitted)
+	if err != nil {
+		return nil, err
+	}
+	for index := range submissions {
+		if submissions[index].Err == nil {
+			submissions[index], answers = answers[0], answers[1:]
+		}
+	}
+	return submissions, nil
+}
+
+// admitChange makes the checks that depend on the caller or on this scheduler's
+// configuration, which the state machine therefore cannot make.
+func (s apiService) admitChange(ctx context.Context, request *pb.ChangeRequest) error {
+	if err := authorizeDataset(ctx, request.GetDataset()); err != nil {
+		return err
+	}
+	for _, chunk := range request.GetAdd() {
+		if err := s.origins.CheckURL(chunk.GetUrl()); err != nil {
+			return state.Errorf(state.Invalid, "chunk [%d, %d): %v", chunk.GetStart(), chunk.GetEnd(), err)
+		}
+	}
+	return nil
+}
+
+// commitChanges proposes one entry at a time, so that cycles commit in between.
+func (s apiService) commitChanges(ctx context.Context, requests []*pb.ChangeRequest) ([]state.Submission, error) {
+	// An abandoned staging would hold memory on every scheduler until the term ends.
+	ctx = context.WithoutCancel(ctx)
+	var submissions []state.Submission
+	for _, command := range state.BuildSubmitCommands(requests, newRandomID()) {
+		result, err := s.commitCommand(ctx, command)
+		if errors.Is(err, consensus.ErrNotLeader) && len(submissions) > 0 {
+			return nil, consensus.ErrLeadershipLost
+		}
+		if err != nil {
+			return nil, err
+		}
+		submissions = append(submissions, result.Submissions...)
+	}
+	return submissions, nil
+}
+
+func (s apiService) validateChanges(ctx context.Context, requests []*pb.ChangeRequest) ([]state.Submission, error) {
+	if err := s.node.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	var submissions []state.Submission
+	for batch := range slices.Chunk(requests, dryRunBatchSize) {
+		s.mutex.Lock()
+		submissions = append(submissions, s.machine.State().ValidateChanges(batch)...)
+		s.mutex.Unlock()
+	}
+	return submissions, nil
+}
+
+// getChange requires the mutex. A refusal does not name another publisher's dataset.
+func (s apiService) getChange(ctx context.Context, id uint64, now time.Duration) (*pb.Change, error) {
+	change, err := s.core.GetChange(id, now)
+	if caller := getCaller(ctx); err == nil && !caller.CanPublish(change.GetDataset()) {
+		return nil, connect.Errorf(connect.CodePermissionDenied, "%s has no access to the dataset of change %d", caller, id)
+	}
+	return change, err
+}
+
+func (s apiService) GetChange(ctx context.Context, request *pb.GetChangeRequest) (*pb.GetChangeResponse, error) {
+	waitCtx, cancel := context.WithTimeout(ctx, min(time.Duration(request.GetWaitMilliseconds())*time.Millisecond, maxChangeWait))
+	defer cancel()
+	var progress <-chan struct{}
+	read := func(now time.Duration) (*pb.Change, error) {
+		progress = s.watchProgress()
+		return s.getChange(ctx, request.GetId(), now)
+	}
+	// Later reads need no barrier: each is at least as new as the first.
+	change, err := readLinearizable(ctx, s.server, read)
+	for err == nil && isAwaited(change) && waitCtx.Err() == nil {
+		sleep(waitCtx, minRecheckInterval)
+		select {
+		case <-progress:
+		case <-waitCtx.Done():
+		}
+		change, err = readAsLeader(s.server, read)
+	}
+	return &pb.GetChangeResponse{Change: change}, err
+}
+
+func isAwaited(change *pb.Change) bool {
+	return change.GetState() == pb.ChangeState_CHANGE_STATE_PENDING || change.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE && !change.GetServed()
+}
+
+func (s apiService) ListChanges(ctx context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+	if dataset := request.GetDataset(); dataset != "" {
+		if err := authorizeDataset(ctx, dataset); err != nil {
+			return nil, err
+		}
+	}
+	return readLinearizable(ctx, s.server, func(now time.Duration) (*pb.ListChangesResponse, error) {
+		return s.core.ListChanges(request, getCaller(ctx).CanPublish, now)
+	})
+}
+
+func (s apiService) CancelChange(ctx context.Context, request *pb.CancelChangeRequest) (*pb.CancelChangeResponse, error) {
+	id := request.GetId()
+	// A change never moves to another dataset, so this check still holds at the commit.
+	if _, err := readLinearizable(ctx, s.server, func(now time.Duration) (*pb.Change, error) { return s.getChange(ctx, id, now) }); err != nil {
+		return nil, err
+	}
+	if _, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: id}}}); err != nil {
+		return nil, err
+	}
+	change, err := readLocal(s.server, func(time.Duration) (*pb.Change, error) { return s.machine.State().GetChange(id) })
+	return &pb.CancelChangeResponse{Change: change}, err
+}

@@ -1,0 +1,151 @@
+package scheduler
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// driver is the core with everything that shares its mutex. Nothing blocks on
+// the network or the disk while the mutex is held.
+type driver struct {
+	mutex   sync.Mutex
+	machine *schedulercore.Machine
+	core    *schedulercore.Core
+	// leadership is nil unless the core is the leader. Each period has its own pointer.
+	leadership *consensus.Leadership
+
+	startTime time.Time
+	timer     *time.Timer
+	// timerDeadline is when the timer fires.
+	timerDeadline time.Duration
+
+	// progress, if not nil, is closed at the next event that can advance a change.
+	progress chan struct{}
+
+	// hasProposedCycle is set by the current event; planDuration is the length of that event.
+	hasProposedCycle bool
+	planDuration     time.Duration
+
+	streams      map[schedulercore.StreamID]*outbox
+	lastStreamID schedulercore.StreamID
+	// lastGatewayUpdate lets the streams of one broadcast share an encoding.
+	lastGatewayUpdate *sharedUpdate
+}
+
+// runEvent calls the core under the mutex, and then advances the timer if necessary.
+func (s *server) runEvent(event func(now time.Duration)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Since(s.startTime)
+	event(now)
+	if s.hasProposedCycle {
+		s.hasProposedCycle, s.planDuration = false, time.Since(s.startTime)-now
+	}
+	if deadline := s.core.NextDeadline(); deadline < s.timerDeadline {
+		s.timerDeadline = deadline
+		s.timer.Reset(deadline - time.Since(s.startTime))
+	}
+}
+
+func (s *server) runTimers(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.timer.C:
+		}
+		s.runEvent(func(now time.Duration) {
+			s.timerDeadline = math.MaxInt64
+			s.core.Tick(now)
+		})
+	}
+}
+
+func (s *server) getSettings() settings.Settings { return *s.settings.Load() }
+
+// getTimeout is the limit on one exchange with another node. Its lower bound
+// covers a TLS handshake, whose cost does not shrink with heartbeat_interval.
+func (s *server) getTimeout() time.Duration {
+	return max(s.getSettings().SilenceTimeout(), 2*time.Second)
+}
+
+// watchProgress requires the mutex.
+func (d *driver) watchProgress() <-chan struct{} {
+	if d.progress == nil {
+		d.progress = make(chan struct{})
+	}
+	return d.progress
+}
+
+// notifyProgress requires the mutex.
+func (d *driver) notifyProgress() {
+	if d.progress != nil {
+		close(d.progress)
+		d.progress = nil
+	}
+}
+
+func (s *server) handleLeadership(leadership consensus.Leadership) {
+	s.runEvent(func(now time.Duration) {
+		if s.leadership = nil; leadership.IsLeader {
+			s.leadership = &leadership
+			s.core.BecomeLeader(leadership.Term, now)
+		} else {
+			s.core.StepDown(now)
+		}
+		s.notifyProgress()
+	})
+}
+
+// Propose implements schedulercore.Output. A proposal that consensus has queued
+// fails only together with a loss of leadership, which handleLeadership reports.
+func (s *server) Propose(command *pb.Command) {
+	s.hasProposedCycle = s.hasProposedCycle || command.GetCycle() != nil
+	data, err := proto.Marshal(command)
+	if err == nil {
+		future := s.node.Propose(data)
+		select {
+		case <-future.Done():
+			_, err = future.Wait(s.ctx)
+		default:
+		}
+	}
+	if period := s.leadership; err != nil {
+		s.tasks.Go(func() { s.restartLeadership(period, err) })
+	}
+}
+
+// restartLeadership resets a core that awaits a proposal that will never commit.
+func (s *server) restartLeadership(period *consensus.Leadership, cause error) {
+	// The delay keeps a command that always fails from causing a busy loop.
+	if !sleep(s.ctx, s.getSettings().Cycle) || s.node.Barrier(s.ctx) != nil {
+		return
+	}
+	s.runEvent(func(now time.Duration) {
+		if period != nil && s.leadership == period {
+			s.logger.Error("a proposal failed; restarting as leader", "error", cause)
+			s.leadership = new(*period)
+			s.core.StepDown(now)
+			s.core.BecomeLeader(period.Term, now)
+		}
+	})
+}
+
+// sleep waits for duration and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,48 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/state"
+)
+
+var errShuttingDown = connect.NewError(connect.CodeUnavailable, "the scheduler is shutting down")
+
+var connectCodes = map[state.ErrorCode]connect.Code{
+	state.Invalid:       connect.CodeInvalidArgument,
+	state.NotFound:      connect.CodeNotFound,
+	state.AlreadyExists: connect.CodeAlreadyExists,
+	state.Conflict:      connect.CodeFailedPrecondition,
+	state.Unavailable:   connect.CodeUnavailable,
+}
+
+// convertErrors gives every error a code and a message: Connect sends neither of a plain error.
+func convertErrors(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		if err := next(ctx, spec, stream); err != nil {
+			return convertError(err)
+		}
+		return nil
+	}
+}
+
+func convertError(err error) *connect.Error {
+	if converted, ok := errors.AsType[*connect.Error](err); ok {
+		return converted
+	}
+	if refusal, ok := errors.AsType[*state.Error](err); ok {
+		return connect.NewError(connectCodes[refusal.Code], refusal.Message)
+	}
+	switch {
+	case errors.Is(err, consensus.ErrLeadershipLost):
+		return connect.NewError(connect.CodeUnavailable, "the leader was lost during the call, which may still take effect")
+	case errors.Is(err, context.DeadlineExceeded):
+		return connect.NewError(connect.CodeDeadlineExceeded, err.Error())
+	default:
+		return connect.NewError(connect.CodeUnavailable, err.Error())
+	}
+}

@@ -1,0 +1,95 @@
+package scheduler
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/pki"
+	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+const (
+	// maxSubmitBytes limits a submission and a batch of reports. Other messages
+	// are limited to httpserver.MaxMessageBytes.
+	maxSubmitBytes = 64 << 20
+	// stallTimeout is how long an API client may stop sending or reading.
+	stallTimeout = 30 * time.Second
+)
+
+// controllerKey is the context key of a stream's *http.ResponseController.
+type controllerKey struct{}
+
+// newHandler returns all routes of the cluster port.
+func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
+	require := s.credentials.Require
+
+	apiServer := connect.NewServer(convertErrors, s.authorizeCaller, limitCalls(maxAPICalls, getCaller), s.routeToLeader)
+	api.RegisterSchedulerServiceHandler(apiServer, apiService{s})
+	nodeServer := connect.NewServer(convertErrors, limitCalls(maxNodeCalls, func(ctx context.Context) pki.Identity {
+		identity, _ := pki.GetIdentity(ctx)
+		return identity
+	}))
+	api.RegisterNodeServiceHandler(nodeServer, nodeService{s})
+	peerServer := connect.NewServer()
+	api.RegisterPeerServiceHandler(peerServer, peerService{s})
+	nodeHandler := newConnectHandler(nodeServer)
+
+	services := http.NewServeMux()
+	s.credentials.MountIdentityService(services)
+	services.Handle("/"+api.SchedulerServiceName+"/",
+		require(httpserver.LimitStalls(stallTimeout, newConnectHandler(apiServer)), pki.RoleAdmin, pki.RolePublisher, pki.RoleScheduler))
+	services.Handle("/"+api.PeerServiceName+"/", require(newConnectHandler(peerServer), pki.RoleScheduler))
+	services.Handle("/"+api.NodeServiceName+"/", require(httpserver.LimitStalls(stallTimeout, nodeHandler), pki.RoleWorker))
+	services.Handle(api.NodeServiceStreamWorkerProcedure, require(exposeController(nodeHandler), pki.RoleWorker))
+	services.Handle(api.NodeServiceStreamGatewayProcedure, require(exposeController(nodeHandler), pki.RoleGateway))
+
+	monitoringMux := http.NewServeMux()
+	monitoring.Mount(monitoringMux)
+	mux := http.NewServeMux()
+	mux.Handle(consensus.PathPrefix, require(s.node.Handler(), pki.RoleScheduler))
+	mux.Handle("/healthz", monitoringMux)
+	mux.Handle("/readyz", monitoringMux)
+	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))
+	mux.Handle("/", s.requireReady(services))
+	return mux
+}
+
+func newConnectHandler(server *connect.Server) http.Handler {
+	mux := http.NewServeMux()
+	connecthttp.Mount(mux, server, append(httpserver.ConnectOptions(), connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
+		switch spec.Procedure {
+		case api.SchedulerServiceSubmitChangeProcedure, api.SchedulerServiceSubmitChangesProcedure, api.PeerServiceForwardReportsProcedure:
+			return []connecthttp.Option{connecthttp.WithReadMaxBytes(maxSubmitBytes)}
+		case api.NodeServiceStreamGatewayProcedure, api.SchedulerServiceBackupProcedure:
+			// A delta would be compressed once for each gateway, and a backup is compressed already.
+			return []connecthttp.Option{connecthttp.WithCompressMinBytes(math.MaxInt32)}
+		}
+		return nil
+	}))...)
+	return mux
+}
+
+func exposeController(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))))
+	})
+}
+
+// requireReady precedes authorization, which needs the replicated revocations.
+func (s *server) requireReady(next http.Handler) http.Handler {
+	errorWriter := connecthttp.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := s.checkReady(); err != nil {
+			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, err.Error())) // The client is gone.
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}

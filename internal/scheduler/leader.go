@@ -1,0 +1,153 @@
+package scheduler
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/pki"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+const (
+	// leaderPollInterval paces the check for a new leader, which reads memory only.
+	leaderPollInterval = 20 * time.Millisecond
+	maxQueuedBatches   = 1024
+	// mergedBatchBytes is the size above which no further batch is merged into a call.
+	mergedBatchBytes = 1 << 20
+)
+
+// leaderRoute is the path to one leader. A new leader gets a new route, with its
+// own queue and connections, so a paused leader cannot delay its successor.
+type leaderRoute struct {
+	name, address string
+	// ctx ends when another route replaces this one.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	batches chan *pb.ReportBatch
+	// api has its own connection, so that a large request cannot delay the batches.
+	api *connect.Client
+}
+
+type leaderRouter struct {
+	mutex sync.Mutex
+	route *leaderRoute
+}
+
+// getLeaderRoute returns nil while no leader is known.
+func (s *server) getLeaderRoute() *leaderRoute {
+	s.router.mutex.Lock()
+	defer s.router.mutex.Unlock()
+	name, address := s.node.GetLeader()
+	if name == "" || s.ctx.Err() != nil {
+		return nil
+	}
+	if current := s.router.route; current != nil {
+		if current.name == name && current.address == address {
+			return current
+		}
+		current.cancel()
+	}
+	route := &leaderRoute{name: name, address: address, batches: make(chan *pb.ReportBatch, maxQueuedBatches)}
+	route.ctx, route.cancel = context.WithCancel(s.ctx)
+	route.api = s.newLeaderClient(route)
+	s.tasks.Go(func() { s.sendBatches(route) })
+	s.router.route = route
+	return route
+}
+
+// watchLeader ends the route to a former leader even if nothing asks for a route.
+func (s *server) watchLeader(ctx context.Context) {
+	for sleep(ctx, leaderPollInterval) {
+		s.getLeaderRoute()
+	}
+}
+
+func (s *server) newLeaderClient(route *leaderRoute) *connect.Client {
+	timeout := s.getTimeout()
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: timeout}).DialContext,
+		TLSClientConfig:     s.credentials.ClientTLS(pki.RoleScheduler, route.name),
+		TLSHandshakeTimeout: timeout,
+		IdleConnTimeout:     time.Minute,
+		Protocols:           new(http.Protocols),
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: timeout, PingTimeout: timeout},
+	}
+	transport.Protocols.SetHTTP2(true)
+	context.AfterFunc(route.ctx, transport.CloseIdleConnections)
+	// The leader is trusted, and its answers are limited by the caller that they are relayed to.
+	options := append(httpserver.ConnectOptions(), connecthttp.WithReadMaxBytes(0))
+	return connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+route.address, options...))
+}
+
+// Forward implements schedulercore.Output. Nodes repeat their reports, so a
+// batch is dropped if there is no leader or its queue is full.
+func (s *server) Forward(batch *pb.ReportBatch) {
+	if route := s.getLeaderRoute(); route != nil {
+		select {
+		case route.batches <- batch:
+			return
+		default:
+		}
+	}
+	s.metrics.lostBatches.Inc()
+}
+
+// sendBatches makes one call at a time, which keeps the batches in order.
+func (s *server) sendBatches(route *leaderRoute) {
+	var leader chunkschedv1connect.PeerServiceClient = peerService{s}
+	if route.name != s.name {
+		leader = chunkschedv1connect.NewPeerServiceClient(s.newLeaderClient(route))
+	}
+	for {
+		select {
+		case <-route.ctx.Done():
+			return
+		case batch := <-route.batches:
+			ctx, cancel := context.WithTimeout(route.ctx, s.getTimeout())
+			if _, err := leader.ForwardReports(ctx, mergeBatches(batch, route.batches)); err != nil {
+				s.metrics.lostBatches.Inc()
+				s.logger.Debug("cannot forward reports", "leader", route.name, "error", err)
+			}
+			cancel()
+		}
+	}
+}
+
+// mergeBatches appends the queued batches to first, under the newest ID, so that
+// the round-trip time does not limit the rate of batches.
+func mergeBatches(first *pb.ReportBatch, queue <-chan *pb.ReportBatch) *pb.ReportBatch {
+	merged := &pb.ReportBatch{}
+	for batch, size := first, 0; ; batch = <-queue {
+		merged.Id = batch.GetId()
+		merged.Workers = append(merged.Workers, batch.GetWorkers()...)
+		merged.Gateways = append(merged.Gateways, batch.GetGateways()...)
+		if len(queue) == 0 {
+			return merged
+		}
+		if size += proto.Size(batch); size >= mergedBatchBytes {
+			return merged
+		}
+	}
+}
+
+// peerService implements PeerService.
+type peerService struct{ *server }
+
+func (s peerService) ForwardReports(_ context.Context, batch *pb.ReportBatch) (*pb.ForwardReportsResponse, error) {
+	s.runEvent(func(now time.Duration) {
+		s.core.ReceiveBatch(batch, now)
+		if len(batch.GetGateways()) > 0 {
+			s.notifyProgress()
+		}
+	})
+	return &pb.ForwardReportsResponse{}, nil
+}

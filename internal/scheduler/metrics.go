@@ -1,0 +1,104 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fathom-archive/chunksched/internal/httpserver"
+)
+
+const metricPrefix = "chunksched_"
+
+type metrics struct {
+	registry          *prometheus.Registry
+	cycleSeconds      prometheus.Histogram
+	skippedOperations prometheus.Counter
+	lostBatches       prometheus.Counter
+	fullSnapshots     prometheus.Counter
+}
+
+func newMetrics(s *server) *metrics {
+	registry := httpserver.NewRegistry()
+	registry.MustRegister(s.credentials.Collector(), statusCollector{s})
+	factory := promauto.With(registry)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	return &metrics{
+		registry: registry,
+		cycleSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "cycle_seconds",
+			Help: "Wall time that the leader took to plan and to apply a committed cycle, without its replication.",
+			// From 10 µs to about 10 s, 20% apart.
+			Buckets: prometheus.ExponentialBuckets(10e-6, 1.2, 77),
+		}),
+		skippedOperations: newCounter("skipped_operations_total", "Planned operations whose preconditions did not hold when they were applied."),
+		lostBatches:       newCounter("lost_report_batches_total", "Batches of reports that did not reach a leader."),
+		fullSnapshots:     newCounter("full_snapshots_total", "Full snapshots sent to gateways."),
+	}
+}
+
+// statusCollector reads the gauges at each scrape. Only the leader exports those
+// of the cluster, so that a follower's stale values raise no alert.
+type statusCollector struct{ *server }
+
+// Describe sends nothing, because the set of metrics varies.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(output chan<- prometheus.Metric) {
+	emit := func(name, help string, value float64, labels prometheus.Labels) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	status, err := readAsLeader(c.server, c.core.GetStatus)
+	c.mutex.Lock()
+	number, streamCount := c.machine.State().Number(), len(c.streams)
+	c.mutex.Unlock()
+	emit("scheduler_leader", "1 if this scheduler is the leader.", convertBool(err == nil), nil)
+	emit("scheduler_ready", "1 if this scheduler has recovered.", convertBool(c.checkReady() == nil), nil)
+	emit("scheduler_applied_number", "Newest commit number that this scheduler has applied.", float64(number), nil)
+	emit("scheduler_streams", "Streams of workers and gateways on this scheduler.", float64(streamCount), nil)
+	if err != nil {
+		return
+	}
+	for _, gauge := range []struct {
+		name, help string
+		value      float64
+	}{
+		{"snapshot_number", "Newest commit number.", float64(status.Snapshot)},
+		{"watermark_number", "Highest number that a quorum of workers has applied.", float64(status.Watermark)},
+		{"watermark_age_seconds", "Time since the first commit above the watermark.", status.WatermarkAgeSeconds},
+		{"lagging_workers", "Workers that have left a number unapplied for three heartbeats.", float64(status.LaggingWorkers)},
+		{"draining_workers", "Workers that are being drained.", float64(status.DrainingWorkers)},
+		{"gateways", "Gateways in contact.", float64(status.Gateways)},
+		{"lagging_gateways", "Gateways that have left a number unapplied for three heartbeats.", float64(status.LaggingGateways)},
+		{"visible_chunks", "Chunks in the newest snapshot.", float64(status.VisibleChunks)},
+		{"chunks_below_floor", "Visible chunks with fewer listed replicas on connected workers than the floor.", float64(status.ChunksBelowFloor)},
+		{"unavailable_chunks", "Visible chunks with no listed replica on a connected worker.", float64(status.UnavailableChunks)},
+		{"pending_changes", "Changes that have not ended.", float64(status.PendingChanges)},
+		{"oldest_change_seconds", "Age of the oldest pending change.", status.OldestChangeSeconds},
+		{"capacity_bytes", "Capacity of the fleet.", float64(status.CapacityBytes)},
+		{"used_bytes", "Bytes charged against the fleet's capacity.", float64(status.UsedBytes)},
+		{"listed_bytes", "Bytes of listed replicas.", float64(status.ListedBytes)},
+		{"retired_bytes", "Bytes of retired replicas.", float64(status.RetiredBytes)},
+		{"downloads", "Assigned replicas that are not yet confirmed.", float64(status.Downloads)},
+		{"mass_failure", "1 if over a third of the fleet is silent, and only last copies are repaired.", convertBool(status.MassFailure)},
+		{"restoring", "1 while inventories rebuild the replica records after a restore.", convertBool(status.Restoring)},
+	} {
+		emit(gauge.name, gauge.help, gauge.value, nil)
+	}
+	for liveness, count := range map[string]uint32{"alive": status.AliveWorkers, "suspect": status.SuspectWorkers, "dead": status.DeadWorkers} {
+		emit("workers", "Workers by liveness.", float64(count), prometheus.Labels{"liveness": liveness})
+	}
+	for _, name := range []string{"rebalance", "deletions", "downloads"} {
+		emit("paused", "1 if the switch is on.", convertBool(slices.Contains(status.Paused, name)), prometheus.Labels{"switch": name})
+	}
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,160 @@
+package scheduler
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/snapshot"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// maxQueuedUpdates is the backlog at which a node is disconnected.
+	maxQueuedUpdates = 8192
+	// pageSlotTimeout is how long one page keeps its slot while it is being sent,
+	// so that slow gateways cannot occupy all slots.
+	pageSlotTimeout = 100 * time.Millisecond
+	maxPageSlots    = 8
+)
+
+var errSlowNode = connect.NewError(connect.CodeResourceExhausted, "the node does not read its stream fast enough")
+
+// queuedUpdate has exactly one field set.
+type queuedUpdate struct {
+	worker   *pb.WorkerUpdate
+	gateway  *sharedUpdate
+	snapshot *snapshot.Snapshot
+	// closeReason ends the stream after the preceding updates.
+	closeReason error
+}
+
+// sharedUpdate is marshalled once for all of its streams, outside the core's mutex.
+type sharedUpdate struct {
+	update  *pb.GatewayUpdate
+	once    sync.Once
+	encoded pb.GatewayUpdate
+}
+
+// getEncoded returns a message that holds the update's wire format as unknown
+// fields, which the binary codec copies verbatim.
+func (u *sharedUpdate) getEncoded() *pb.GatewayUpdate {
+	u.once.Do(func() {
+		if data, err := proto.Marshal(u.update); err == nil {
+			u.encoded.ProtoReflect().SetUnknown(data)
+		} else {
+			u.encoded.Update = u.update.GetUpdate() // Send reports the error.
+		}
+	})
+	return &u.encoded
+}
+
+// outbox is the bounded queue of one stream. Adding to it never blocks.
+type outbox struct {
+	cancel context.CancelCauseFunc
+	// isReady has capacity 1.
+	isReady chan struct{}
+
+	mutex   sync.Mutex
+	updates []queuedUpdate
+}
+
+func newOutbox(cancel context.CancelCauseFunc) *outbox {
+	return &outbox{cancel: cancel, isReady: make(chan struct{}, 1)}
+}
+
+func (o *outbox) addUpdate(update queuedUpdate) {
+	if o == nil {
+		return
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if len(o.updates) >= maxQueuedUpdates {
+		// The context ends before the sender can take any later update, so the node sees no gap.
+		o.cancel(errSlowNode)
+		return
+	}
+	o.updates = append(o.updates, update)
+	select {
+	case o.isReady <- struct{}{}:
+	default:
+	}
+}
+
+// drainUpdates passes the updates to send, in order, until ctx ends or one fails.
+func (o *outbox) drainUpdates(ctx context.Context, send func(queuedUpdate) error) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-o.isReady:
+		}
+		o.mutex.Lock()
+		updates := o.updates
+		o.updates = nil
+		o.mutex.Unlock()
+		for index, update := range updates {
+			updates[index] = queuedUpdate{}
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if update.closeReason != nil {
+				return update.closeReason
+			}
+			if err := send(update); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// SendToWorker implements schedulercore.Output.
+func (d *driver) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerUpdate) {
+	d.streams[stream].addUpdate(queuedUpdate{worker: update})
+}
+
+// SendToGateway implements schedulercore.Output.
+func (d *driver) SendToGateway(stream schedulercore.StreamID, update *pb.GatewayUpdate) {
+	if last := d.lastGatewayUpdate; last == nil || last.update != update && (update.GetDelta() == nil || update.GetDelta() != last.update.GetDelta()) {
+		d.lastGatewayUpdate = &sharedUpdate{update: update}
+	}
+	d.streams[stream].addUpdate(queuedUpdate{gateway: d.lastGatewayUpdate})
+}
+
+// SendSnapshot implements schedulercore.Output.
+func (d *driver) SendSnapshot(stream schedulercore.StreamID, full *snapshot.Snapshot) {
+	d.streams[stream].addUpdate(queuedUpdate{snapshot: full})
+}
+
+// CloseStream implements schedulercore.Output.
+func (d *driver) CloseStream(stream schedulercore.StreamID, reason error) {
+	d.streams[stream].addUpdate(queuedUpdate{closeReason: convertError(reason)})
+}
+
+// sendPages sends a full snapshot. Each page is built in one of a few slots, which
+// bounds the CPU time of a mass reconnect and lets all its transfers progress.
+func (s *server) sendPages(ctx context.Context, full *snapshot.Snapshot, send func(*pb.GatewayUpdate) error) error {
+	s.metrics.fullSnapshots.Inc()
+	if err := s.pageSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	for page := range full.Pages() {
+		timer := time.AfterFunc(pageSlotTimeout, func() { s.pageSlots.Release(1) })
+		err := send(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}})
+		if timer.Stop() {
+			s.pageSlots.Release(1)
+		}
+		if err != nil || !page.GetMorePages() {
+			return err
+		}
+		if err := s.pageSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+	}
+	s.pageSlots.Release(1)
+	return nil
+}

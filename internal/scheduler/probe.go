@@ -1,0 +1,65 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/workerapi"
+)
+
+const (
+	maxConcurrentProbes = 128
+	maxProbeHeaderBytes = 4 << 10
+)
+
+// Probe implements schedulercore.Output.
+func (s *server) Probe(name, address string, session uint64) {
+	s.tasks.Go(func() {
+		if s.probeSlots.Acquire(s.ctx, 1) != nil {
+			return
+		}
+		err := s.probeWorker(name, address)
+		s.probeSlots.Release(1)
+		if err != nil {
+			// The message is committed, so it has to be short, valid UTF-8.
+			err = fmt.Errorf("%.300s", strings.ToValidUTF8(err.Error(), "?"))
+		}
+		if s.ctx.Err() == nil {
+			s.runEvent(func(now time.Duration) { s.core.ProbeFinished(name, session, err, now) })
+		}
+	})
+}
+
+// probeWorker sends its request only after the handshake has verified the
+// worker's name, and follows no redirect: the worker chose the address.
+func (s *server) probeWorker(name, address string) error {
+	timeout := s.getTimeout()
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, (&url.URL{Scheme: "https", Host: address, Path: workerapi.ProbePath}).String(), nil)
+	if err != nil {
+		return err
+	}
+	transport := &http.Transport{
+		DialContext:            (&net.Dialer{Timeout: timeout}).DialContext,
+		TLSClientConfig:        s.credentials.ClientTLS(pki.RoleWorker, name),
+		TLSHandshakeTimeout:    timeout,
+		MaxResponseHeaderBytes: maxProbeHeaderBytes,
+		DisableKeepAlives:      true,
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s answered with status %d", request.URL, response.StatusCode)
+	}
+	return nil
+}

@@ -1,0 +1,208 @@
+// Package scheduler runs one of a cluster's three schedulers. It connects package
+// schedulercore, which makes every decision, to Raft, to the streams of workers
+// and gateways, and to the API that docs/scheduler-api.md describes.
+//
+// One mutex serializes the core's events with the reads of the API. The core's
+// actions only enqueue work, so no client, peer or disk can delay a cycle.
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/state"
+)
+
+// Config describes one scheduler.
+type Config struct {
+	// DataDirectory holds the Raft log and the checkpoints.
+	DataDirectory string
+	// CredentialsDirectory is this scheduler's directory from `init`. It names the scheduler.
+	CredentialsDirectory string
+	// ListenAddress is the host:port of the cluster port.
+	ListenAddress string
+	// AdvertiseAddress is where the other schedulers reach this one. Empty selects the listener's address.
+	AdvertiseAddress string
+	// MetricsAddress may be empty, for no plain HTTP monitoring endpoints.
+	MetricsAddress string
+	// Profiling adds /debug/pprof/ to the endpoints at MetricsAddress.
+	Profiling bool
+	// Peers maps the names of the other two schedulers to their addresses. An
+	// entry for this scheduler is ignored, so all three can share one list.
+	Peers map[string]string
+	// Origins are the URL prefixes that chunks may come from; see origin.SetConfig.
+	Origins []string
+	S3      origin.S3Config
+	// InitialSettings, in the syntax of `config set`, apply if the cluster is new.
+	// Raft's timeouts derive from this heartbeat_interval at every start.
+	InitialSettings map[string]string
+	// Logger may be nil, for slog.Default.
+	Logger *slog.Logger
+}
+
+// server is a running scheduler. It implements schedulercore.Output.
+type server struct {
+	driver
+
+	name        string
+	memberNames []string
+	logger      *slog.Logger
+	credentials *pki.Credentials
+	origins     *origin.Set
+	node        *consensus.Node
+	router      leaderRouter
+	metrics     *metrics
+
+	// settings and isInitialized follow the committed state.
+	settings      atomic.Pointer[settings.Settings]
+	isInitialized atomic.Bool
+
+	pageSlots, probeSlots, scanSlots, restoreSlots *semaphore.Weighted
+
+	// ctx ends at shutdown, and with it every task.
+	ctx   context.Context
+	tasks sync.WaitGroup
+}
+
+// Run runs a scheduler until ctx ends, and then returns nil.
+func Run(ctx context.Context, config Config) error {
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	return Serve(ctx, listener, config)
+}
+
+// Serve is Run on an open listener, which it closes.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	defer listener.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	s, err := newServer(ctx, config)
+	if err != nil {
+		return err
+	}
+	if err := s.openConsensus(config, listener.Addr().String()); err != nil {
+		return err
+	}
+	monitoring := httpserver.Monitoring{Registry: s.metrics.registry, CheckReady: s.checkReady, Profiling: config.Profiling}
+	s.logger.Info("scheduler started", "address", listener.Addr().String())
+	s.tasks.Go(func() { s.runTimers(ctx) })
+	s.tasks.Go(func() { s.watchLeader(ctx) })
+	s.tasks.Go(func() { s.credentials.RunRenewal(ctx, s.logger) })
+	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
+	group.Go(func() error {
+		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: s.newHandler(monitoring), TLS: s.credentials.PublicServerTLS(), Logger: s.logger})
+	})
+	group.Go(func() error {
+		// Closing the node first ends the calls that wait for a commit.
+		select {
+		case <-ctx.Done():
+			return s.node.Close()
+		case err := <-s.node.Failed():
+			return errors.Join(err, s.node.Close())
+		}
+	})
+	err = group.Wait()
+	s.tasks.Wait()
+	return err
+}
+
+func newServer(ctx context.Context, config Config) (*server, error) {
+	initial, err := settings.Default().With(config.InitialSettings)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := pki.Load(config.CredentialsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	identity := credentials.Identity()
+	if identity.Role != pki.RoleScheduler {
+		return nil, fmt.Errorf("the credentials in %s are those of %s, expected a scheduler", config.CredentialsDirectory, identity)
+	}
+	origins, err := origin.NewSet(origin.SetConfig{URLs: config.Origins, S3: config.S3, Credentials: credentials})
+	if err != nil {
+		return nil, err
+	}
+	s := &server{
+		name:         identity.Name,
+		logger:       cmp.Or(config.Logger, slog.Default()),
+		credentials:  credentials,
+		origins:      origins,
+		pageSlots:    semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxPageSlots))),
+		probeSlots:   semaphore.NewWeighted(maxConcurrentProbes),
+		scanSlots:    semaphore.NewWeighted(1),
+		restoreSlots: semaphore.NewWeighted(1),
+		ctx:          ctx,
+	}
+	s.settings.Store(&initial)
+	s.metrics = newMetrics(s)
+	s.startTime, s.timer = time.Now(), time.NewTimer(0)
+	s.streams = map[schedulercore.StreamID]*outbox{}
+	s.machine = schedulercore.NewMachine(state.New())
+	s.core = schedulercore.New(schedulercore.Config{Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial}, s.machine, s, 0)
+	return s, nil
+}
+
+func (s *server) openConsensus(config Config, listenAddress string) (err error) {
+	peers := maps.Clone(config.Peers)
+	delete(peers, s.name)
+	// The mutex keeps the node's callbacks from running before s.node is set.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.node, err = consensus.Open(consensus.Config{
+		Name:             s.name,
+		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, listenAddress),
+		Peers:            peers,
+		Directory:        config.DataDirectory,
+		StateMachine:     stateMachine{s},
+		Dial: func(ctx context.Context, name, address string) (net.Conn, error) {
+			return (&tls.Dialer{Config: s.credentials.ClientTLS(pki.RoleScheduler, name)}).DialContext(ctx, "tcp", address)
+		},
+		GetPeerName: func(request *http.Request) (string, error) {
+			identity, err := s.credentials.Authorize(request.TLS, pki.RoleScheduler)
+			return identity.Name, err
+		},
+		OnLeadership:      s.handleLeadership,
+		HeartbeatInterval: s.getSettings().HeartbeatInterval,
+		Logger:            s.logger,
+	})
+	s.memberNames = append(slices.Collect(maps.Keys(peers)), s.name)
+	return err
+}
+
+func (s *server) checkReady() error {
+	switch {
+	case s.ctx.Err() != nil:
+		return errors.New(errShuttingDown.Message())
+	case !s.node.IsReady() || !s.isInitialized.Load():
+		return fmt.Errorf("scheduler %q is recovering: it needs an answer from both other schedulers, and then a commit", s.name)
+	}
+	return nil
+}
+
+// newRandomID is never zero.
+func newRandomID() uint64 { return mathrand.Uint64() | 1 }

@@ -1,0 +1,101 @@
+package scheduler
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// scanBatchSize is the number of versions examined under one hold of the mutex.
+	scanBatchSize = 1024
+	// maxFoundBytes keeps an answer within the message limit. A version that is
+	// left out is downloaded, or adopted when it is assigned.
+	maxFoundBytes = httpserver.MaxMessageBytes * 3 / 4
+)
+
+// nodeService implements NodeService, from this scheduler's own state.
+type nodeService struct{ *server }
+
+func (s nodeService) GetChunkSources(ctx context.Context, request *pb.GetChunkSourcesRequest) (*pb.GetChunkSourcesResponse, error) {
+	response, err := readLocal(s.server, func(time.Duration) (*pb.GetChunkSourcesResponse, error) {
+		return s.core.GetChunkSources(request.GetVersion())
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.Url, err = s.origins.ResolveURL(ctx, response.GetUrl())
+	return response, err
+}
+
+// FindVersions scans the catalog: an index by hash would take memory for every
+// version, and only a migration makes this call.
+func (s nodeService) FindVersions(ctx context.Context, request *pb.FindVersionsRequest) (*pb.FindVersionsResponse, error) {
+	hashes, err := parseHashes(request.GetSha256())
+	if err != nil {
+		return nil, err
+	}
+	if err := s.scanSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.scanSlots.Release(1)
+	response, size := &pb.FindVersionsResponse{}, 0
+	for batch := range slices.Chunk(s.listVersionIDs(), scanBatchSize) {
+		s.mutex.Lock()
+		for _, id := range batch {
+			if version := s.machine.State().Version(id); version != nil && version.IsLive() && hashes[version.SHA256] {
+				found := &pb.FoundVersion{Version: id, Order: version.ToDownloadOrder(pb.Reason_REASON_UNSPECIFIED, 0)}
+				if size += proto.Size(found); size <= maxFoundBytes {
+					response.Versions = append(response.Versions, found)
+				}
+			}
+		}
+		s.mutex.Unlock()
+	}
+	return response, nil
+}
+
+// listVersionIDs returns the pending and routed versions. It walks only
+// immutable structures, and so needs the mutex just to collect them.
+func (d *driver) listVersionIDs() []uint64 {
+	var additions [][]*state.Version
+	d.mutex.Lock()
+	routing := d.machine.Snapshot()
+	for change := range d.machine.State().PendingChanges() {
+		additions = append(additions, change.Adds)
+	}
+	d.mutex.Unlock()
+	ids := make([]uint64, 0, routing.VersionCount())
+	for chunk := range routing.Versions() {
+		ids = append(ids, chunk.Version)
+	}
+	for _, version := range slices.Concat(additions...) {
+		ids = append(ids, version.ID)
+	}
+	return ids
+}
+
+func parseHashes(texts []string) (map[[sha256.Size]byte]bool, error) {
+	if len(texts) > assignment.MaxReportEntries {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d hashes, expected at most %d", len(texts), assignment.MaxReportEntries)
+	}
+	hashes := make(map[[sha256.Size]byte]bool, len(texts))
+	for _, text := range texts {
+		hash, err := hex.DecodeString(text)
+		if err != nil || len(hash) != sha256.Size {
+			return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid sha256 %.100q: expected 64 hexadecimal digits", text)
+		}
+		hashes[[sha256.Size]byte(hash)] = true
+	}
+	return hashes, nil
+}

@@ -1,0 +1,100 @@
+package scheduler
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// backupPrefix precedes a backup in the log, to tell it from a checkpoint. It is a stored format.
+const backupPrefix = "restore 1\n"
+
+// stateMachine implements consensus.StateMachine. Its caller is the only
+// goroutine that modifies the state, so it may read the state without the mutex.
+type stateMachine struct{ *server }
+
+// Apply returns a *state.Result, of which only Err and Submissions stay valid.
+func (m stateMachine) Apply(term uint64, data []byte) any {
+	command := &pb.Command{}
+	if err := proto.Unmarshal(data, command); err != nil {
+		// Skipping the entry would make this replica diverge.
+		panic(fmt.Sprintf("decode a committed command of term %d: %v", term, err))
+	}
+	var commit *schedulercore.Commit
+	m.runEvent(func(now time.Duration) {
+		commit = m.machine.Apply(term, command)
+		m.core.Committed(commit, now)
+		m.notifyProgress()
+		if command.GetCycle() != nil && m.leadership != nil {
+			m.metrics.cycleSeconds.Observe((m.planDuration + time.Since(m.startTime) - now).Seconds())
+		}
+	})
+	if commit.SettingsChanged {
+		m.publishSettings()
+	}
+	m.metrics.skippedOperations.Add(float64(len(commit.Skipped)))
+	return commit.Result
+}
+
+// publishSettings copies the parts of the state that are read without the mutex.
+func (m stateMachine) publishSettings() {
+	if current := m.machine.State(); current.ClusterID() != "" {
+		m.settings.Store(new(current.Settings()))
+		m.credentials.SetRevokedNames(current.RevokedNodes())
+		m.isInitialized.Store(true)
+	}
+}
+
+func (m stateMachine) Snapshot() (consensus.Snapshot, error) { return m.beginCheckpoint(), nil }
+
+// Restore loads a checkpoint, or a backup. Each replica derives the epoch of a
+// backup from its state at the same log position, so all derive the same one.
+func (m stateMachine) Restore(source io.Reader) (err error) {
+	reader := bufio.NewReader(source)
+	var restored *state.State
+	if prefix, _ := reader.Peek(len(backupPrefix)); string(prefix) == backupPrefix {
+		_, _ = reader.Discard(len(backupPrefix)) // The bytes are buffered.
+		restored, err = state.DecodeBackup(reader, m.machine.State())
+	} else {
+		restored, err = state.Decode(reader)
+	}
+	if err != nil {
+		return err
+	}
+	machine := schedulercore.NewMachine(restored)
+	m.runEvent(func(now time.Duration) {
+		m.machine = machine
+		m.core.ReplaceMachine(machine, now)
+		m.notifyProgress()
+	})
+	m.publishSettings()
+	return nil
+}
+
+// checkpoint implements consensus.Snapshot.
+type checkpoint struct {
+	view   *state.Checkpoint
+	driver *driver
+}
+
+func (d *driver) beginCheckpoint() checkpoint {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return checkpoint{d.machine.State().BeginCheckpoint(), d}
+}
+
+func (c checkpoint) Persist(writer io.Writer) error { return c.view.Encode(writer, &c.driver.mutex) }
+
+func (c checkpoint) Release() {
+	c.driver.mutex.Lock()
+	defer c.driver.mutex.Unlock()
+	c.view.Release()
+}

@@ -1,0 +1,185 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/schedulercore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+const (
+	// reportsPerHeartbeat is the rate, and the burst, at which one node's reports
+	// reach the core. Above it, a report replaces the one that is waiting.
+	reportsPerHeartbeat = 100
+	// Above this rate and burst of messages, the node is disconnected.
+	maxMessagesPerSecond = 2000
+	maxMessageBurst      = 10_000
+
+	// sendTimeoutFactor times getTimeout is how long one update may block.
+	sendTimeoutFactor = 5
+	// closeTimeout is the time left to send a stream's final status.
+	closeTimeout = time.Second
+)
+
+// nodeMessage is a WorkerMessage or a GatewayMessage.
+type nodeMessage interface{ GetHello() *pb.Hello }
+
+// nodeStream holds what differs between the streams of workers and of gateways.
+type nodeStream[Message nodeMessage, Update any] struct {
+	receive func() (Message, error)
+	send    func(Update) error
+	// emit turns a queued update into calls of send.
+	emit func(ctx context.Context, update queuedUpdate, send func(Update) error) error
+	// open and deliver run as events of the core.
+	open    func(id schedulercore.StreamID, hello *pb.Hello, now time.Duration) error
+	deliver func(id schedulercore.StreamID, message Message, now time.Duration)
+}
+
+func (s nodeService) StreamWorker(ctx context.Context, stream chunkschedv1connect.NodeServiceStreamWorkerServerStream) error {
+	caller, _ := pki.GetIdentity(ctx)
+	return nodeStream[*pb.WorkerMessage, *pb.WorkerUpdate]{
+		receive: stream.Receive,
+		send:    stream.Send,
+		emit: func(_ context.Context, update queuedUpdate, send func(*pb.WorkerUpdate) error) error {
+			return send(update.worker)
+		},
+		open: func(id schedulercore.StreamID, hello *pb.Hello, now time.Duration) error {
+			return s.core.OpenWorkerStream(id, caller.Name, caller.Operator, hello, now)
+		},
+		deliver: func(id schedulercore.StreamID, message *pb.WorkerMessage, now time.Duration) {
+			if report := message.GetReport(); report != nil {
+				s.core.ReceiveWorkerReport(id, report, now)
+			}
+		},
+	}.serve(ctx, s.server)
+}
+
+func (s nodeService) StreamGateway(ctx context.Context, stream chunkschedv1connect.NodeServiceStreamGatewayServerStream) error {
+	caller, _ := pki.GetIdentity(ctx)
+	call, _ := connect.CallInfoForServerContext(ctx)
+	isBinary := call.Codec == "proto"
+	return nodeStream[*pb.GatewayMessage, *pb.GatewayUpdate]{
+		receive: stream.Receive,
+		send:    stream.Send,
+		emit: func(ctx context.Context, update queuedUpdate, send func(*pb.GatewayUpdate) error) error {
+			switch {
+			case update.snapshot != nil:
+				return s.sendPages(ctx, update.snapshot, send)
+			case isBinary && update.gateway.update.GetDelta() != nil:
+				return send(update.gateway.getEncoded())
+			default:
+				return send(update.gateway.update)
+			}
+		},
+		open: func(id schedulercore.StreamID, hello *pb.Hello, now time.Duration) error {
+			return s.core.OpenGatewayStream(id, caller.Name, hello, now)
+		},
+		deliver: func(id schedulercore.StreamID, message *pb.GatewayMessage, now time.Duration) {
+			if report := message.GetReport(); report != nil {
+				s.core.ReceiveGatewayReport(id, report, now)
+				s.notifyProgress()
+			}
+		},
+	}.serve(ctx, s.server)
+}
+
+func (n nodeStream[Message, Update]) serve(ctx context.Context, s *server) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.ctx, func() { cancel(errShuttingDown) })()
+	outbox, hellos, reports := newOutbox(cancel), make(chan *pb.Hello, 1), make(chan Message, 1)
+	var pumps sync.WaitGroup
+	pumps.Go(func() { cancel(n.receiveMessages(hellos, reports)) })
+	pumps.Go(func() { cancel(n.sendUpdates(ctx, s, outbox)) })
+	cancel(n.runSession(ctx, s, outbox, hellos, reports))
+
+	// Deadlines are the only way to interrupt Receive and Send. They fail only on a closed stream.
+	controller := ctx.Value(controllerKey{}).(*http.ResponseController)
+	_ = controller.SetReadDeadline(time.Unix(1, 0))
+	_ = controller.SetWriteDeadline(time.Now().Add(closeTimeout))
+	pumps.Wait()
+	if cause := context.Cause(ctx); !errors.Is(cause, io.EOF) {
+		return cause
+	}
+	return nil
+}
+
+// runSession attaches the stream to the core from its Hello until ctx ends.
+func (n nodeStream[Message, Update]) runSession(ctx context.Context, s *server, outbox *outbox, hellos <-chan *pb.Hello, reports <-chan Message) (err error) {
+	var hello *pb.Hello
+	timeout := s.getTimeout()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(timeout):
+		return connect.Errorf(connect.CodeDeadlineExceeded, "no Hello within %s", timeout)
+	case hello = <-hellos:
+	}
+	var id schedulercore.StreamID
+	s.runEvent(func(now time.Duration) {
+		s.lastStreamID++
+		id, s.streams[s.lastStreamID] = s.lastStreamID, outbox
+		err = n.open(id, hello, now)
+	})
+	defer s.runEvent(func(time.Duration) {
+		s.core.StreamClosed(id)
+		delete(s.streams, id)
+	})
+	if err != nil {
+		return convertError(err)
+	}
+	limiter := rate.NewLimiter(rate.Every(s.getSettings().HeartbeatInterval/reportsPerHeartbeat), reportsPerHeartbeat)
+	for limiter.Wait(ctx) == nil {
+		select {
+		case <-ctx.Done():
+		case report := <-reports:
+			s.runEvent(func(now time.Duration) { n.deliver(id, report, now) })
+		}
+	}
+	return ctx.Err()
+}
+
+// receiveMessages keeps only the newest report, which repeats all that is unresolved.
+func (n nodeStream[Message, Update]) receiveMessages(hellos chan<- *pb.Hello, reports chan Message) error {
+	limiter := rate.NewLimiter(maxMessagesPerSecond, maxMessageBurst)
+	for isFirst := true; ; isFirst = false {
+		message, err := n.receive()
+		switch {
+		case err != nil:
+			return err
+		case isFirst != (message.GetHello() != nil):
+			return connect.NewError(connect.CodeInvalidArgument, "expected a Hello as the first message, and as no other")
+		case !limiter.Allow():
+			return connect.Errorf(connect.CodeResourceExhausted, "the node exceeds the limit of %d messages per second", maxMessagesPerSecond)
+		case isFirst:
+			hellos <- message.GetHello()
+		default:
+			select {
+			case <-reports:
+			default:
+			}
+			reports <- message
+		}
+	}
+}
+
+func (n nodeStream[Message, Update]) sendUpdates(ctx context.Context, s *server, outbox *outbox) error {
+	stallTimer := time.AfterFunc(time.Hour, func() { outbox.cancel(errSlowNode) })
+	stallTimer.Stop()
+	send := func(update Update) error {
+		stallTimer.Reset(sendTimeoutFactor * s.getTimeout())
+		defer stallTimer.Stop()
+		return n.send(update)
+	}
+	return outbox.drainUpdates(ctx, func(update queuedUpdate) error { return n.emit(ctx, update, send) })
+}
