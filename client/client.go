@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -42,8 +43,6 @@ type Config struct {
 	Schedulers []string
 	// SchedulerTLS presents the client's certificate and verifies a scheduler.
 	SchedulerTLS *tls.Config
-	// OriginTLS is for uploads. Nil selects the system's roots.
-	OriginTLS *tls.Config
 	// Gateways are base URLs. Only queries need them.
 	Gateways []string
 	// GatewayTLS is for https gateways. Nil selects the system's roots.
@@ -54,7 +53,7 @@ type Config struct {
 	// tried. It doubles after each timeout, so that a slow call completes too.
 	AttemptTimeout time.Duration
 
-	// credentials is set by LoadConfig, for renewal.
+	// credentials is set by LoadConfig, for renewal and for uploads to a file origin.
 	credentials *pki.Credentials
 }
 
@@ -96,7 +95,7 @@ func New(config Config) (*Client, error) {
 		config:        config,
 		renewal:       rate.Sometimes{Interval: time.Hour},
 		schedulerHTTP: newHTTPClient(config.SchedulerTLS),
-		originHTTP:    newHTTPClient(config.OriginTLS),
+		originHTTP:    origin.NewHTTPClient(config.credentials),
 		gatewayHTTP:   newHTTPClient(config.GatewayTLS),
 	}
 	for _, address := range config.Schedulers {

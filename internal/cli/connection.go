@@ -56,12 +56,17 @@ func addConfigFlag(command *cobra.Command) {
 	command.Flags().String(configFlag, "", "client configuration `FILE` (default: that of the running dev cluster)")
 }
 
-func loadClientConfig(command *cobra.Command) (config client.Config, err error) {
-	path, _ := command.Flags().GetString(configFlag)
-	if path == "" {
-		if path, err = findDevCluster(); err != nil {
-			return client.Config{}, err
-		}
+func findClientConfig(command *cobra.Command) (string, error) {
+	if path, _ := command.Flags().GetString(configFlag); path != "" {
+		return path, nil
+	}
+	return findDevCluster()
+}
+
+func loadClientConfig(command *cobra.Command) (client.Config, error) {
+	path, err := findClientConfig(command)
+	if err != nil {
+		return client.Config{}, err
 	}
 	return client.LoadConfig(path)
 }

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
 
+	"github.com/fathom-archive/chunksched/internal/units"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -110,3 +112,23 @@ func parseSettings(items []string) (map[string]string, error) {
 }
 
 func normalizeSettingKey(key string) string { return formatKey(strings.ToLower(key)) }
+
+// addSettingsFlag adds --set, whose values are for parseSettings.
+func addSettingsFlag(flags *pflag.FlagSet, assignments *[]string, usage string) {
+	flags.StringSliceVar(assignments, "set", nil, usage)
+}
+
+func parsePositiveSize(text string) (int64, error) {
+	return requirePositive(units.ParseSize(text))
+}
+
+func parsePositiveRate(text string) (float64, error) {
+	return requirePositive(units.ParseByteRate(text))
+}
+
+func requirePositive[T int64 | float64](value T, err error) (T, error) {
+	if err == nil && value <= 0 {
+		return 0, errors.New("expected a value above 0")
+	}
+	return value, err
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -127,3 +128,13 @@ func replaceControlCharacters(text string) string {
 
 // formatCount returns a number with a regular English noun, such as "2 chunks".
 func formatCount(count int, noun string) string { return english.Plural(count, noun, "") }
+
+var shellSafePattern = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// quoteForShell makes text one word of a command that the user may paste.
+func quoteForShell(text string) string {
+	if shellSafePattern.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}

@@ -53,9 +53,12 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(addUsageHint)
 
 	addSection(root, "Try and test",
+		newDevCommand(),
+		newSimCommand(),
 		newVersionCommand(),
 	)
 	addSection(root, "Publish and read", newDatasetCommand(), newChunkCommand(), newChangeCommand(), newQueryCommand())
+	addSection(root, "Deploy", newInitCommand(), newTokenCommand(), newWorkerCommand(), newOriginCommand())
 	addSection(root, "Operate",
 		newStatusCommand(), newNodeCommand(), newLeaderCommand(), newConfigCommand(),
 		newPauseCommand(), newResumeCommand(), newBackupCommand(), newRestoreCommand(),

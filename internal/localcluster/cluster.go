@@ -40,6 +40,8 @@ type Config struct {
 	Settings map[string]string
 	// OriginURL names an existing origin. If it is empty, a file origin is started.
 	OriginURL string
+	// UpdateSpec may change the limits and arguments of each node of a reopened cluster.
+	UpdateSpec func(spec *NodeSpec)
 
 	// RouteToScheduler returns the address that from, a node of any role, dials to
 	// reach scheduler, such as that of a proxy to scheduler.Address.
@@ -88,7 +90,7 @@ func Open(config Config) (_ *Cluster, err error) {
 }
 
 func (c *Cluster) lockDirectory() error {
-	if err := os.MkdirAll(c.getPath("logs"), 0o700); err != nil {
+	if err := os.MkdirAll(c.getPath(LogDirectory), 0o700); err != nil {
 		return err
 	}
 	c.lock = flock.New(c.getPath(lockFile))
@@ -108,6 +110,11 @@ func (c *Cluster) startSavedNodes() error {
 	if err != nil {
 		return err
 	}
+	for _, node := range nodes {
+		if c.config.UpdateSpec != nil {
+			c.config.UpdateSpec(&node.NodeSpec)
+		}
+	}
 	isNew := len(nodes) == 0
 	if isNew {
 		for number := 1; number <= schedulerCount; number++ {
@@ -120,7 +127,7 @@ func (c *Cluster) startSavedNodes() error {
 	if err := c.assignAddresses(nodes); err != nil {
 		return err
 	}
-	if c.authority, err = openAuthority(c.getPath(pkiDirectory), filterNodes(nodes, RoleScheduler), isNew); err != nil {
+	if c.authority, err = openAuthority(c.getPath(PKIDirectory), filterNodes(nodes, RoleScheduler), isNew); err != nil {
 		return err
 	}
 	if err := c.registerNodes(nodes); err != nil {
@@ -178,6 +185,9 @@ func (c *Cluster) assignAddresses(nodes []*Node) (err error) {
 		for _, address := range []*string{&node.Address, &node.MetricsAddress} {
 			if !c.ports.reclaim(*address) {
 				unassigned = append(unassigned, address)
+				if node.Role == RoleOrigin && address == &node.Address && node.Address != "" {
+					node.FormerURLs = append(node.FormerURLs, node.URL())
+				}
 			}
 		}
 	}
@@ -200,7 +210,7 @@ func (c *Cluster) registerNodes(nodes []*Node) error {
 	}
 	for _, node := range nodes {
 		node.DataDirectory = c.getPath("data", node.Name)
-		node.LogPath = c.getPath("logs", node.Name+".log")
+		node.LogPath = c.getPath(LogDirectory, node.Name+".log")
 		if err := builder.configureNode(node); err != nil {
 			return fmt.Errorf("%s: %w", node.Name, err)
 		}

@@ -64,8 +64,13 @@ func (b commandBuilder) buildSchedulerArguments(node *Node) ([]string, error) {
 		originURL = b.origins[0].URL()
 	}
 	arguments := []string{
-		"--credentials", filepath.Join(b.config.Directory, pkiDirectory, node.Name), "--advertise-address", node.Address,
+		"--credentials", filepath.Join(b.config.Directory, PKIDirectory, node.Name), "--advertise-address", node.Address,
 		"--peers", strings.Join(peers, ","), "--origin", originURL,
+	}
+	for _, origin := range b.origins {
+		for _, formerURL := range origin.FormerURLs {
+			arguments = append(arguments, "--origin", formerURL+"="+origin.URL())
+		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(b.config.Settings)) {
 		arguments = append(arguments, "--set", key+"="+b.config.Settings[key])

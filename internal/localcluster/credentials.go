@@ -47,7 +47,7 @@ func (c *Cluster) Authority() *pki.Authority { return c.authority }
 // GetClientConfig returns an administrator's configuration with the current
 // gateways. It bypasses the routes of Config.
 func (c *Cluster) GetClientConfig() (client.Config, error) {
-	config, err := client.LoadConfig(c.getPath(pkiDirectory, pki.ClientFile))
+	config, err := client.LoadConfig(c.getPath(PKIDirectory, pki.ClientFile))
 	config.Schedulers, config.Gateways = listAddresses(c.ListNodes(RoleScheduler)), c.listGatewayURLs()
 	return config, err
 }

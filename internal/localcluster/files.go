@@ -20,10 +20,13 @@ const (
 	ClientConfigFile = "client.yaml"
 	// DescriptionFile is written by Publish, last, and removed by Open and Close.
 	DescriptionFile = "cluster.json"
+	// PKIDirectory is a directory of pki.Init.
+	PKIDirectory = "pki"
+	// LogDirectory has one file for each node.
+	LogDirectory = "logs"
 
-	nodesFile    = "nodes.json"
-	lockFile     = "lock"
-	pkiDirectory = "pki"
+	nodesFile = "nodes.json"
+	lockFile  = "lock"
 
 	nodesFormatVersion = 1
 )
@@ -92,7 +95,7 @@ func (c *Cluster) Publish() error {
 func (c *Cluster) writeClientFile() error {
 	return clientfile.Write(c.getPath(ClientConfigFile), clientfile.File{
 		Schedulers:  listAddresses(c.ListNodes(RoleScheduler)),
-		Credentials: filepath.Join(pkiDirectory, pki.AdminName),
+		Credentials: filepath.Join(PKIDirectory, pki.AdminName),
 		Gateways:    c.listGatewayURLs(),
 	})
 }

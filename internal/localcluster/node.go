@@ -50,7 +50,9 @@ type Node struct {
 	Address string `json:"address"`
 	// MetricsAddress serves /healthz, /readyz and /metrics over plain HTTP.
 	MetricsAddress string `json:"metrics_address"`
-	DataDirectory  string `json:"-"`
+	// FormerURLs are an origin's earlier URLs, which stored chunks still name.
+	FormerURLs    []string `json:"former_urls,omitempty"`
+	DataDirectory string   `json:"-"`
 	// LogPath receives the output of all of the node's processes.
 	LogPath string `json:"-"`
 	// Command starts the node. It works without the cluster's parent process.

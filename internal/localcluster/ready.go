@@ -48,7 +48,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, nodes ...*Node) error {
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("the cluster is not ready (%w): %w; logs are in %s", ctx.Err(), reason, c.getPath("logs"))
+			return fmt.Errorf("the cluster is not ready (%w): %w; logs are in %s", ctx.Err(), reason, c.getPath(LogDirectory))
 		case <-time.After(readyPollInterval):
 		}
 	}

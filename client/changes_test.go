@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestSubmitKeepsItsKeyThroughFailover(t *testing.T) {
+	keys := make(chan string, 100)
+	newMock := func(answer func(context.Context) error) mockScheduler {
+		return mockScheduler{submitChange: func(ctx context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
+			keys <- request.Change.IdempotencyKey
+			return &pb.Change{Id: 7}, answer(ctx)
+		}}
+	}
+	config := serveSchedulers(t,
+		newMock(func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }),
+		newMock(func(context.Context) error { return errNoLeader }),
+		newMock(func(context.Context) error { return nil }))
+	config.AttemptTimeout = 500 * time.Millisecond
+	client := newTestClient(t, config)
+
+	change, err := client.Submit(t.Context(), "blocks", nil, ChangeOptions{})
+	require.NoError(t, err)
+	assert.EqualValues(t, 7, change.Id)
+	firstKeys := drainChannel(keys)
+	assert.GreaterOrEqual(t, len(firstKeys), 2)
+	assert.Len(t, slices.Compact(firstKeys), 1)
+	assert.NotEmpty(t, firstKeys[0])
+	assert.EqualValues(t, 2, client.schedulerIndex.Load(), "the scheduler that answered is tried first")
+
+	_, err = client.Submit(t.Context(), "blocks", nil, ChangeOptions{})
+	require.NoError(t, err)
+	assert.NotContains(t, drainChannel(keys), firstKeys[0])
+}
+
+func TestRefusalIsFinalAndOutageIsUnavailable(t *testing.T) {
+	var callCount atomic.Int32
+	config := serveSchedulers(t, mockScheduler{getChange: func(id uint64) (*pb.Change, error) {
+		if callCount.Add(1); id == 1 {
+			return nil, connect.NewError(connect.CodeNotFound, "change 1 does not exist")
+		}
+		return nil, errNoLeader
+	}})
+	_, err := newTestClient(t, config).GetChange(t.Context(), 1)
+	assert.Equal(t, &RefusalError{Code: connect.CodeNotFound, Message: "change 1 does not exist"}, err)
+	assert.EqualValues(t, 1, callCount.Load())
+
+	config.RetryTimeout = 50 * time.Millisecond
+	_, err = newTestClient(t, config).GetChange(t.Context(), 2)
+	assert.ErrorIs(t, err, ErrUnavailable)
+	assert.ErrorContains(t, err, "no leader")
+
+	config.SchedulerTLS, config.RetryTimeout = serveSchedulers(t).SchedulerTLS, time.Hour
+	_, err = newTestClient(t, config).GetChange(t.Context(), 2)
+	assert.ErrorContains(t, err, "belongs to another cluster")
+}
+
+func TestWaitFollowsTheSuccessorThroughAnOutage(t *testing.T) {
+	var callCount atomic.Int32
+	config := serveSchedulers(t, mockScheduler{getChange: func(id uint64) (*pb.Change, error) {
+		count := callCount.Add(1)
+		switch {
+		case id == 1:
+			return &pb.Change{Id: 1, State: pb.ChangeState_CHANGE_STATE_SUPERSEDED, SupersededBy: 2}, nil
+		case count < 5:
+			return nil, errNoLeader
+		}
+		return &pb.Change{Id: 2, State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: 40, Served: count > 6}, nil
+	}})
+	config.RetryTimeout = time.Nanosecond
+	client := newTestClient(t, config)
+	change, err := client.Wait(t.Context(), 1, nil)
+	require.NoError(t, err)
+	assert.EqualValues(t, 2, change.Id)
+	assert.True(t, change.Served)
+	assert.EqualValues(t, 40, client.minSnapshot.Load())
+}
+
+func TestWaitExplainsWhyItEnds(t *testing.T) {
+	changes := []*pb.Change{
+		{Id: 0, State: pb.ChangeState_CHANGE_STATE_FAILED, Error: "wrong hash"},
+		{Id: 1, State: pb.ChangeState_CHANGE_STATE_CANCELLED},
+		{Id: 2, State: pb.ChangeState_CHANGE_STATE_PENDING, AddedCount: 1, WaitingReason: "no room"},
+	}
+	client := newTestClient(t, serveSchedulers(t, mockScheduler{getChange: func(id uint64) (*pb.Change, error) { return changes[id], nil }}))
+	for id, expected := range []string{"change 0 failed: wrong hash", "change 1 was cancelled", "0 of 1 chunks placed; no room"} {
+		ctx, cancel := context.WithCancel(t.Context())
+		_, err := client.Wait(ctx, uint64(id), func(*pb.Change) { cancel() })
+		cancel()
+		assert.ErrorAs(t, err, new(*ChangeError))
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func buildChunks(count int) []*pb.ChunkSpec {
+	chunks := make([]*pb.ChunkSpec, count)
+	for index := range chunks {
+		chunks[index] = &pb.ChunkSpec{Start: int64(index), End: int64(index + 1), Url: fmt.Sprint("objects/", index), Sha256: strings.Repeat("0", 64)}
+	}
+	return chunks
+}
+
+// newImportClient returns a client whose scheduler refuses the chunk that starts
+// at refusedKey, and the changes that it commits.
+func newImportClient(t *testing.T, refusedKey int64) (*Client, chan *pb.ChangeRequest) {
+	committed := make(chan *pb.ChangeRequest, 10*targetChangeCount)
+	return newTestClient(t, serveSchedulers(t, mockScheduler{submitChanges: func(request *pb.SubmitChangesRequest) (results []*pb.SubmitResult) {
+		for _, change := range request.Changes {
+			result := &pb.SubmitResult{Change: &pb.Change{}}
+			if slices.ContainsFunc(change.Add, func(chunk *pb.ChunkSpec) bool { return chunk.Start == refusedKey }) {
+				result = &pb.SubmitResult{Error: "overlap"}
+			} else if !request.DryRun {
+				committed <- change
+			}
+			results = append(results, result)
+		}
+		return results
+	}})), committed
+}
+
+func TestImportSubmitsEveryChunkOnceWithStableKeys(t *testing.T) {
+	client, committed := newImportClient(t, -1)
+	chunks := buildChunks(60_000) // More than one message can hold.
+	importChunks := func() (keys []string) {
+		changes, err := client.Import(t.Context(), "blocks", chunks, ImportOptions{ChangeOptions: ChangeOptions{IdempotencyKey: "job"}})
+		require.NoError(t, err)
+		require.Len(t, changes, targetChangeCount)
+		var nextKey int64
+		for _, change := range drainChannel(committed) {
+			keys = append(keys, change.IdempotencyKey)
+			for _, chunk := range change.Add {
+				require.Equal(t, nextKey, chunk.Start)
+				nextKey++
+			}
+		}
+		require.EqualValues(t, len(chunks), nextKey)
+		return keys
+	}
+	firstKeys := importChunks()
+	slices.Reverse(chunks)
+	assert.Equal(t, firstKeys, importChunks())
+	assert.Len(t, slices.Compact(firstKeys), targetChangeCount)
+}
+
+func TestImportCommitsNothingIfAnyChunkIsRefused(t *testing.T) {
+	client, committed := newImportClient(t, 19_999)
+	_, err := client.Import(t.Context(), "blocks", buildChunks(20_000), ImportOptions{})
+	assert.EqualError(t, err, "keys 19980:20000: overlap")
+	_, err = client.Import(t.Context(), "blocks", append(buildChunks(2), buildChunks(1)...), ImportOptions{})
+	assert.EqualError(t, err, "chunks 0:1 and 0:1 overlap")
+	assert.Empty(t, committed)
+}
+
+func TestBackupIsRetriedOnlyBeforeItsFirstByte(t *testing.T) {
+	unavailable := mockScheduler{backup: func(func(string)) error { return errNoLeader }}
+	interrupted := mockScheduler{backup: func(send func(string)) error { send("part"); return errNoLeader }}
+	healthy := mockScheduler{backup: func(send func(string)) error { send("whole "); send("backup"); return nil }}
+	var backup strings.Builder
+	require.NoError(t, newTestClient(t, serveSchedulers(t, unavailable, healthy)).Backup(t.Context(), &backup))
+	assert.Equal(t, "whole backup", backup.String())
+	assert.ErrorContains(t, newTestClient(t, serveSchedulers(t, interrupted, healthy)).Backup(t.Context(), &backup), "interrupted after 4 bytes")
+}

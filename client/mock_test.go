@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+var errNoLeader = connect.NewError(connect.CodeUnavailable, "no leader")
+
+// mockScheduler answers each call with the function of the same name.
+type mockScheduler struct {
+	chunkschedv1connect.UnimplementedSchedulerServiceHandler
+	submitChange   func(context.Context, *pb.SubmitChangeRequest) (*pb.Change, error)
+	submitChanges  func(*pb.SubmitChangesRequest) []*pb.SubmitResult
+	getChange      func(id uint64) (*pb.Change, error)
+	createUpload   func(*pb.CreateUploadRequest) *pb.CreateUploadResponse
+	completeUpload func(*pb.CompleteUploadRequest)
+	backup         func(send func(data string)) error
+}
+
+func (m mockScheduler) SubmitChange(ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
+	change, err := m.submitChange(ctx, request)
+	return &pb.SubmitChangeResponse{Change: change}, err
+}
+
+func (m mockScheduler) SubmitChanges(_ context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
+	return &pb.SubmitChangesResponse{Results: m.submitChanges(request)}, nil
+}
+
+func (m mockScheduler) GetChange(_ context.Context, request *pb.GetChangeRequest) (*pb.GetChangeResponse, error) {
+	change, err := m.getChange(request.Id)
+	return &pb.GetChangeResponse{Change: change}, err
+}
+
+func (mockScheduler) ListDatasets(context.Context, *pb.ListDatasetsRequest) (*pb.ListDatasetsResponse, error) {
+	return &pb.ListDatasetsResponse{Datasets: []*pb.DatasetInfo{{Dataset: &pb.Dataset{Name: "blocks", KeyField: "height"}}}}, nil
+}
+
+func (m mockScheduler) CreateUpload(_ context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
+	return m.createUpload(request), nil
+}
+
+func (m mockScheduler) CompleteUpload(_ context.Context, request *pb.CompleteUploadRequest) (*pb.CompleteUploadResponse, error) {
+	m.completeUpload(request)
+	return &pb.CompleteUploadResponse{}, nil
+}
+
+func (m mockScheduler) Backup(_ context.Context, _ *pb.BackupRequest, stream chunkschedv1connect.SchedulerServiceBackupServerStream) error {
+	return m.backup(func(data string) { _ = stream.Send(&pb.BackupResponse{Data: []byte(data)}) })
+}
+
+// serveSchedulers serves the mocks over mutual TLS, and returns their configuration.
+func serveSchedulers(t *testing.T, mocks ...mockScheduler) Config {
+	cluster := pkitest.New(t)
+	config := Config{SchedulerTLS: cluster.Issue(pki.RoleAdmin, "admin").ClientTLS(pki.RoleScheduler, ""), RetryTimeout: time.Minute}
+	for _, mock := range mocks {
+		server, mux := connect.NewServer(), http.NewServeMux()
+		chunkschedv1connect.RegisterSchedulerServiceHandler(server, mock)
+		connecthttp.Mount(mux, server, httpserver.ConnectOptions()...)
+		config.Schedulers = append(config.Schedulers, pkitest.Serve(t, cluster.Issue(pki.RoleScheduler, "scheduler").ServerTLS(), mux))
+	}
+	return config
+}
+
+func newTestClient(t *testing.T, config Config) *Client {
+	client, err := New(config)
+	require.NoError(t, err)
+	client.gatewayIndex.Store(0)
+	t.Cleanup(client.Close)
+	return client
+}
+
+// drainChannel returns the values that a buffered channel holds.
+func drainChannel[T any](channel chan T) []T {
+	values := make([]T, len(channel))
+	for index := range values {
+		values[index] = <-channel
+	}
+	return values
+}

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const sortedRows = "{\"height\":1}\n{\"height\":2}\n"
+
+// newPutClient returns a client of a mock cluster whose origin throttles the first
+// upload and whose scheduler refuses chunks from key -1, and the events of both.
+func newPutClient(t *testing.T) (*Client, chan string) {
+	events := make(chan string, 100)
+	var isThrottled atomic.Bool
+	origin := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if !isThrottled.Swap(true) {
+			response.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		events <- fmt.Sprintf("%s %d %s", request.URL.Path, request.ContentLength, body)
+		response.Header().Set("ETag", request.URL.Path)
+	}))
+	t.Cleanup(origin.Close)
+	return newTestClient(t, serveSchedulers(t, mockScheduler{
+		createUpload: func(request *pb.CreateUploadRequest) *pb.CreateUploadResponse {
+			return &pb.CreateUploadResponse{Url: "object", UploadId: "upload", Parts: []*pb.UploadPart{
+				{PutUrl: origin.URL + "/1", Size: 13}, {PutUrl: origin.URL + "/2", Offset: 13, Size: request.Size - 13},
+			}}
+		},
+		completeUpload: func(request *pb.CompleteUploadRequest) { events <- fmt.Sprint("complete ", request.Etags) },
+		submitChange: func(_ context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
+			chunk := request.Change.Add[0]
+			if chunk.Start == -1 {
+				return nil, connect.NewError(connect.CodeFailedPrecondition, "overlap")
+			}
+			if !request.DryRun {
+				events <- fmt.Sprint("submit ", chunk.Url, " ", chunk.Sha256)
+			}
+			return &pb.Change{}, nil
+		},
+	})), events
+}
+
+func newObject(start, end int64, content string) Object {
+	return Object{Start: start, End: end, Content: strings.NewReader(content), Size: int64(len(content))}
+}
+
+func TestPutUploadsEveryPartBeforeItSubmits(t *testing.T) {
+	client, events := newPutClient(t)
+	var uploadedBytes atomic.Int64
+	_, err := client.Put(t.Context(), "blocks", newObject(0, 10, sortedRows), PutOptions{OnProgress: uploadedBytes.Store})
+	require.NoError(t, err)
+	assert.Equal(t, []string{
+		"/1 13 {\"height\":1}\n", "/2 13 {\"height\":2}\n", "complete [/1 /2]",
+		fmt.Sprintf("submit object %x", sha256.Sum256([]byte(sortedRows))),
+	}, drainChannel(events))
+	assert.EqualValues(t, len(sortedRows), uploadedBytes.Load())
+}
+
+func TestPutHasNoEffectWhenRefusedOrDry(t *testing.T) {
+	client, events := newPutClient(t)
+	truncated := newObject(0, 10, sortedRows)
+	truncated.Size++
+	for expected, object := range map[string]Object{
+		"invalid range 5:5": newObject(5, 5, sortedRows),
+		"line 2":            newObject(0, 10, "{\"height\":2}\n{\"height\":1}\n"),
+		"line 1":            newObject(2, 10, sortedRows),
+		"expected 27":       truncated,
+		"overlap":           newObject(-1, 10, sortedRows),
+	} {
+		_, err := client.Put(t.Context(), "blocks", object, PutOptions{})
+		assert.ErrorContains(t, err, expected)
+	}
+	_, err := client.Put(t.Context(), "other", newObject(0, 10, sortedRows), PutOptions{})
+	assert.ErrorContains(t, err, `dataset "other" does not exist`)
+	_, err = client.Put(t.Context(), "blocks", newObject(0, 10, sortedRows), PutOptions{ChangeOptions: ChangeOptions{DryRun: true}})
+	assert.NoError(t, err)
+	assert.Empty(t, events)
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var testQuery = Query{Dataset: "blocks", From: 0, To: 10}
+
+func newGatewayClient(t *testing.T, handlers ...http.HandlerFunc) *Client {
+	config := Config{RetryTimeout: time.Minute, AttemptTimeout: 500 * time.Millisecond}
+	for _, handler := range handlers {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		config.Gateways = append(config.Gateways, server.URL)
+	}
+	return newTestClient(t, config)
+}
+
+func serveRows(snapshot string) http.HandlerFunc {
+	return func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Chunksched-Snapshot", snapshot)
+		_, _ = io.WriteString(response, sortedRows)
+	}
+}
+
+func serveBrokenAnswer(response http.ResponseWriter, request *http.Request) {
+	serveRows("5")(response, request)
+	_ = http.NewResponseController(response).Flush()
+	panic(http.ErrAbortHandler)
+}
+
+func TestBrokenAnswerIsAnError(t *testing.T) {
+	answer, err := newGatewayClient(t, serveBrokenAnswer).QueryRows(t.Context(), testQuery)
+	require.NoError(t, err)
+	defer answer.Close()
+	_, err = io.ReadAll(answer)
+	assert.ErrorIs(t, err, ErrIncomplete)
+}
+
+func TestReadRowsFailsOverToACompleteAnswer(t *testing.T) {
+	client := newGatewayClient(t,
+		func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() },
+		func(response http.ResponseWriter, _ *http.Request) {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		},
+		serveBrokenAnswer, serveRows("6"))
+	rows, snapshot, err := client.ReadRows(t.Context(), testQuery)
+	require.NoError(t, err)
+	assert.Equal(t, sortedRows, string(rows))
+	assert.EqualValues(t, 6, snapshot)
+}
+
+func TestQueriesAreMonotonic(t *testing.T) {
+	bounds := make(chan string, 100)
+	client := newGatewayClient(t, serveRows("9"), func(response http.ResponseWriter, request *http.Request) {
+		bounds <- request.URL.Query().Get("min_snapshot")
+		serveRows("8")(response, request)
+	})
+	client.gatewayIndex.Store(1)
+	_, snapshot, err := client.ReadRows(t.Context(), Query{Dataset: "blocks", To: 10, MinSnapshot: 9})
+	require.NoError(t, err)
+	require.EqualValues(t, 9, snapshot)
+
+	client.gatewayIndex.Store(1)
+	_, snapshot, err = client.ReadRows(t.Context(), testQuery)
+	require.NoError(t, err)
+	assert.EqualValues(t, 9, snapshot, "an answer below the bound is discarded")
+	assert.Equal(t, []string{"9", "9"}, drainChannel(bounds)[:2])
+}
+
+func TestProblemDocumentIsFinal(t *testing.T) {
+	_, _, err := newGatewayClient(t, func(response http.ResponseWriter, _ *http.Request) {
+		http.Error(response, `{"code":"gap","detail":"no chunk covers 3:5"}`, http.StatusNotFound)
+	}).ReadRows(t.Context(), testQuery)
+	assert.Equal(t, &QueryError{Status: http.StatusNotFound, Code: "gap", Detail: "no chunk covers 3:5"}, err)
+}

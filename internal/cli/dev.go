@@ -1,0 +1,220 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/internal/localcluster"
+)
+
+const (
+	// devCycle makes a small chunk visible in well under a second.
+	devCycle = "100ms"
+	// A reopened cluster waits less for its workers, because one may be revoked.
+	devReadyTimeout, devReopenedWorkerTimeout = 3 * time.Minute, 30 * time.Second
+	devExitPollInterval                       = 250 * time.Millisecond
+	maxDevNodes                               = 5000
+)
+
+// devOptions are the flags of dev.
+type devOptions struct {
+	directory                 string
+	workerCount, gatewayCount uint
+	worker                    localcluster.NodeSpec
+	assignments               []string
+}
+
+func newDevCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "dev --dir DIR",
+		Short: "Run a whole cluster on this machine, until interrupted",
+		Long: `Run three schedulers, an origin, workers and gateways as separate processes on free
+loopback ports, until interrupted. Once they are ready, DIR/client.yaml and then
+DIR/cluster.json appear, and client commands find the cluster without flags.
+
+An existing DIR is reopened with its nodes and data. The flags that are given then
+add nodes, or change the workers' limits and the settings.
+
+A node that dies is not restarted; its command in DIR/cluster.json restarts it.`,
+		Example: "  chunksched dev --dir /tmp/cluster --workers 8 --set repair_delay=10s",
+		Args:    requireArguments(),
+	}
+	options := devOptions{worker: localcluster.NodeSpec{Role: localcluster.RoleWorker}}
+	flags := command.Flags()
+	flags.StringVar(&options.directory, "dir", "", "`DIR` for the cluster's identities, data and logs")
+	flags.UintVar(&options.workerCount, "workers", 5, "number `N` of workers")
+	flags.UintVar(&options.gatewayCount, "gateways", 2, "number `N` of gateways")
+	addParsedFlag(flags, &options.worker.Capacity, parsePositiveSize, "capacity", "10GB", "`SIZE` of the chunks that each worker may store")
+	addParsedFlag(flags, &options.worker.DownloadBudget, parsePositiveRate, "download-budget", "200MB/s", "download `RATE` of each worker")
+	addSettingsFlag(flags, &options.assignments, "cluster setting `KEY=VALUE`; repeatable; cycle defaults to "+devCycle)
+	markRequired(command, "dir")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := runDev(command, options); err != nil && command.Context().Err() == nil {
+			return err
+		}
+		return nil
+	}
+	return command
+}
+
+func runDev(command *cobra.Command, options devOptions) (err error) {
+	if max(options.workerCount, options.gatewayCount, options.workerCount+options.gatewayCount) > maxDevNodes {
+		return fmt.Errorf("--workers %d and --gateways %d exceed the limit of %d nodes", options.workerCount, options.gatewayCount, maxDevNodes)
+	}
+	if options.directory == "" {
+		return errors.New("--dir is empty")
+	}
+	if options.directory, err = filepath.Abs(options.directory); err != nil {
+		return err
+	}
+	changedSettings, err := parseSettings(options.assignments)
+	if err != nil {
+		return err
+	}
+	initialSettings := map[string]string{"cycle": devCycle}
+	maps.Copy(initialSettings, changedSettings)
+	cluster, err := localcluster.Open(localcluster.Config{
+		Directory:  options.directory,
+		Settings:   initialSettings,
+		UpdateSpec: func(spec *localcluster.NodeSpec) { options.updateSavedSpec(command, spec) },
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	if err := prepareDevCluster(command, cluster, options, changedSettings); err != nil {
+		return err
+	}
+
+	configPath := filepath.Join(options.directory, localcluster.ClientConfigFile)
+	if unregister, err := registerDevCluster(configPath); err != nil {
+		command.PrintErrf("warning: client commands need --config, because the cluster could not be registered: %v\n", err)
+	} else {
+		defer unregister()
+	}
+	if err := cluster.Publish(); err != nil {
+		return err
+	}
+	if err := printDevGuide(command, cluster, options.directory); err != nil {
+		return err
+	}
+	reportExits(command, cluster)
+	return nil
+}
+
+func (o devOptions) updateSavedSpec(command *cobra.Command, spec *localcluster.NodeSpec) {
+	if spec.Role == localcluster.RoleWorker && command.Flags().Changed("capacity") {
+		spec.Capacity = o.worker.Capacity
+	}
+	if spec.Role == localcluster.RoleWorker && command.Flags().Changed("download-budget") {
+		spec.DownloadBudget = o.worker.DownloadBudget
+	}
+}
+
+// prepareDevCluster adds the missing nodes and waits until the cluster is ready.
+func prepareDevCluster(command *cobra.Command, cluster *localcluster.Cluster, options devOptions, changedSettings map[string]string) error {
+	savedWorkers := cluster.ListNodes(localcluster.RoleWorker)
+	isReopened := len(cluster.ListNodes(localcluster.RoleWorker, localcluster.RoleGateway)) > 0
+	listMissing := func(flagName string, spec localcluster.NodeSpec, count uint) []localcluster.NodeSpec {
+		savedCount := len(cluster.ListNodes(spec.Role))
+		if isReopened && !command.Flags().Changed(flagName) {
+			return nil
+		}
+		if int(count) < savedCount {
+			command.PrintErrf("warning: --%s is %d, but the directory has %d, and all of them are started\n", flagName, count, savedCount)
+		}
+		return slices.Repeat([]localcluster.NodeSpec{spec}, max(0, int(count)-savedCount))
+	}
+	if _, err := cluster.AddNodes(slices.Concat(
+		listMissing("workers", options.worker, options.workerCount),
+		listMissing("gateways", localcluster.NodeSpec{Role: localcluster.RoleGateway}, options.gatewayCount))...); err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithTimeout(command.Context(), devReadyTimeout)
+	defer cancel()
+	required := slices.DeleteFunc(cluster.ListNodes(), func(node *localcluster.Node) bool { return slices.Contains(savedWorkers, node) })
+	if err := cluster.WaitUntilReady(ctx, required...); err != nil {
+		return err
+	}
+	waitForSavedWorkers(command, cluster, savedWorkers)
+	if len(changedSettings) == 0 {
+		return nil
+	}
+	administrator, err := cluster.NewClient()
+	if err != nil {
+		return err
+	}
+	defer administrator.Close()
+	_, err = administrator.UpdateSettings(ctx, changedSettings)
+	return err
+}
+
+// waitForSavedWorkers only warns of a worker that fails to return: the cluster
+// tolerates that, and refusing to start would lock the user out of the data.
+func waitForSavedWorkers(command *cobra.Command, cluster *localcluster.Cluster, workers []*localcluster.Node) {
+	ctx, cancel := context.WithTimeout(command.Context(), devReopenedWorkerTimeout)
+	defer cancel()
+	for len(workers) > 0 && ctx.Err() == nil {
+		err := cluster.WaitUntilReady(ctx, workers...)
+		if err == nil || command.Context().Err() != nil {
+			return
+		}
+		command.PrintErrln("warning:", err)
+		workers = slices.DeleteFunc(workers, func(worker *localcluster.Node) bool { return !worker.IsRunning() })
+	}
+}
+
+func printDevGuide(command *cobra.Command, cluster *localcluster.Cluster, directory string) error {
+	gateways := cluster.ListNodes(localcluster.RoleGateway)
+	output := newTable(command.OutOrStdout())
+	output.addLine("The cluster is ready: 3 schedulers, an origin, %s and %s.",
+		formatCount(len(cluster.ListNodes(localcluster.RoleWorker)), "worker"), formatCount(len(gateways), "gateway"))
+	var urls []string
+	for _, gateway := range gateways {
+		urls = append(urls, gateway.URL())
+	}
+	output.addRow("  gateways", strings.Join(urls, " "))
+	output.addRow("  --config", filepath.Join(directory, localcluster.ClientConfigFile))
+	output.addRow("  nodes", filepath.Join(directory, localcluster.DescriptionFile))
+	output.addRow("  logs", filepath.Join(directory, localcluster.LogDirectory))
+	output.addLine("")
+	output.addLine("Try, in another terminal:")
+	output.addLine("  chunksched dataset create events")
+	output.addLine(`  printf '{"key":1,"text":"hello"}\n{"key":2,"text":"world"}\n' > rows.jsonl`)
+	output.addLine("  chunksched chunk put events rows.jsonl --range 0:100 --wait")
+	if len(urls) > 0 {
+		output.addLine("  chunksched query events --from 0 --to 100")
+		output.addLine("  curl '%s/v1/datasets/events/rows?from=0&to=100'", urls[0])
+	}
+	output.addLine("  chunksched status")
+	output.addLine("")
+	output.addLine("Ctrl-C stops the cluster and keeps its data.")
+	return output.flush()
+}
+
+// reportExits logs each node that dies, until the command's context ends.
+func reportExits(command *cobra.Command, cluster *localcluster.Cluster) {
+	for running := cluster.ListNodes(); ; {
+		select {
+		case <-command.Context().Done():
+			return
+		case <-time.After(devExitPollInterval):
+		}
+		running = slices.DeleteFunc(running, func(node *localcluster.Node) bool {
+			if node.IsRunning() {
+				return false
+			}
+			command.PrintErrf("%s has exited: its log is %s, and its command in %s restarts it\n", node.Name, node.LogPath, localcluster.DescriptionFile)
+			return true
+		})
+	}
+}

@@ -1,0 +1,232 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/internal/clientfile"
+	"github.com/fathom-archive/chunksched/internal/localcluster"
+	"github.com/fathom-archive/chunksched/internal/pki"
+)
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init --dir DIR --schedulers A,B,C",
+		Short: "Create a cluster's CA, and the credentials of its schedulers and administrator",
+		Long: `Create a cluster's CA, and the credentials of its three schedulers and of an
+administrator. DIR holds the CA's key: keep it private, and keep a copy.`,
+		Example: "  chunksched init --dir cluster --schedulers s1.example.org:7400,s2.example.org:7400,s3.example.org:7400",
+		Args:    requireArguments(),
+	}
+	directory := command.Flags().String("dir", "", "`DIR` to create; it must be missing or empty")
+	schedulers := command.Flags().StringSlice("schedulers", nil, "the three schedulers, each as `[NAME=]HOST:PORT`; names default to scheduler-1 to scheduler-3")
+	hosts := command.Flags().StringSlice("host", nil, "further DNS name or IP address `HOST` for the schedulers' certificates; repeatable")
+	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL` for client configurations; repeatable")
+	asJSON := addJSONFlag(command)
+	markRequired(command, "dir", "schedulers")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		specs, err := parseSchedulerSpecs(*schedulers, *hosts)
+		if err != nil {
+			return err
+		}
+		authority, err := pki.Init(*directory, specs)
+		if err != nil {
+			return err
+		}
+		configPath := filepath.Join(*directory, pki.ClientFile)
+		err = clientfile.Write(configPath, clientfile.File{Schedulers: authority.Schedulers(), Credentials: pki.AdminName, Gateways: *gateways})
+		if err != nil {
+			return err
+		}
+		return printInitResult(command, *asJSON, *directory, specs)
+	}
+	return command
+}
+
+func parseSchedulerSpecs(items, hosts []string) ([]pki.SchedulerSpec, error) {
+	if len(items) != 3 {
+		return nil, fmt.Errorf("--schedulers %q names %s: expected exactly 3", strings.Join(items, ","), formatCount(len(items), "scheduler"))
+	}
+	specs := make([]pki.SchedulerSpec, len(items))
+	for index, item := range items {
+		name, address, hasName := strings.Cut(item, "=")
+		if !hasName {
+			name, address = fmt.Sprintf("scheduler-%d", index+1), item
+		}
+		specs[index] = pki.SchedulerSpec{Name: strings.TrimSpace(name), Address: strings.TrimSpace(address), Hosts: hosts}
+	}
+	return specs, nil
+}
+
+func printInitResult(command *cobra.Command, asJSON bool, directory string, specs []pki.SchedulerSpec) error {
+	schedulers := make([]map[string]string, len(specs))
+	for index, spec := range specs {
+		var peers []string
+		for _, peer := range specs {
+			if peer.Name != spec.Name {
+				peers = append(peers, peer.Name+"="+peer.Address)
+			}
+		}
+		schedulers[index] = map[string]string{
+			"name": spec.Name, "address": spec.Address, "credentials": filepath.Join(directory, spec.Name), "peers": strings.Join(peers, ","),
+		}
+	}
+	configPath := filepath.Join(directory, pki.ClientFile)
+	return printResult(command.OutOrStdout(), asJSON, map[string]any{"config": configPath, "schedulers": schedulers}, func(output table) {
+		output.addLine("Copy each scheduler's credentials directory to its machine, and run there:")
+		for _, scheduler := range schedulers {
+			address := scheduler["address"]
+			output.addLine("  chunksched scheduler --credentials %s --listen %s --advertise-address %s --peers %s --data-dir DATA --origin URL",
+				quoteForShell(scheduler["credentials"]), address[strings.LastIndex(address, ":"):], address, scheduler["peers"])
+		}
+		output.addLine("Then create a token for each other node, and check the cluster:")
+		output.addLine("  chunksched token create --dir %s --role worker --name NAME --operator OPERATOR", quoteForShell(directory))
+		output.addLine("  chunksched status --config %s", quoteForShell(configPath))
+	})
+}
+
+// tokenOptions are the flags of token create.
+type tokenOptions struct {
+	identity        pki.Identity
+	directory       string
+	outputDirectory string
+	lifetime        time.Duration
+	asJSON          *bool
+}
+
+func newTokenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create --role ROLE",
+		Short: "Create a node's join token, or a client's credentials",
+		Long: `For a worker, gateway or origin, print a token for --join. It admits one node name,
+any number of times, until it expires or the name is revoked.
+
+For a publisher or admin, write a directory with a certificate and a client.yaml,
+and print the path of that file.
+
+The command signs with the CA in --dir, and contacts no node.`,
+		Example: `  chunksched token create --dir cluster --role worker --name alice-1 --operator alice
+  chunksched token create --dir cluster --role publisher --name etl --dataset blocks --output etl`,
+		Args: requireArguments(),
+	}
+	options := tokenOptions{asJSON: addJSONFlag(command)}
+	flags := command.Flags()
+	addConfigFlag(command)
+	flags.StringVar(&options.directory, "dir", "", "`DIR` of init or dev (default: that of the client configuration)")
+	addParsedFlag(flags, &options.identity.Role, parseTokenRole, "role", "", "`ROLE`: worker, gateway, origin, publisher or admin")
+	flags.StringVar(&options.identity.Name, "name", "", "unique node `NAME` (default: the role and a random suffix)")
+	flags.StringVar(&options.identity.Operator, "operator", "", "`NAME` of a worker's failure domain (default: the worker's name)")
+	flags.StringSliceVar(&options.identity.Datasets, "dataset", nil, "dataset `NAME` that a publisher may change, or * for all; repeatable")
+	flags.DurationVar(&options.lifetime, "ttl", 0, "validity `DURATION` (default: 720h for a token, 2 years for a client); 0 for a token that never expires")
+	flags.StringVar(&options.outputDirectory, "output", "", "new `DIR` for a client's credentials (default: clients/NAME in --dir)")
+	markRequired(command, "role")
+	command.RunE = func(command *cobra.Command, _ []string) error { return createToken(command, options) }
+	return newParentCommand("token", "Create join tokens and client credentials", command)
+}
+
+func parseTokenRole(text string) (pki.Role, error) {
+	role, err := pki.ParseRole(strings.ToLower(text))
+	if err != nil || role == pki.RoleScheduler {
+		return "", fmt.Errorf("invalid role %q: expected worker, gateway, origin, publisher or admin", text)
+	}
+	return role, nil
+}
+
+func createToken(command *cobra.Command, options tokenOptions) error {
+	const defaultTokenLifetime = 30 * 24 * time.Hour
+	identity := &options.identity
+	identity.Name = cmp.Or(identity.Name, string(identity.Role)+"-"+strings.ToLower(rand.Text()[:8]))
+	if identity.Role == pki.RoleWorker {
+		identity.Operator = cmp.Or(identity.Operator, identity.Name)
+	}
+	if err := identity.Validate(); err != nil {
+		return addUsageHint(command, err)
+	}
+	if options.lifetime < 0 {
+		return fmt.Errorf("--ttl %s is negative", options.lifetime)
+	}
+	if options.directory == "" {
+		configPath, err := findClientConfig(command)
+		if err != nil {
+			return fmt.Errorf("--dir is not set, and: %w", err)
+		}
+		options.directory = filepath.Dir(configPath)
+	}
+	authority, cluster, err := loadClusterDirectory(options.directory)
+	if err != nil {
+		return err
+	}
+	if identity.Role == pki.RolePublisher || identity.Role == pki.RoleAdmin {
+		return createClientCredentials(command, options, authority, cluster)
+	}
+	if options.outputDirectory != "" {
+		return fmt.Errorf("--output %s applies to a publisher or admin: the token of a %s is printed", options.outputDirectory, identity.Role)
+	}
+	if !command.Flags().Changed("ttl") {
+		options.lifetime = defaultTokenLifetime
+	}
+	token, err := authority.CreateToken(*identity, options.lifetime, cluster.Schedulers...)
+	if err != nil {
+		return err
+	}
+	result := map[string]any{"token": token, "role": identity.Role, "name": identity.Name, "operator": identity.Operator}
+	return printResult(command.OutOrStdout(), *options.asJSON, result, func(output table) { output.addRow(token) })
+}
+
+// loadClusterDirectory returns the CA of an init or dev directory, and its client
+// configuration, which has the current addresses.
+func loadClusterDirectory(directory string) (*pki.Authority, clientfile.File, error) {
+	authority, err := pki.LoadAuthority(directory)
+	if err != nil {
+		var devError error
+		if authority, devError = pki.LoadAuthority(filepath.Join(directory, localcluster.PKIDirectory)); devError != nil {
+			return nil, clientfile.File{}, err
+		}
+	}
+	configPath := filepath.Join(directory, pki.ClientFile)
+	cluster, err := clientfile.Read(configPath)
+	if err != nil && !os.IsNotExist(err) {
+		return nil, clientfile.File{}, fmt.Errorf("%s: %w", configPath, err)
+	}
+	return authority, cluster, nil
+}
+
+func createClientCredentials(command *cobra.Command, options tokenOptions, authority *pki.Authority, cluster clientfile.File) error {
+	directory := cmp.Or(options.outputDirectory, filepath.Join(options.directory, "clients", options.identity.Name))
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+		return fmt.Errorf("directory %s is not empty: pass another as --output", directory)
+	}
+	authority.CertificateLifetime = options.lifetime
+	credentials, err := authority.Issue(options.identity)
+	if err != nil {
+		return err
+	}
+	if err := credentials.Save(directory); err != nil {
+		return err
+	}
+	cluster.Credentials = "."
+	if cluster.GatewayCA != "" {
+		// A copy keeps the directory usable on another machine.
+		certificates, err := os.ReadFile(cluster.GatewayCA)
+		if err != nil {
+			return err
+		}
+		cluster.GatewayCA = "gateway-ca.pem"
+		if err := os.WriteFile(filepath.Join(directory, cluster.GatewayCA), certificates, 0o600); err != nil {
+			return err
+		}
+	}
+	configPath := filepath.Join(directory, pki.ClientFile)
+	if err := clientfile.Write(configPath, cluster); err != nil {
+		return err
+	}
+	result := map[string]any{"config": configPath, "role": options.identity.Role, "name": options.identity.Name}
+	return printResult(command.OutOrStdout(), *options.asJSON, result, func(output table) { output.addRow(configPath) })
+}

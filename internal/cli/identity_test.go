@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/pki"
+)
+
+func TestTokensAreCreatedOffline(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "cluster")
+	schedulers := []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
+	initArguments := []string{"init", "--dir", directory, "--schedulers", "first=" + strings.Join(schedulers, ","), "--gateway", "https://g.invalid"}
+	output, err := executeCommand(t, initArguments...)
+	require.NoError(t, err)
+	assert.Contains(t, output, "--peers first=a.invalid:1,scheduler-3=c.invalid:1")
+	_, err = executeCommand(t, initArguments...)
+	require.ErrorContains(t, err, "is not empty")
+
+	output, err = executeCommand(t, "token", "create", "--dir", directory, "--role", "worker", "--name", "w1", "--operator", "alice")
+	require.NoError(t, err)
+	authority, err := pki.LoadAuthority(directory)
+	require.NoError(t, err)
+	token, err := authority.VerifyToken(output)
+	require.NoError(t, err)
+	assert.Equal(t, pki.Identity{Role: pki.RoleWorker, Name: "w1", Operator: "alice"}, token.Identity)
+	assert.Equal(t, schedulers, token.Schedulers)
+	assert.False(t, token.ExpiresAt.IsZero())
+
+	output, err = executeCommand(t, "token", "create", "--dir", directory, "--role", "publisher", "--dataset", "a,b")
+	require.NoError(t, err)
+	moved := filepath.Join(t.TempDir(), "moved")
+	require.NoError(t, os.Rename(filepath.Dir(output), moved))
+	config, err := client.LoadConfig(filepath.Join(moved, "client.yaml"))
+	require.NoError(t, err)
+	assert.Equal(t, schedulers, config.Schedulers)
+	assert.Equal(t, []string{"https://g.invalid"}, config.Gateways)
+	credentials, err := pki.Load(moved)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"a", "b"}, credentials.Identity().Datasets)
+	assert.Nil(t, credentials.Authority())
+}

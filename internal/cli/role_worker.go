@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/internal/units"
+	"github.com/fathom-archive/chunksched/internal/worker"
+)
+
+func newWorkerCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "worker --join TOKEN --data-dir DIR --capacity SIZE --download-budget RATE",
+		Short: "Run a worker, which stores chunks and serves them to gateways",
+		Example: `  chunksched worker --join "$TOKEN" --data-dir /var/lib/chunksched --capacity 200GB \
+    --download-budget 50GB/h --advertise-address alice.example.org:7401`,
+	}
+	config := worker.Config{SoftwareVersion: getVersion()}
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for chunks and credentials")
+	addJoinFlags(flags, &config.JoinToken, &config.Schedulers)
+	addListenFlags(flags, &config.Listen, &config.MetricsListen, ":7401")
+	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`HOST[:PORT]` at which other nodes reach this one (default: --listen, if it names a host)")
+	addParsedFlag(flags, &config.Capacity, parsePositiveSize, "capacity", "", capacityUsage)
+	addParsedFlag(flags, &config.DownloadBudget, parsePositiveRate, "download-budget", "", downloadBudgetUsage)
+	addParsedFlag(flags, &config.UploadLimit, units.ParseByteRate, "upload-limit", "", uploadLimitUsage)
+	addParsedFlag(flags, &config.QueryCapacity, units.ParseEventRate, "query-capacity", "", "`RATE` limit on chunk reads, such as 400/s (default: none)")
+	flags.StringVar(&config.EngineURL, "engine-url", "", "`URL` of a local query engine, for the gateways' query endpoint")
+	flags.StringVar(&config.AdoptDirectory, "adopt", "", "`DIR` with chunk files to take over by hash, without downloading or altering them")
+	markRequired(command, "data-dir", "capacity", "download-budget")
+	command.AddCommand(newWorkerStatusCommand(), newWorkerLeaveCommand(), newWorkerSetCommand())
+	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
+		config.Logger = logger
+		return worker.Run(ctx, config)
+	})
+}

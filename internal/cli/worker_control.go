@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/internal/units"
+	"github.com/fathom-archive/chunksched/internal/worker"
+)
+
+const leavePollInterval = 500 * time.Millisecond
+
+// bindWorkerControl makes command call run on the worker of --data-dir, and print
+// the status that it returns.
+func bindWorkerControl(command *cobra.Command, run func(*cobra.Command, *worker.ControlClient) (*worker.Status, error)) *cobra.Command {
+	dataDirectory := command.Flags().String("data-dir", "", "data `DIR` of the running worker")
+	asJSON := addJSONFlag(command)
+	markRequired(command, "data-dir")
+	command.Args = requireArguments()
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		status, err := run(command, worker.NewControlClient(*dataDirectory))
+		if err != nil {
+			return err
+		}
+		return printResult(command.OutOrStdout(), *asJSON, status, func(output table) { writeWorkerStatus(output, status) })
+	}
+	return command
+}
+
+func newWorkerStatusCommand() *cobra.Command {
+	return bindWorkerControl(&cobra.Command{
+		Use:     "status --data-dir DIR",
+		Short:   "Show what the worker on this machine holds, and why",
+		Example: "  chunksched worker status --data-dir /var/lib/chunksched",
+	}, func(command *cobra.Command, control *worker.ControlClient) (*worker.Status, error) {
+		return control.GetStatus(command.Context(), true)
+	})
+}
+
+func newWorkerLeaveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "leave --data-dir DIR",
+		Short: "Drain the worker on this machine, and return when it is safe to switch off",
+		Long: `Drain the worker on this machine, and return when it is safe to switch off. That takes
+the time to copy its replicas, plus grace_window and max_query_duration. The drain
+continues if the command is interrupted.`,
+		Example: "  chunksched worker leave --data-dir /var/lib/chunksched",
+	}
+	wait := command.Flags().Bool("wait", true, "return only when it is safe to switch off")
+	cancel := command.Flags().Bool("cancel", false, "withdraw the request to leave")
+	return bindWorkerControl(command, func(command *cobra.Command, control *worker.ControlClient) (*worker.Status, error) {
+		progress := newProgressLine(command.ErrOrStderr())
+		defer progress.erase()
+		status, err := control.SetLeaving(command.Context(), !*cancel)
+		for err == nil && *wait && !*cancel && !status.SafeToSwitchOff {
+			if !status.Leaving {
+				return nil, errors.New("the request to leave was withdrawn")
+			}
+			progress.update("%s", describeWorkerCondition(status))
+			select {
+			case <-command.Context().Done():
+				return nil, errors.New("interrupted: the drain continues, and it is not yet safe to switch off")
+			case <-time.After(leavePollInterval):
+			}
+			status, err = control.GetStatus(command.Context(), false)
+		}
+		return status, err
+	})
+}
+
+func newWorkerSetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "set --data-dir DIR",
+		Short:   "Change the limits of the worker on this machine, without a restart",
+		Example: "  chunksched worker set --data-dir /var/lib/chunksched --capacity 500GB --upload-limit 10MB/s",
+	}
+	var changes worker.LimitChanges
+	addParsedFlag(command.Flags(), &changes.Capacity, parseOptional(parsePositiveSize), "capacity", "", capacityUsage)
+	addParsedFlag(command.Flags(), &changes.DownloadBudget, parseOptional(parsePositiveRate), "download-budget", "", downloadBudgetUsage)
+	addParsedFlag(command.Flags(), &changes.UploadLimit, parseOptional(units.ParseByteRate), "upload-limit", "", uploadLimitUsage)
+	command.MarkFlagsOneRequired("capacity", "download-budget", "upload-limit")
+	return bindWorkerControl(command, func(command *cobra.Command, control *worker.ControlClient) (*worker.Status, error) {
+		return control.SetLimits(command.Context(), changes)
+	})
+}
+
+func parseOptional[T any](parse func(string) (T, error)) func(string) (*T, error) {
+	return func(text string) (*T, error) {
+		value, err := parse(text)
+		return &value, err
+	}
+}
+
+func writeWorkerStatus(output table, status *worker.Status) {
+	uploadLimit := "none"
+	if status.UploadLimit > 0 {
+		uploadLimit = units.FormatSize(int64(status.UploadLimit)) + "/s"
+	}
+	output.addRow("worker", fmt.Sprintf("%s of operator %s, at %s", status.Name, status.Operator, status.Address))
+	output.addRow("state", describeWorkerCondition(status))
+	output.addRow("disk", fmt.Sprintf("%s of %s used", units.FormatSize(status.UsedBytes), units.FormatSize(status.Capacity)))
+	output.addRow("replicas", fmt.Sprintf("%d; %d downloading, %d failed", status.EntryCount, status.DownloadCount, status.FailureCount))
+	output.addRow("download budget", units.FormatSize(int64(status.DownloadBudget*3600))+"/h")
+	output.addRow("upload limit", uploadLimit)
+	if len(status.Replicas) > 0 {
+		output.addLine("")
+		output.addRow("VERSION", "STATE", "SIZE", "EXPLANATION")
+	}
+	for _, replica := range status.Replicas {
+		explanation := replica.Explanation
+		if replica.Error != "" {
+			explanation += ": " + replica.Error
+		}
+		output.addRow(replica.Version, replica.State, units.FormatSize(replica.Size), explanation)
+	}
+}
+
+func describeWorkerCondition(status *worker.Status) string {
+	switch {
+	case status.SafeToSwitchOff:
+		return "drained: it is safe to switch off"
+	case status.Problem != "":
+		return "not ready: " + status.Problem
+	case status.Leaving || status.Draining:
+		return fmt.Sprintf("draining, with %s left: do not switch off yet", formatCount(status.EntryCount, "replica"))
+	}
+	return "serving"
+}
+
+// Usages of the limits, which worker and worker set share.
+const (
+	capacityUsage       = "`SIZE` of the chunks to store, such as 200GB"
+	downloadBudgetUsage = "`RATE` limit on downloads and on uploads to peers, such as 50GB/h"
+	uploadLimitUsage    = "`RATE` limit on all responses, such as 10MB/s; 0 for none"
+)
