@@ -58,7 +58,7 @@ func newRootCommand() *cobra.Command {
 		newVersionCommand(),
 	)
 	addSection(root, "Publish and read", newDatasetCommand(), newChunkCommand(), newChangeCommand(), newQueryCommand())
-	addSection(root, "Deploy", newInitCommand(), newTokenCommand(), newWorkerCommand(), newOriginCommand())
+	addSection(root, "Deploy", newInitCommand(), newTokenCommand(), newSchedulerCommand(), newWorkerCommand(), newGatewayCommand(), newOriginCommand())
 	addSection(root, "Operate",
 		newStatusCommand(), newNodeCommand(), newLeaderCommand(), newConfigCommand(),
 		newPauseCommand(), newResumeCommand(), newBackupCommand(), newRestoreCommand(),

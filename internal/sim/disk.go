@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+type fileState uint8
+
+const (
+	fileAbsent fileState = iota
+	filePartial
+	fileComplete
+	// fileDeleting takes no new reads, and has its size until those in flight end.
+	fileDeleting
+)
+
+// file stands for the bytes of one version on one disk.
+type file struct {
+	size int64
+	// object is the origin object that the bytes came from.
+	object    uint32
+	state     fileState
+	isCorrupt bool
+}
+
+func (f file) isIntact() bool { return f.state == fileComplete && !f.isCorrupt }
+
+// disk is a worker's data directory.
+type disk struct {
+	files     map[uint64]file
+	usedBytes int64
+	clusterID string
+	epoch     uint64
+	// undoLog holds the former content of each file that changed recently, oldest first.
+	undoLog []undoRecord
+}
+
+type undoRecord struct {
+	changedAt time.Duration
+	version   uint64
+	previous  file
+}
+
+// writeFile replaces a file, or removes it if content is the zero value.
+func (h *workerHost) writeFile(version uint64, content file) {
+	d, s := &h.disk, h.s
+	previous := d.files[version]
+	if s.maxDiskAge > 0 {
+		for len(d.undoLog) > 0 && d.undoLog[0].changedAt < s.now-s.maxDiskAge {
+			d.undoLog = d.undoLog[1:]
+		}
+		d.undoLog = append(d.undoLog, undoRecord{s.now, version, previous})
+	}
+	if content.state == fileAbsent {
+		delete(d.files, version)
+	} else {
+		d.files[version] = content
+	}
+	d.usedBytes += content.size - previous.size
+	if d.usedBytes > h.audit.peakDiskBytes {
+		s.checker.checkDiskUse(h)
+	}
+}
+
+// replaceDisk gives a stopped worker other files, by version.
+func (h *workerHost) replaceDisk(files map[uint64]file) {
+	for version, previous := range h.disk.files {
+		if previous.state == fileComplete && !files[version].isIntact() {
+			h.s.checker.recordLostCopy(h, version, true)
+		}
+	}
+	h.disk.files, h.disk.usedBytes, h.disk.undoLog = files, 0, nil
+	for _, content := range files {
+		h.disk.usedBytes += content.size
+	}
+	h.s.checker.reportLostCopies(h)
+}
+
+func (h *workerHost) emptyDisk() {
+	h.replaceDisk(map[uint64]file{})
+	h.disk.clusterID, h.disk.epoch = "", 0
+}
+
+// rollBackDisk restores the files that the disk had age ago, or when it was last replaced.
+func (h *workerHost) rollBackDisk(age time.Duration) {
+	files := maps.Clone(h.disk.files)
+	for _, record := range slices.Backward(h.disk.undoLog) {
+		if record.changedAt < h.s.now-age {
+			break
+		}
+		if files[record.version] = record.previous; record.previous.state == fileAbsent {
+			delete(files, record.version)
+		}
+	}
+	h.replaceDisk(files)
+}
