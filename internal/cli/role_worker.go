@@ -22,6 +22,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for chunks and credentials")
 	addJoinFlags(flags, &config.JoinToken, &config.Schedulers)
 	addListenFlags(flags, &config.Listen, &config.MetricsListen, ":7401")
+	addProfilingFlag(flags, &config.Profiling)
 	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`HOST[:PORT]` at which other nodes reach this one (default: --listen, if it names a host)")
 	addParsedFlag(flags, &config.Capacity, parsePositiveSize, "capacity", "", capacityUsage)
 	addParsedFlag(flags, &config.DownloadBudget, parsePositiveRate, "download-budget", "", downloadBudgetUsage)

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/internal/gateway"
+	"github.com/fathom-archive/chunksched/internal/units"
+	"github.com/fathom-archive/chunksched/router"
+)
+
+func newGatewayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "gateway --join TOKEN --data-dir DIR",
+		Short:   "Run a gateway, which answers queries over HTTP",
+		Long:    "Run a gateway, which answers queries over HTTP. It does not authenticate clients, so by default it listens on loopback only.",
+		Example: `  chunksched gateway --join "$TOKEN" --data-dir /var/lib/chunksched --listen :443 --tls-cert chain.pem --tls-key key.pem`,
+	}
+	var config gateway.Config
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for credentials (default: none, so every start needs a valid token)")
+	addJoinFlags(flags, &config.JoinToken, &config.Schedulers)
+	addListenFlags(flags, &config.ListenAddress, &config.MetricsAddress, "127.0.0.1:8080")
+	addProfilingFlag(flags, &config.Profiling)
+	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM `FILE` with the certificate chain for clients; selects HTTPS")
+	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `FILE` with the key of --tls-cert")
+	flags.StringVar(&config.PublicURL, "public-url", "", "`URL` prefix of chunk URLs, behind a proxy (default: that of each request)")
+	flags.IntVar(&config.MaxConcurrentQueries, "max-concurrent-queries", gateway.DefaultMaxConcurrentQueries, "answer 429 above `N` requests in progress")
+	addParsedFlag(flags, &config.MaxQueryBodySize, parsePositiveSize, "max-query-body", "",
+		"`SIZE` limit on the body of a POST query (default "+units.FormatSize(gateway.DefaultMaxQueryBodySize)+")")
+	flags.IntVar(&config.MaxIdleConnections, "max-idle-connections", router.DefaultMaxIdleConnections, "keep at most `N` idle connections to workers")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
+		config.Logger = logger
+		return gateway.Run(ctx, config)
+	})
+}

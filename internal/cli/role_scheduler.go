@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler"
+)
+
+func newSchedulerCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "scheduler --credentials DIR --data-dir DIR --peers NAME=ADDRESS,... --origin URL",
+		Short: "Run one of the three schedulers",
+		Long: `Run one of the three schedulers. All three need the same origins, in the same order.
+An s3:// origin takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
+		Example: `  chunksched scheduler --credentials cluster/scheduler-1 --data-dir /var/lib/chunksched \
+    --advertise-address s1.example.org:7400 --origin s3://archive/chunks \
+    --peers scheduler-2=s2.example.org:7400,scheduler-3=s3.example.org:7400`,
+	}
+	var config scheduler.Config
+	var assignments []string
+	flags := command.Flags()
+	flags.StringVar(&config.CredentialsDirectory, "credentials", "", "this scheduler's `DIR` from init")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for the log and the checkpoints")
+	addListenFlags(flags, &config.ListenAddress, &config.MetricsAddress, ":7400")
+	addProfilingFlag(flags, &config.Profiling)
+	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`HOST:PORT` at which the other schedulers reach this one (default: --listen)")
+	peers := flags.StringSlice("peers", nil, "the other schedulers, each as `NAME=HOST:PORT`; an entry for this one is ignored")
+	flags.StringArrayVar(&config.Origins, "origin", nil, "s3://, https:// or http:// `URL` below which chunks lie, or FORMER=CURRENT for one that moved; repeatable")
+	flags.StringVar(&config.S3.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible service (default: AWS_ENDPOINT_URL, or Amazon S3)")
+	flags.StringVar(&config.S3.Region, "s3-region", "", "`REGION` of the bucket (default: AWS_REGION, or us-east-1)")
+	addSettingsFlag(flags, &assignments, "setting `KEY=VALUE` of a new cluster; repeatable")
+	markRequired(command, "credentials", "data-dir", "peers", "origin")
+	return bindRole(command, func(ctx context.Context, logger *slog.Logger) (err error) {
+		if config.Peers, err = parseAssignments(*peers); err != nil {
+			return fmt.Errorf("--peers: %w", err)
+		}
+		if config.InitialSettings, err = parseSettings(assignments); err != nil {
+			return fmt.Errorf("--set: %w", err)
+		}
+		config.Logger = logger
+		return scheduler.Run(ctx, config)
+	})
+}
