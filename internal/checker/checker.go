@@ -29,9 +29,8 @@ type Checker struct {
 	queryLog
 	faultLog
 
-	ruleCounts map[Rule]int64
-	// afterStateLoss counts the violations that P9 covers.
-	afterStateLoss int64
+	ruleCounts     map[Rule]int64
+	violationTimes []Time
 }
 
 // New returns a checker for the history that starts with header.
@@ -133,7 +132,12 @@ func (c *Checker) countViolations() {
 		"P8": observations["acks"] > 0,
 		"P9": c.firstStateLoss != never,
 	}
-	counts := map[string]int64{"P9": c.afterStateLoss}
+	counts := map[string]int64{}
+	for _, at := range c.violationTimes {
+		if at >= c.firstStateLoss {
+			counts["P9"]++
+		}
+	}
 	for rule, count := range c.ruleCounts {
 		counts[rule.Promise] += count
 	}
@@ -148,8 +152,8 @@ func (c *Checker) countViolations() {
 // report counts one violation of rule.
 func (c *Checker) report(rule Rule, at Time, format string, arguments ...any) {
 	c.ruleCounts[rule]++
-	if rule.Promise != "" && at >= c.firstStateLoss {
-		c.afterStateLoss++
+	if rule.Promise != "" {
+		c.violationTimes = append(c.violationTimes, at)
 	}
 	if c.ruleCounts[rule] <= maxExamples {
 		c.result.Examples = append(c.result.Examples, Example{rule, at.Duration().Seconds(), fmt.Sprintf(format, arguments...)})

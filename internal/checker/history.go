@@ -28,7 +28,7 @@ type Header struct {
 }
 
 // Event is one observation, complete at Time. Exactly one other field is set.
-// Events are in order of Time except for queries and origin requests.
+// Events are in order of Time except for queries, origin requests and faults.
 type Event struct {
 	Time       Time           `json:"t"`
 	Worker     *Worker        `json:"worker,omitempty"`
@@ -102,7 +102,8 @@ const (
 type Outcome struct {
 	Key   string `json:"key"`
 	State string `json:"state"`
-	Error string `json:"error,omitempty"`
+	// Detail is the error or the waiting reason.
+	Detail string `json:"detail,omitempty"`
 }
 
 // Chunk is a chunk version in a snapshot.

@@ -53,6 +53,11 @@ type Example struct {
 	Message string  `json:"message"`
 }
 
+// String formats the example as one line.
+func (e Example) String() string {
+	return strings.TrimSpace(fmt.Sprintf("%s %s at %.3f s: %s", e.Promise, e.Name, e.Seconds, e.Message))
+}
+
 // QueryCounts classifies the queries of a history.
 type QueryCounts struct {
 	Total           int64 `json:"total"`
@@ -106,12 +111,7 @@ func (r *Result) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "queries: %d total, %d wrong, %d failed (%d avoidable, %d overload)\n",
 		r.Queries.Total, r.Queries.Wrong, r.Queries.Failed, r.Queries.FailedAvoidable, r.Queries.FailedOverload)
 	fmt.Fprintf(output, "max budget use: %.3f, max disk use: %.3f\n", r.MaxBudgetUse, r.MaxDiskUse)
-	r.WriteExamples(output)
-}
-
-// WriteExamples prints one line for each example.
-func (r *Result) WriteExamples(output io.Writer) {
 	for _, example := range r.Examples {
-		fmt.Fprintf(output, "%9.3fs %s: %s\n", example.Seconds, strings.TrimSpace(example.Promise+" "+example.Name), example.Message)
+		fmt.Fprintln(output, example)
 	}
 }

@@ -53,8 +53,11 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(addUsageHint)
 
 	addSection(root, "Try and test",
+		newDemoCommand(),
 		newDevCommand(),
 		newSimCommand(),
+		newBenchCommand(),
+		newCheckCommand(),
 		newVersionCommand(),
 	)
 	addSection(root, "Publish and read", newDatasetCommand(), newChunkCommand(), newChangeCommand(), newQueryCommand())

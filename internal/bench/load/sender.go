@@ -18,7 +18,7 @@ import (
 )
 
 // overloadCode is the problem code of a query whose replicas all refused it for load.
-const overloadCode = "overloaded"
+const overloadCode = "workers_overloaded"
 
 // sender runs one query at a time.
 type sender struct {

@@ -33,10 +33,10 @@ type Conditions struct {
 // Proxy forwards the connections to a loopback port to a target address.
 type Proxy struct {
 	listener net.Listener
+	target   string
 	group    sync.WaitGroup
 
 	mutex      sync.Mutex
-	target     string
 	conditions Conditions
 	delayStart time.Time
 	// changed is closed, and replaced, when conditions change.
@@ -45,7 +45,7 @@ type Proxy struct {
 	closed      bool
 }
 
-// Start listens on a free loopback port. The target can be set later.
+// Start listens on a free loopback port.
 func Start(target string) (*Proxy, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -58,13 +58,6 @@ func Start(target string) (*Proxy, error) {
 
 // Address returns the host:port that clients connect to.
 func (p *Proxy) Address() string { return p.listener.Addr().String() }
-
-// SetTarget sets the address for new connections.
-func (p *Proxy) SetTarget(target string) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.target = target
-}
 
 // SetConditions replaces the conditions, for open connections too.
 func (p *Proxy) SetConditions(conditions Conditions) {
@@ -94,7 +87,7 @@ func (p *Proxy) acceptConnections() {
 	for {
 		client, err := p.listener.Accept()
 		p.mutex.Lock()
-		isClosed, target := p.closed, p.target
+		isClosed := p.closed
 		if err == nil {
 			connection := newConnection(p, client)
 			p.connections[connection] = true
@@ -102,7 +95,7 @@ func (p *Proxy) acceptConnections() {
 				connection.cancel()
 			}
 			p.group.Go(func() {
-				connection.run(target)
+				connection.run(p.target)
 				p.mutex.Lock()
 				defer p.mutex.Unlock()
 				delete(p.connections, connection)

@@ -1,0 +1,53 @@
+package faults
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/bench/disk"
+	"github.com/fathom-archive/chunksched/internal/checker"
+	"github.com/fathom-archive/chunksched/internal/scenario"
+)
+
+// replaceDisk gives a crashed node an old copy of its directory, or an empty one.
+func (i *Injector) replaceDisk(event scenario.Event, target *member, copyPath string, crashedAt time.Duration) error {
+	defer i.recordFault(event, target.Name, checker.EffectDiskLoss, 0)()
+	replace := func() error { return disk.Replace(target.DataDirectory, copyPath) }
+	if target.workerIndex < 0 {
+		return replace()
+	}
+	if err := i.Scanner.Inject(target.Name, replace); err != nil {
+		return err
+	}
+	isLost := map[uint64]bool{}
+	for _, version := range i.Recorder.ListVersions(target.workerIndex) {
+		isLost[version] = !i.Scanner.HasCopy(target.Name, version)
+	}
+	i.Recorder.LoseCopies(target.workerIndex, func(version uint64) bool { return isLost[version] }, crashedAt)
+	return nil
+}
+
+// corruptReplicas flips a byte in listed replicas of live workers.
+func (i *Injector) corruptReplicas(event scenario.Event) error {
+	type replica struct {
+		worker  *member
+		version uint64
+	}
+	var replicas []replica
+	for index, worker := range i.workers {
+		for _, version := range i.Recorder.ListVersions(index) {
+			if i.isEligible(worker) && i.Scanner.HasCopy(worker.Name, version) {
+				replicas = append(replicas, replica{worker, version})
+			}
+		}
+	}
+	random := event.NewRandom()
+	for _, index := range scenario.SelectNodes(event, len(replicas), func(int) bool { return true }) {
+		worker, version := replicas[index].worker, replicas[index].version
+		i.recordFault(event, worker.Name, checker.EffectCorruption, version)
+		if err := disk.FlipByte(worker.DataDirectory, version, random); err != nil {
+			return err
+		}
+		i.Recorder.LoseCopies(worker.workerIndex, func(listed uint64) bool { return listed == version }, i.Log.GetElapsed())
+	}
+	return nil
+}

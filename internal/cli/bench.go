@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"compress/gzip"
+	"errors"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/bench"
+)
+
+// compressedSuffix marks a history file in gzip format.
+const compressedSuffix = ".gz"
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench SCENARIO",
+		Short: "Run a scenario on real processes and check the promises",
+		Long: `Starts a local cluster, loads generated data, and then sends the scenario's
+queries, changes and faults while it verifies every answer. It removes the
+cluster afterwards. The exit status is not zero if a promise was violated or an
+answer was wrong.
+
+With --origin-listen it uses the running cluster of --config instead, and injects
+no faults. That cluster's origin must be the one that bench serves.`,
+		Example: `  chunksched bench scenarios/small.yaml --json
+  chunksched bench scenarios/chaos.yaml --seed 3 --history chaos.jsonl.gz --logs chaos-logs`,
+		Args: requireArguments("SCENARIO"),
+	}
+	var options bench.Options
+	scenarioFlags, flags := addScenarioFlags(command), command.Flags()
+	historyPath := flags.String("history", "", "write the history, for check, to `FILE`; a name that ends in .gz is compressed")
+	flags.StringVar(&options.Directory, "temp-dir", "", "keep the nodes' data below `DIR` during the run (default: the system's temporary directory)")
+	flags.StringVar(&options.LogDirectory, "logs", "", "copy the nodes' logs to `DIR` at the end")
+	loadExternal := addExternalFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		spec, err := scenarioFlags.loadScenario(arguments[0])
+		if err != nil {
+			return err
+		}
+		if options.External, err = loadExternal(); err != nil {
+			return err
+		}
+		closeHistory := func() error { return nil }
+		if *historyPath != "" {
+			if options.History, closeHistory, err = createHistoryFile(*historyPath); err != nil {
+				return err
+			}
+		}
+		options.Progress = command.ErrOrStderr()
+		result, err := bench.Run(command.Context(), spec, options)
+		if err = errors.Join(err, closeHistory()); err != nil {
+			return err
+		}
+		return scenarioFlags.writeReport(result.Report)
+	}
+	return command
+}
+
+// addExternalFlags returns a function that gives nil unless the flags select a running cluster.
+func addExternalFlags(command *cobra.Command) func() (*bench.External, error) {
+	var external bench.External
+	flags := command.Flags()
+	configPath := flags.String(configFlag, "", "running cluster: the administrator's client `FILE`, with gateway URLs")
+	flags.StringVar(&external.OriginListen, "origin-listen", "", "running cluster: serve the generated data on `HOST:PORT`")
+	flags.StringVar(&external.OriginURL, "origin-url", "", "running cluster: the `URL` at which workers reach --origin-listen")
+	flags.StringArrayVar(&external.ObserverTokens, "observer-token", nil, "running cluster: a join `TOKEN` of the gateway role; repeatable")
+	flags.StringArrayVar(&external.SchedulerMetricsURLs, "scheduler-metrics", nil, "running cluster: a scheduler's metrics `URL`, for the cycle time; repeatable")
+	flags.StringVar(&external.FaultsPath, "faults", "", "running cluster: JSON Lines `FILE` of the faults that others inject, read at the end")
+	return func() (_ *bench.External, err error) {
+		// The variable is there for the client commands, and must not direct load at their cluster.
+		hasConfig := *configPath != "" && *configPath != os.Getenv(variablePrefix+"CONFIG")
+		hasOthers := external.OriginURL+external.FaultsPath != "" || len(external.ObserverTokens)+len(external.SchedulerMetricsURLs) > 0
+		switch {
+		case external.OriginListen == "" && !hasConfig && !hasOthers:
+			return nil, nil
+		case external.OriginListen == "" || *configPath == "":
+			return nil, errors.New("a running cluster needs both --config and --origin-listen")
+		}
+		external.Client, err = client.LoadConfig(*configPath)
+		return &external, err
+	}
+}
+
+func createHistoryFile(path string) (_ io.Writer, closeFile func() error, _ error) {
+	file, err := os.Create(path)
+	if err != nil || !strings.HasSuffix(path, compressedSuffix) {
+		return file, file.Close, err
+	}
+	compressor, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	return compressor, func() error { return errors.Join(compressor.Close(), file.Close()) }, err
+}
