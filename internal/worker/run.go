@@ -12,6 +12,7 @@ import (
 	"net"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -78,13 +79,14 @@ func resolveAdvertiseAddress(configured string, listener net.Addr) (string, erro
 	address := cmp.Or(configured, listener.String())
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
-		host = address
+		host = strings.Trim(address, "[]")
 		_, port, _ = net.SplitHostPort(listener.String())
 	}
-	if ip := net.ParseIP(host); host == "" || ip != nil && ip.IsUnspecified() {
+	ip := net.ParseIP(host)
+	if host == "" || ip != nil && ip.IsUnspecified() {
 		return "", fmt.Errorf("other nodes cannot dial %s: set --advertise-address to this machine's HOST:PORT", address)
 	}
-	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || ip == nil && strings.ContainsAny(host, ":/ ") {
 		return "", fmt.Errorf("invalid advertise address %q: expected HOST:PORT", address)
 	}
 	return net.JoinHostPort(host, port), nil

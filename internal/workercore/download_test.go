@@ -197,6 +197,15 @@ func TestOrderBeyondCapacityFails(t *testing.T) {
 	assert.Equal(t, pb.FailureKind_FAILURE_KIND_DISK, h.report.Failures[0].Kind)
 }
 
+func TestStalledPeerLeavesBudgetForUploads(t *testing.T) {
+	h := startIdleWorker(t)
+	h.getFetchFault = failOrigin(FaultTransient, faultHang)
+	h.assignVersion(1, 10*testRate, reasonChange)
+	h.advanceTime(2 * h.settings.Cycle)
+	require.True(t, h.fetches[1].FromPeer)
+	assert.EqualValues(t, testRate/2, h.uploadBytes(testRate))
+}
+
 func TestUploadsAndDownloadsShareBudget(t *testing.T) {
 	h := startIdleWorker(t)
 	h.assignVersion(1, 100*testRate, reasonChange)

@@ -69,6 +69,11 @@ func (c *Core) startRanges(now time.Duration) {
 		}
 		unrequested := d.order.Chunk.Size - d.received - d.fetch.length
 		if !d.fetch.active {
+			if d.fromPeer {
+				// Two workers that each had their whole budget outstanding at the other
+				// could not answer each other.
+				window = min(window, (c.getCycleBudget()+1)/2-c.budget.downloads.outstanding)
+			}
 			needed := min(unrequested, minLength)
 			if free < needed {
 				c.scheduleAt = min(c.scheduleAt, c.findDownloadBudget(needed-free, now))
