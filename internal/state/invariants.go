@@ -1,0 +1,99 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// CheckInvariants recomputes everything that Apply maintains incrementally, and
+// returns the first inconsistency. It scans the whole state.
+func (s *State) CheckInvariants() error {
+	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkCatalog())
+}
+
+func (s *State) checkWorkers() error {
+	var totals Usage
+	for worker := range s.Workers() {
+		var usage Usage
+		var checksum uint64
+		for index, version := range worker.Versions {
+			replica := version.FindReplica(worker)
+			if replica == nil || int(replica.index) != index || s.Version(version.ID) != version {
+				return fmt.Errorf("worker %s has a wrong index entry for version %d", worker.Name, version.ID)
+			}
+			usage.add(replica.State, version.Size, +1)
+			totals.add(replica.State, version.Size, +1)
+			checksum += version.hashEntry(replica.State)
+		}
+		if usage != worker.Usage || checksum != worker.checksum || s.workersByName[worker.Name] != worker {
+			return fmt.Errorf("worker %s has usage %v and checksum %x, expected %v and %x", worker.Name, worker.Usage, worker.checksum, usage, checksum)
+		}
+	}
+	if totals != s.totals {
+		return fmt.Errorf("the totals are %v, expected %v", s.totals, totals)
+	}
+	return nil
+}
+
+func (s *State) checkVersions() error {
+	for version := range s.Versions() {
+		_, isRetained := s.replaced.Get(version.ID)
+		switch {
+		case (version.Phase == Pending) != (version.Change != nil), version.Change != nil && !version.Change.IsPending():
+			return fmt.Errorf("%s version %d has a wrong change", version.Phase, version.ID)
+		case version.Phase == Expired && len(version.Replicas) == 0, (version.Phase == Replaced) != isRetained:
+			return fmt.Errorf("%s version %d is in a wrong index", version.Phase, version.ID)
+		}
+		for _, replica := range version.Replicas {
+			isActive := replica.State == Assigned || replica.State == Confirmed || replica.State == Listed
+			isStarted := version.Phase == Visible || (version.Phase == Pending && version.Change.Started)
+			if (isActive && !isStarted) || (replica.State == Listed && version.Phase != Visible) || s.Worker(replica.Worker.ID) != replica.Worker {
+				return fmt.Errorf("%s version %d has a %s replica on worker %s", version.Phase, version.ID, replica.State, replica.Worker.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// checkCatalog replays the pending changes, in order, on the visible versions. No
+// step may overlap, and the result must be the head.
+func (s *State) checkCatalog() error {
+	replayed := map[*Dataset]*Dataset{}
+	for dataset := range s.Datasets() {
+		replayed[dataset] = &Dataset{}
+	}
+	insert := func(version *Version) error {
+		for other := range replayed[version.Dataset].iterateHead(version.Start, version.End) {
+			return fmt.Errorf("versions %d and %d overlap", version.ID, other.ID)
+		}
+		replayed[version.Dataset].head.Set(version.Start, version)
+		return nil
+	}
+	for version := range s.Versions() {
+		if version.Phase == Visible {
+			if err := insert(version); err != nil {
+				return err
+			}
+			replayed[version.Dataset].accountVisible(version, +1)
+		}
+	}
+	for change := range s.PendingChanges() {
+		for _, version := range change.Removes {
+			if removed, _ := replayed[change.Dataset].head.Delete(version.Start); removed != version {
+				return fmt.Errorf("change %d removes version %d, which is not there", change.ID, version.ID)
+			}
+		}
+		for _, version := range change.Adds {
+			if err := insert(version); err != nil {
+				return err
+			}
+		}
+	}
+	for dataset, expected := range replayed {
+		if !slices.Equal(dataset.head.Values(), expected.head.Values()) || dataset.VisibleChunks != expected.VisibleChunks || dataset.VisibleBytes != expected.VisibleBytes {
+			return fmt.Errorf("dataset %s differs from its visible versions with the pending changes applied", dataset.Name)
+		}
+	}
+	return nil
+}
