@@ -18,6 +18,8 @@ import (
 
 type identityClient = chunkschedv1connect.IdentityServiceClient
 
+var errNotScheduler = errors.New("expected a scheduler")
+
 // refusedError is a failure that a retry cannot resolve.
 type refusedError struct{ error }
 
@@ -36,7 +38,7 @@ func callSchedulers(ctx context.Context, config *tls.Config, addresses []string,
 		DisableKeepAlives:   true,
 	}}
 	var failures []error
-	otherClusterCount := 0
+	wrongServerCount := 0
 	for _, index := range rand.Perm(len(addresses)) {
 		callCtx, cancel := context.WithTimeout(ctx, timeout)
 		err := call(callCtx, chunkschedv1connect.NewIdentityServiceClient(httpserver.NewConnectClient(httpClient, addresses[index])))
@@ -49,12 +51,12 @@ func callSchedulers(ctx context.Context, config *tls.Config, addresses []string,
 		case connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeInvalidArgument:
 			return refusedError{err}
 		}
-		if errors.Is(err, ErrOtherCluster) {
-			otherClusterCount++
+		if errors.Is(err, ErrOtherCluster) || errors.Is(err, errNotScheduler) {
+			wrongServerCount++
 		}
 		failures = append(failures, err)
 	}
-	if otherClusterCount == len(addresses) {
+	if wrongServerCount == len(addresses) {
 		return refusedError{failures[0]}
 	}
 	return errors.Join(failures...)

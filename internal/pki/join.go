@@ -182,7 +182,7 @@ func newPinnedTLS(fingerprint [sha256.Size]byte) *tls.Config {
 				return err
 			}
 			if identity, err := readIdentity(leaf); err != nil || identity.Role != RoleScheduler {
-				return fmt.Errorf("the server is %s, expected a scheduler", identity)
+				return fmt.Errorf("the server is %s: %w", identity, errNotScheduler)
 			}
 			return nil
 		},

@@ -1,0 +1,305 @@
+package controlstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+const waitTimeout = 30 * time.Second
+
+var testWelcome = &pb.Welcome{
+	ProtocolVersion: assignment.ProtocolVersion,
+	Settings:        &pb.Settings{Values: map[string]string{"heartbeat_interval": "50ms"}},
+}
+
+// scriptedScheduler hands each stream to the test after it has read the Hello.
+type scriptedScheduler struct {
+	chunkschedv1connect.UnimplementedNodeServiceHandler
+	name    string
+	streams chan<- *acceptedStream
+	// knownVersion is the only version that has sources.
+	knownVersion uint64
+}
+
+type acceptedStream struct {
+	chunkschedv1connect.NodeServiceStreamWorkerServerStream
+	scheduler string
+	result    chan error
+}
+
+func (s *scriptedScheduler) StreamWorker(ctx context.Context, stream chunkschedv1connect.NodeServiceStreamWorkerServerStream) error {
+	if message, err := stream.Receive(); err != nil || message.GetHello() == nil {
+		return connect.NewError(connect.CodeInvalidArgument, "expected a Hello")
+	}
+	accepted := &acceptedStream{stream, s.name, make(chan error, 1)}
+	s.streams <- accepted
+	select {
+	case err := <-accepted.result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *scriptedScheduler) StreamGateway(ctx context.Context, stream chunkschedv1connect.NodeServiceStreamGatewayServerStream) error {
+	err := stream.Send(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: testWelcome}})
+	if err == nil {
+		<-ctx.Done()
+	}
+	return err
+}
+
+func (s *scriptedScheduler) GetChunkSources(_ context.Context, request *pb.GetChunkSourcesRequest) (*pb.GetChunkSourcesResponse, error) {
+	if request.Version != s.knownVersion {
+		return nil, connect.NewError(connect.CodeNotFound, "unknown version")
+	}
+	return &pb.GetChunkSourcesResponse{Url: s.name}, nil
+}
+
+// recorder is a Handler that passes its events to the test.
+type recorder[Update any] struct {
+	onConnected func()
+	updates     chan Update
+	errors      chan error
+}
+
+func newRecorder[Update any]() *recorder[Update] {
+	return &recorder[Update]{updates: make(chan Update, 4096), errors: make(chan error, 4096)}
+}
+
+func (r *recorder[Update]) Connected()             { r.onConnected() }
+func (r *recorder[Update]) Received(update Update) { r.updates <- update }
+func (r *recorder[Update]) Disconnected(err error) { r.errors <- err }
+
+func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-values:
+	case <-time.After(waitTimeout):
+		t.Fatalf("no %T within %s", value, waitTimeout)
+	}
+	return value
+}
+
+type fixture struct {
+	*recorder[*pb.WorkerUpdate]
+	t          *testing.T
+	cluster    *pkitest.Cluster
+	schedulers []*pki.Credentials
+	addresses  []string
+	streams    chan *acceptedStream
+	stream     *WorkerStream
+}
+
+func newFixture(t *testing.T, schedulerCount int) *fixture {
+	t.Parallel()
+	f := &fixture{recorder: newRecorder[*pb.WorkerUpdate](), t: t, cluster: pkitest.New(t), streams: make(chan *acceptedStream, 4096)}
+	for index := range schedulerCount {
+		scheduler := &scriptedScheduler{name: fmt.Sprint("s", index), streams: f.streams, knownVersion: uint64(index)}
+		server, mux := connect.NewServer(), http.NewServeMux()
+		chunkschedv1connect.RegisterNodeServiceHandler(server, scheduler)
+		connecthttp.Mount(mux, server, httpserver.ConnectOptions()...)
+		credentials := f.cluster.Issue(pki.RoleScheduler, scheduler.name)
+		f.schedulers = append(f.schedulers, credentials)
+		f.addresses = append(f.addresses, pkitest.Serve(t, credentials.PublicServerTLS(), credentials.Require(mux)))
+	}
+	return f
+}
+
+func (f *fixture) newClient() *Client {
+	credentials := f.cluster.Issue(pki.RoleWorker, "w1")
+	require.NoError(f.t, credentials.SetSchedulers(f.addresses))
+	client, err := NewClient(credentials, slog.New(slog.DiscardHandler))
+	require.NoError(f.t, err)
+	return client
+}
+
+func runUntilCleanup(t *testing.T, run func(context.Context)) {
+	var running sync.WaitGroup
+	running.Go(func() { run(t.Context()) })
+	t.Cleanup(running.Wait)
+}
+
+func newReport(sequence uint64) *pb.WorkerMessage {
+	return &pb.WorkerMessage{Message: &pb.WorkerMessage_Report{Report: &pb.WorkerReport{Sequence: sequence, Complete: make([]uint64, 2000)}}}
+}
+
+func (f *fixture) startWorker() {
+	f.stream = NewWorkerStream(f.newClient(), f)
+	f.onConnected = func() {
+		f.stream.Send(newReport(0)) // A report before the Hello must be discarded.
+		f.stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Hello{Hello: &pb.Hello{}}})
+	}
+	runUntilCleanup(f.t, f.stream.Run)
+}
+
+func (f *fixture) establishStream() *acceptedStream {
+	f.t.Helper()
+	accepted := receiveValue(f.t, f.streams)
+	require.NoError(f.t, accepted.Send(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: testWelcome}}))
+	require.NotNil(f.t, receiveValue(f.t, f.updates).GetWelcome())
+	return accepted
+}
+
+func sendHeartbeat(t *testing.T, stream *acceptedStream, number uint64) {
+	require.NoError(t, stream.Send(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{Number: number}}}))
+}
+
+func TestUpdatesArriveInOrderAfterLongSilence(t *testing.T) {
+	f := newFixture(t, 2)
+	f.startWorker()
+	f.establishStream()
+	// The second connection has the shortest handshake timeout, which the silence exceeds.
+	f.stream.Reconnect()
+	assert.ErrorIs(t, receiveValue(t, f.errors), errReconnectRequested)
+	accepted := f.establishStream()
+	time.Sleep(minTimeout + 200*time.Millisecond)
+	for number := range uint64(1000) {
+		sendHeartbeat(t, accepted, number)
+	}
+	for number := range uint64(1000) {
+		require.Equal(t, number, receiveValue(t, f.updates).GetHeartbeat().GetNumber())
+	}
+	assert.Empty(t, f.errors)
+	assert.NoError(t, f.stream.Err())
+}
+
+func TestFailoverVisitsEveryScheduler(t *testing.T) {
+	f := newFixture(t, 3)
+	f.startWorker()
+	first := f.establishStream()
+	f.stream.Reconnect()
+	second := f.establishStream()
+	second.result <- connect.NewError(connect.CodeUnavailable, "shutting down")
+	third := f.establishStream()
+	assert.ElementsMatch(t, []string{"s0", "s1", "s2"}, []string{first.scheduler, second.scheduler, third.scheduler})
+	assert.ErrorIs(t, receiveValue(t, f.errors), errReconnectRequested)
+	assert.ErrorContains(t, receiveValue(t, f.errors), "shutting down")
+}
+
+func TestUnresponsiveSchedulersAreSkipped(t *testing.T) {
+	f := newFixture(t, 1)
+	// A listener that never accepts behaves like a paused process.
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { paused.Close() })
+	f.addresses = append(f.addresses, paused.Addr().String())
+	f.startWorker()
+	f.establishStream()
+	f.stream.Reconnect()
+	assert.ErrorIs(t, receiveValue(t, f.errors), errReconnectRequested)
+
+	receiveValue(t, f.streams) // This stream gets no Welcome.
+	f.stream.Reconnect()
+	assert.ErrorIs(t, receiveValue(t, f.errors), errHandshakeTimeout, "Reconnect must not end a handshake")
+	f.establishStream()
+}
+
+func TestSendNeverBlocksAndKeepsNewestReport(t *testing.T) {
+	f := newFixture(t, 1)
+	f.startWorker()
+	accepted := f.establishStream()
+	// These exceed the flow-control window, and the scheduler is not reading.
+	const reportCount = 3000
+	for sequence := range uint64(reportCount) {
+		f.stream.Send(newReport(sequence + 1))
+	}
+	receivedCount := 0
+	for previous := uint64(0); previous < reportCount; receivedCount++ {
+		message, err := accepted.Receive()
+		require.NoError(t, err)
+		require.Greater(t, message.GetReport().GetSequence(), previous)
+		previous = message.GetReport().GetSequence()
+	}
+	assert.Less(t, receivedCount, reportCount)
+}
+
+func TestRefusalsAreSurfaced(t *testing.T) {
+	for message, provoke := range map[string]func(f *fixture){
+		`worker "w1" is revoked`: func(f *fixture) {
+			f.startWorker()
+			f.establishStream()
+			f.schedulers[0].SetRevokedNames([]string{"w1"})
+		},
+		"belongs to another cluster": func(f *fixture) {
+			f.cluster = pkitest.New(f.t)
+			f.startWorker()
+		},
+		"wrong cluster ID": func(f *fixture) {
+			f.startWorker()
+			receiveValue(f.t, f.streams).result <- connect.NewError(connect.CodeFailedPrecondition, "wrong cluster ID")
+		},
+		"protocol version 0": func(f *fixture) {
+			f.startWorker()
+			require.NoError(f.t, receiveValue(f.t, f.streams).Send(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: &pb.Welcome{}}}))
+		},
+	} {
+		t.Run(message, func(t *testing.T) {
+			f := newFixture(t, 1)
+			provoke(f)
+			require.Eventually(t, func() bool { return errors.Is(f.stream.Err(), ErrRefused) }, waitTimeout, 5*time.Millisecond)
+			assert.ErrorContains(t, f.stream.Err(), message)
+			assert.Empty(t, f.updates)
+		})
+	}
+}
+
+func TestGatewayStreamLearnsHeartbeatInterval(t *testing.T) {
+	f := newFixture(t, 1)
+	client, events := f.newClient(), newRecorder[*pb.GatewayUpdate]()
+	stream := NewGatewayStream(client, events)
+	events.onConnected = func() { stream.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{}}}) }
+	runUntilCleanup(t, stream.Run)
+	assert.NotNil(t, receiveValue(t, events.updates).GetWelcome())
+	assert.Equal(t, 50*time.Millisecond, client.getHeartbeatInterval())
+}
+
+func TestGetChunkSourcesFailsOver(t *testing.T) {
+	f := newFixture(t, 3)
+	f.startWorker()
+	f.establishStream()
+	for _, client := range []*Client{f.stream.client, f.newClient()} {
+		for version := range uint64(3) {
+			response, err := client.GetChunkSources(t.Context(), version)
+			require.NoError(t, err)
+			assert.Equal(t, fmt.Sprint("s", version), response.Url)
+		}
+		_, err := client.GetChunkSources(t.Context(), 9)
+		assert.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
+	}
+	assert.Empty(t, f.errors, "unary calls must leave the shared connection open")
+	f.schedulers[1].SetRevokedNames([]string{"w1"})
+	_, err := f.newClient().GetChunkSources(t.Context(), 9)
+	assert.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
+}
+
+func TestBackoffAndTimeoutAreBounded(t *testing.T) {
+	assert.Zero(t, getBackoff(0, time.Second))
+	assert.LessOrEqual(t, getBackoff(1, time.Second), time.Second/16)
+	for retryCount := 5; retryCount < 200; retryCount++ {
+		assert.InDelta(t, 750*time.Millisecond, getBackoff(retryCount, time.Second), float64(250*time.Millisecond))
+	}
+	client := newFixture(t, 3).newClient()
+	for timeoutCount, expected := range map[int]time.Duration{0: 4 * time.Second, 2: 4 * time.Second, 3: 8 * time.Second, 1000: maxTimeout} {
+		assert.Equal(t, expected, client.getTimeout(timeoutCount))
+	}
+}
