@@ -1,0 +1,105 @@
+package schedulercore_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestSilentWorkerBecomesSuspectThenDeadThenIsRemoved(t *testing.T) {
+	h := newHarness(t, 4)
+	require.True(t, h.getRecord(0).IsConnected())
+	h.workers[0].isSilent = true
+	for _, stage := range []struct {
+		after    time.Duration
+		expected pb.Liveness
+	}{{5 * time.Second, state.Alive}, {3 * time.Second, state.Suspect}, {110 * time.Second, state.Suspect}, {4 * time.Second, state.Dead}} {
+		h.runFor(stage.after)
+		assert.Equal(t, stage.expected, h.getRecord(0).Liveness, "at %s", h.now)
+	}
+	h.runFor(time.Hour)
+	assert.Nil(t, h.getRecord(0))
+	assert.True(t, h.workers[0].isUnregistered)
+}
+
+func TestMassFailureGuardHoldsForTenRepairDelaysOrUntilConfirmed(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		h := newHarness(t, 5)
+		h.workers[0].isSilent, h.workers[1].isSilent = true, true
+		h.runFor(19 * time.Minute)
+		assert.True(t, h.getStatus().GetMassFailure())
+		assert.Zero(t, h.getStatus().GetDeadWorkers())
+		if isConfirmed {
+			h.apply(&pb.Command{Command: &pb.Command_MarkDead{MarkDead: &pb.MarkDead{}}})
+			h.runFor(2 * time.Second)
+		} else {
+			h.runFor(2 * time.Minute)
+		}
+		assert.False(t, h.getStatus().GetMassFailure())
+		assert.EqualValues(t, 2, h.getStatus().GetDeadWorkers())
+	}
+}
+
+func TestPausedLeaderBlamesNoWorker(t *testing.T) {
+	h := newHarness(t, 3)
+	h.now += 10 * time.Minute
+	h.runFor(100 * time.Millisecond)
+	assert.EqualValues(t, 3, h.getStatus().GetAliveWorkers())
+}
+
+func TestWatermarkIgnoresLaggardsButNeedsAMajority(t *testing.T) {
+	h := newHarness(t, 7)
+	for _, worker := range h.workers[:3] {
+		worker.isFrozen = true
+	}
+	first := h.commitNumber()
+	h.runFor(4 * time.Second)
+	assert.Less(t, h.getStatus().GetWatermark(), first, "four of seven is below two thirds until the others count as lagging")
+	h.runFor(8 * time.Second)
+	assert.Equal(t, first, h.getStatus().GetWatermark())
+	assert.EqualValues(t, 3, h.getStatus().GetLaggingWorkers())
+
+	h.workers[3].isFrozen = true
+	h.commitNumber()
+	h.runFor(time.Minute)
+	assert.Equal(t, first, h.getStatus().GetWatermark())
+}
+
+func TestUnreachableWorkerIsToldSoAndNeverConnected(t *testing.T) {
+	h := newHarness(t, 4)
+	h.workers[0] = &scriptedWorker{name: "worker-0", session: 2, isUnreachable: true}
+	h.runFor(15 * time.Second)
+	assert.Contains(t, h.getRecord(0).ProbeError, "connection refused")
+	assert.Equal(t, state.Suspect, h.getRecord(0).Liveness)
+	h.workers[0].isUnreachable = false
+	h.runFor(8 * time.Second)
+	assert.True(t, h.getRecord(0).IsConnected())
+}
+
+func TestWorkerThatSeveralGatewaysCannotReachCountsAsSilent(t *testing.T) {
+	h := newHarness(t, 4)
+	complain := func(complainerCount int) {
+		for range 10 {
+			batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+			for i, name := range []string{"a", "b", "c"} {
+				batch.Gateways = append(batch.Gateways, &pb.GatewayReport{Name: name})
+				if i < complainerCount {
+					batch.Gateways[i].UnreachableWorkers = []uint32{h.getRecord(0).ID}
+				}
+			}
+			h.core.ReceiveBatch(batch, h.now)
+			h.runFor(time.Second)
+		}
+	}
+	complain(1)
+	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)
+	complain(2)
+	assert.Equal(t, state.Suspect, h.getRecord(0).Liveness)
+	complain(0)
+	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)
+}
