@@ -86,7 +86,7 @@ func (s apiService) admitChange(ctx context.Context, request *pb.ChangeRequest) 
 	}
 	for _, chunk := range request.GetAdd() {
 		if err := s.origins.CheckURL(chunk.GetUrl()); err != nil {
-			return state.Errorf(state.Invalid, "chunk [%d, %d): %v", chunk.GetStart(), chunk.GetEnd(), err)
+			return state.Errorf(state.Invalid, "chunk %d:%d: %v", chunk.GetStart(), chunk.GetEnd(), err)
 		}
 	}
 	return nil

@@ -2,7 +2,9 @@ package scheduler
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -45,6 +47,7 @@ type driver struct {
 func (s *server) runEvent(event func(now time.Duration)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer crashOnPanic()
 	now := time.Since(s.startTime)
 	event(now)
 	if s.hasProposedCycle {
@@ -53,6 +56,16 @@ func (s *server) runEvent(event func(now time.Duration)) {
 	if deadline := s.core.NextDeadline(); deadline < s.timerDeadline {
 		s.timerDeadline = deadline
 		s.timer.Reset(deadline - time.Since(s.startTime))
+	}
+}
+
+// crashOnPanic keeps net/http from recovering a panic of the core, which would
+// leave a half-updated core running. It never returns after a panic.
+func crashOnPanic() {
+	if value := recover(); value != nil {
+		message := fmt.Sprintf("%v\n%s", value, debug.Stack())
+		go func() { panic(message) }()
+		select {}
 	}
 }
 

@@ -119,7 +119,7 @@ func (d *driver) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerUp
 
 // SendToGateway implements schedulercore.Output.
 func (d *driver) SendToGateway(stream schedulercore.StreamID, update *pb.GatewayUpdate) {
-	if last := d.lastGatewayUpdate; last == nil || last.update != update && (update.GetDelta() == nil || update.GetDelta() != last.update.GetDelta()) {
+	if d.lastGatewayUpdate == nil || d.lastGatewayUpdate.update != update {
 		d.lastGatewayUpdate = &sharedUpdate{update: update}
 	}
 	d.streams[stream].addUpdate(queuedUpdate{gateway: d.lastGatewayUpdate})

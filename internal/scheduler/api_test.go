@@ -1,0 +1,268 @@
+package scheduler_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
+	"github.com/fathom-archive/chunksched/internal/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+func TestSubmitThroughFollower(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	leader, follower := c.findLeader()
+	c.createDatasets(follower, "blocks")
+	change := c.buildChange("blocks", 0, 2)
+	change.IdempotencyKey = "job"
+
+	dryRun, err := follower.admin.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: change, DryRun: true})
+	require.NoError(t, err)
+	assert.Zero(t, dryRun.Change.Id)
+	assert.EqualValues(t, 2, dryRun.Change.AddedCount)
+	first := c.submitChange(follower, change)
+	assert.Equal(t, first.Id, c.submitChange(leader, change).Id)
+
+	outside, overlapping := c.buildChange("blocks", 10, 1), c.buildChange("blocks", 1, 1)
+	outside.Add[0].Url = "https://origin.invalid/object"
+	overlapping.Add[0].End = 5
+	_, err = follower.admin.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: outside})
+	assertCode(t, connect.CodeInvalidArgument, err, "origin.invalid")
+	_, err = follower.admin.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: c.buildChange("missing", 0, 1)})
+	assertCode(t, connect.CodeNotFound, err, `"missing"`)
+
+	// The large change is staged over several log entries.
+	batch, err := follower.admin.SubmitChanges(ctx, &pb.SubmitChangesRequest{Changes: []*pb.ChangeRequest{
+		outside, c.buildChange("blocks", 100, 6000), overlapping, c.buildChange("blocks", 20, 1),
+	}})
+	require.NoError(t, err)
+	require.Len(t, batch.Results, 4)
+	assert.Contains(t, batch.Results[0].Error, "origin.invalid")
+	assert.EqualValues(t, 6000, batch.Results[1].Change.GetAddedCount())
+	assert.Contains(t, batch.Results[2].Error, "chunk 1:5 overlaps")
+	assert.EqualValues(t, 1, batch.Results[3].Change.GetAddedCount())
+
+	waited, err := follower.admin.GetChange(ctx, &pb.GetChangeRequest{Id: first.Id, WaitMilliseconds: 100})
+	require.NoError(t, err)
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_PENDING, waited.Change.State)
+
+	node := api.NewNodeServiceClient(c.connect(c.pki.Issue(pki.RoleWorker, "worker"), leader))
+	found, err := node.FindVersions(ctx, &pb.FindVersionsRequest{Sha256: []string{change.Add[1].Sha256, strings.Repeat("f", 64)}})
+	require.NoError(t, err)
+	require.Len(t, found.Versions, 1)
+	assert.Equal(t, first.FirstVersion+1, found.Versions[0].Version)
+	_, err = node.FindVersions(ctx, &pb.FindVersionsRequest{Sha256: []string{"abc"}})
+	assertCode(t, connect.CodeInvalidArgument, err, `"abc"`)
+}
+
+func TestJSONAndSizeLimits(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	_, follower := c.findLeader()
+	client := pkitest.NewHTTPClient(t, c.pki.Issue(pki.RoleAdmin, "admin"), pki.RoleScheduler, follower.name)
+	status, body := c.sendHTTP(client, follower, api.SchedulerServiceCreateDatasetProcedure, `{"dataset": {"name": "blocks"}}`)
+	assert.Equal(t, http.StatusOK, status)
+	assert.JSONEq(t, `{"dataset": {"name": "blocks", "replicas": 3, "keyField": "key"}}`, body)
+	_, body = c.sendHTTP(client, follower, api.SchedulerServiceUpdateSettingsProcedure, `{"settings": {"values": {"cycle": "soon"}}}`)
+	assert.Contains(t, body, "soon")
+	_, body = c.sendHTTP(client, follower, api.SchedulerServiceUpdateSettingsProcedure, `{"settings": {"values": {"grace_window": "77s"}}}`)
+	assert.Contains(t, body, "1m17s")
+	_, body = c.sendHTTP(client, follower, "/"+api.SchedulerServiceName+"/Unknown", `{}`)
+	assert.Contains(t, body, "unimplemented")
+
+	padding := strings.Repeat("x", 5<<20)
+	_, err := follower.admin.DrainNode(t.Context(), &pb.DrainNodeRequest{Name: padding})
+	assertCode(t, connect.CodeResourceExhausted, err, "4194304")
+	_, err = follower.admin.SubmitChange(t.Context(), &pb.SubmitChangeRequest{Change: &pb.ChangeRequest{Dataset: "blocks", IdempotencyKey: padding}})
+	assertCode(t, connect.CodeInvalidArgument, err, "idempotency key")
+	_, err = follower.admin.SubmitChange(t.Context(), &pb.SubmitChangeRequest{Change: &pb.ChangeRequest{Dataset: "blocks", IdempotencyKey: strings.Repeat("x", 64<<20)}})
+	assertCode(t, connect.CodeResourceExhausted, err, "67108864")
+}
+
+func TestLeaderTransfer(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	_, follower := c.findLeader()
+	_, err := follower.admin.TransferLeader(ctx, &pb.TransferLeaderRequest{Name: "nobody"})
+	assertCode(t, connect.CodeFailedPrecondition, err, `"nobody"`)
+	response, err := follower.admin.TransferLeader(ctx, &pb.TransferLeaderRequest{Name: follower.name})
+	require.NoError(t, err)
+	assert.Equal(t, follower.name, response.Leader)
+	for _, m := range c.members {
+		status, err := m.admin.GetStatus(ctx, &pb.GetStatusRequest{})
+		require.NoError(t, err)
+		assert.Equal(t, follower.name, status.Leader)
+		require.Len(t, status.Schedulers, 3)
+		for _, info := range status.Schedulers {
+			assert.Equal(t, info.Name == follower.name, info.State == "leader")
+			assert.True(t, info.SafeToRestart)
+		}
+	}
+}
+
+// submitWithRetries does what a publisher must do after "unavailable".
+func (c *cluster) submitWithRetries(m *member, key int64) (change *pb.Change) {
+	request := &pb.SubmitChangeRequest{Change: c.buildChange("blocks", key, 1)}
+	request.Change.IdempotencyKey = request.Change.Add[0].Url
+	c.waitUntil("the change is committed", func() bool {
+		response, err := m.admin.SubmitChange(c.t.Context(), request)
+		if change = response.GetChange(); err != nil {
+			assertCode(c.t, connect.CodeUnavailable, err)
+		}
+		return err == nil
+	})
+	return change
+}
+
+func TestChangesSurviveFailoverAndEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, "4s"), t.Context()
+	c.startMembers(c.members...)
+	leader, follower := c.findLeader()
+	c.createDatasets(follower, "blocks")
+	// More than a log compaction's worth of entries, so that the empty member needs a checkpoint.
+	c.commitBarriers(leader, 8500)
+	first := c.submitWithRetries(follower, 0)
+
+	leader.stop()
+	assert.Equal(t, first.Id, c.submitWithRetries(follower, 0).Id)
+	second := c.submitWithRetries(follower, 1)
+	status, err := follower.admin.GetStatus(ctx, &pb.GetStatusRequest{})
+	require.NoError(t, err)
+	for _, info := range status.Schedulers {
+		assert.Equal(t, info.Name == leader.name, info.State == "unreachable")
+		assert.Equal(t, info.Name == leader.name, info.SafeToRestart)
+	}
+
+	leader.config.DataDirectory = t.TempDir()
+	c.startMembers(leader)
+	_, err = leader.admin.TransferLeader(ctx, &pb.TransferLeaderRequest{Name: leader.name})
+	require.NoError(t, err)
+	changes, err := leader.admin.ListChanges(ctx, &pb.ListChangesRequest{Dataset: "blocks"})
+	require.NoError(t, err)
+	require.Len(t, changes.Changes, 2)
+	assert.Equal(t, []uint64{second.Id, first.Id}, []uint64{changes.Changes[0].Id, changes.Changes[1].Id})
+}
+
+func (c *cluster) commitBarriers(leader *member, count int) {
+	const concurrency = 100
+	var group errgroup.Group
+	for range concurrency {
+		group.Go(func() (err error) {
+			for index := 0; index < count/concurrency && err == nil; index++ {
+				_, err = leader.admin.GetSettings(c.t.Context(), &pb.GetSettingsRequest{})
+			}
+			return err
+		})
+	}
+	require.NoError(c.t, group.Wait())
+}
+
+func TestPausedLeaderDoesNotBlockItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "2s")
+	c.startMembers(c.members...)
+	leader, follower := c.findLeader()
+	c.createDatasets(follower, "blocks")
+	stream := c.openGatewayStream(follower, "gateway", newHello())
+
+	leader.isPaused.Store(true)
+	require.NoError(t, sendGatewayReport(stream, &pb.GatewayReport{Sequence: 1, BarrierRequested: true}))
+	_, err := follower.admin.ListDatasets(c.newStreamContext(), &pb.ListDatasetsRequest{})
+	require.NoError(t, err, "a read is repeated on the next leader")
+	c.submitWithRetries(follower, 0)
+	require.NoError(t, sendGatewayReport(stream, &pb.GatewayReport{Sequence: 2, BarrierRequested: true}))
+	for acknowledged := uint64(0); acknowledged < 2; {
+		update, err := stream.Receive()
+		require.NoError(t, err)
+		acknowledged = update.GetHeartbeat().GetAcknowledgedSequence()
+	}
+}
+
+func TestLeaderWithoutQuorumAnswersNoRead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "2s")
+	c.startMembers(c.members...)
+	leader, _ := c.findLeader()
+	for _, m := range c.members {
+		m.isPaused.Store(m != leader)
+	}
+	_, err := leader.admin.ListDatasets(t.Context(), &pb.ListDatasetsRequest{})
+	assertCode(t, connect.CodeUnavailable, err)
+}
+
+func (c *cluster) restoreBackup(m *member, backup []byte) (uint64, error) {
+	stream, err := m.admin.Restore(c.t.Context())
+	require.NoError(c.t, err)
+	for part := range slices.Chunk(backup, 100_000) {
+		require.NoError(c.t, stream.Send(&pb.RestoreRequest{Data: part}))
+	}
+	response, err := stream.CloseAndReceive()
+	return response.GetSnapshot(), err
+}
+
+func TestBackupAndRestoreThroughFollower(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	_, follower := c.findLeader()
+	c.createDatasets(follower, "before")
+	change := c.buildChange("before", 0, 10_000)
+	for _, chunk := range change.Add {
+		chunk.Sha256 = fmt.Sprintf("%x", sha256.Sum256([]byte(chunk.Url)))
+	}
+	submitted := c.submitChange(follower, change)
+	stream, err := follower.admin.Backup(ctx, &pb.BackupRequest{})
+	require.NoError(t, err)
+	var backup bytes.Buffer
+	for {
+		message, err := stream.Receive()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		require.NoError(t, err)
+		backup.Write(message.Data)
+	}
+	require.Greater(t, backup.Len(), 256<<10, "the backup spans several messages")
+	c.createDatasets(follower, "after")
+	assertDatasetCount := func(expected int) {
+		response, err := follower.admin.ListDatasets(ctx, &pb.ListDatasetsRequest{})
+		require.NoError(t, err)
+		assert.Len(t, response.Datasets, expected)
+	}
+
+	_, err = c.restoreBackup(follower, backup.Bytes()[:backup.Len()-10])
+	assertCode(t, connect.CodeInvalidArgument, err, "damaged")
+	assertDatasetCount(2)
+	for expectedEpoch := uint64(1); expectedEpoch <= 2; expectedEpoch++ {
+		number, err := c.restoreBackup(follower, backup.Bytes())
+		require.NoError(t, err)
+		assert.Equal(t, expectedEpoch, state.GetEpoch(number))
+	}
+
+	// Replaying the log gives the same state.
+	c.stopMembers()
+	c.startMembers(c.members...)
+	assertDatasetCount(1)
+	status, err := follower.admin.GetStatus(ctx, &pb.GetStatusRequest{})
+	require.NoError(t, err)
+	assert.EqualValues(t, 2, state.GetEpoch(status.Snapshot))
+	assert.Equal(t, []string{"deletions"}, status.Paused)
+	restored, err := follower.admin.GetChange(ctx, &pb.GetChangeRequest{Id: submitted.Id})
+	require.NoError(t, err)
+	assert.EqualValues(t, 10_000, restored.Change.AddedCount)
+}
