@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -134,11 +135,13 @@ func describeReplica(replica workercore.ReplicaStatus) Replica {
 	return described
 }
 
-// getStreamError prefers the core's reason when the stream's error is merely that
-// the core has closed it.
+// getStreamError prefers a refusal by either side to a mere loss of contact.
 func (w *worker) getStreamError() error {
-	if err := w.stream.Err(); w.streamError == nil || errors.Is(err, controlstream.ErrRefused) {
+	switch err := w.stream.Err(); {
+	case errors.Is(err, controlstream.ErrRefused), w.streamError == nil:
 		return err
+	case errors.Is(w.streamError, workercore.ErrContactTimeout):
+		return cmp.Or(err, w.streamError)
 	}
 	return w.streamError
 }

@@ -264,12 +264,14 @@ func (w *worker) SendReport(report *pb.WorkerReport) {
 
 // Reconnect implements workercore.Output.
 func (w *worker) Reconnect(reason error) {
-	if w.streamError == nil || w.streamError.Error() != reason.Error() {
-		level := slog.LevelError
-		if errors.Is(reason, workercore.ErrNewSession) || errors.Is(reason, workercore.ErrContactTimeout) {
-			level = slog.LevelWarn
-		}
-		w.logger.Log(w.ctx, level, "leaving the scheduler", "reason", reason)
+	switch {
+	case errors.Is(reason, workercore.ErrNewSession):
+		reason = nil
+	case w.streamError != nil && w.streamError.Error() == reason.Error():
+	case errors.Is(reason, workercore.ErrContactTimeout):
+		w.logger.Warn("trying another scheduler", "reason", reason)
+	default:
+		w.logger.Error("this worker refuses the scheduler; retrying", "reason", reason)
 	}
 	w.reconnecting, w.streamError = true, reason
 	w.stream.Reconnect()

@@ -1,0 +1,61 @@
+# Download budget
+
+## Problem
+
+Bytes requested but not yet received, plus bytes received in the last cycle, must never exceed
+B = rate x cycle. A correction must still be visible within 1.25 x size / rate at 80 ms round trips.
+
+Under that rule a byte occupies the budget from its request until one cycle after its receipt. So
+the best ratio for a long download is 1 + (round trip + time on the link) / cycle. A token bucket
+does not implement the rule: a full bucket plus its refill passes 2B in one cycle.
+
+## Options
+
+All figures are from `TestThroughputIsCloseToBudget`: virtual time, 1 s cycle, 80 ms round trips.
+Each cell is time over size / rate, with the number of requests. A chunk is 36 B, except in the last
+column, which has ten chunks of 3.6 B.
+
+| Accounting | Smallest range | Unlimited link | Link 10 x rate | Link 2 x rate | Ten chunks |
+| --- | --- | --- | --- | --- | --- |
+| At the end of a range | B/16 | 1.055 (36) | 1.155 (36) | 1.555 (36) | 1.055 (44) |
+| As bytes arrive | B | 1.055 (36) | 1.155 (36) | 1.555 (36) | 1.175 (40) |
+| As bytes arrive | B/4 | 1.055 (36) | 1.352 (88) | 1.347 (126) | 1.085 (43) |
+| As bytes arrive | **B/8** | 1.055 (36) | 1.086 (170) | 1.188 (216) | 1.055 (44) |
+| As bytes arrive | B/16 | 1.055 (36) | 1.086 (170) | 1.212 (307) | 1.055 (44) |
+| As bytes arrive | B/32 | 1.055 (36) | 1.086 (170) | 1.213 (309) | 1.055 (44) |
+
+Accounting as bytes arrive changes nothing on a fast link, where a download still takes one request
+per cycle, which the simulator needs. On a slower link it splits the budget into staggered ranges
+without any estimate of the link's speed.
+
+## Wrong guesses
+
+- I started with B/16, assuming that smaller ranges are always faster. A chunk has one range in
+  flight, so each range costs a round trip of link time, and B/16 lost to B/8 on the slow link.
+- B/4 on the 10 x link is worse than not splitting at all (1.352 against 1.155). I did not trace
+  why; budget left over below the threshold is the likely cause.
+- The first version let a download from a peer request all of B. Two workers that download from
+  each other then have no budget to answer, until both time out. I found this by reading, and
+  requests to peers are now limited to B/2 outstanding (`TestStalledPeerLeavesBudgetForUploads`).
+
+## Choice
+
+A ledger of receipts with a resolution of cycle / 64, in which a bucket expires with its last byte.
+Ranges are as large as the free budget, and at least B/8 unless they end the chunk.
+
+- A failed or cancelled range is charged in full, because unread bytes may have crossed the network.
+  A refused connection or an error status is charged nothing, so a failing download does not slow
+  the ones behind it.
+- Downloads take free budget the moment it appears, so uploads to peers would starve. While both
+  have demand, each is entitled to half.
+- After a change of `cycle` the worker waits one cycle, as after a start: the ledger covers only the
+  old window.
+
+Not built: several ranges of one chunk in flight. It could bring the 2 x link from 1.19 toward 1.1,
+and would help a link no faster than the budget, at the price of tracking holes in partial files.
+
+## Verification
+
+`TestRandomHistories` checks the rule from the driver's own record of bytes, at every request and
+upload, across restarts, timeouts and cancellations. It fails when the wait after a start is removed,
+and when interrupted ranges are not charged.
