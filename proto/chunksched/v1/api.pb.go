@@ -461,10 +461,12 @@ func (x *CreateUploadResponse) GetUploadId() string {
 }
 
 type UploadPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PutUrl        string                 `protobuf:"bytes,1,opt,name=put_url,json=putUrl,proto3" json:"put_url,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	PutUrl string                 `protobuf:"bytes,1,opt,name=put_url,json=putUrl,proto3" json:"put_url,omitempty"`
+	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size   int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// Request headers that the PUT must carry; the URL's signature covers them.
+	Headers       map[string]string `protobuf:"bytes,4,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +520,13 @@ func (x *UploadPart) GetSize() int64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *UploadPart) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
 }
 
 type CompleteUploadRequest struct {
@@ -2941,12 +2950,16 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
-	"\tupload_id\x18\x03 \x01(\tR\buploadId\"Q\n" +
+	"\tupload_id\x18\x03 \x01(\tR\buploadId\"\xcf\x01\n" +
 	"\n" +
 	"UploadPart\x12\x17\n" +
 	"\aput_url\x18\x01 \x01(\tR\x06putUrl\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"|\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12@\n" +
+	"\aheaders\x18\x04 \x03(\v2&.chunksched.v1.UploadPart.HeadersEntryR\aheaders\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
 	"\x15CompleteUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x1b\n" +
@@ -3145,7 +3158,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),   // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),  // 1: chunksched.v1.CreateDatasetResponse
@@ -3199,101 +3212,103 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*BackupResponse)(nil),         // 49: chunksched.v1.BackupResponse
 	(*RestoreRequest)(nil),         // 50: chunksched.v1.RestoreRequest
 	(*RestoreResponse)(nil),        // 51: chunksched.v1.RestoreResponse
-	(*Dataset)(nil),                // 52: chunksched.v1.Dataset
-	(*ChangeRequest)(nil),          // 53: chunksched.v1.ChangeRequest
-	(*Change)(nil),                 // 54: chunksched.v1.Change
-	(*KeyRange)(nil),               // 55: chunksched.v1.KeyRange
-	(*ChunkSpec)(nil),              // 56: chunksched.v1.ChunkSpec
-	(Liveness)(0),                  // 57: chunksched.v1.Liveness
-	(ReplicaState)(0),              // 58: chunksched.v1.ReplicaState
-	(Reason)(0),                    // 59: chunksched.v1.Reason
-	(*WorkerSpec)(nil),             // 60: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),           // 61: chunksched.v1.WorkerStatus
-	(*Settings)(nil),               // 62: chunksched.v1.Settings
+	nil,                            // 52: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                // 53: chunksched.v1.Dataset
+	(*ChangeRequest)(nil),          // 54: chunksched.v1.ChangeRequest
+	(*Change)(nil),                 // 55: chunksched.v1.Change
+	(*KeyRange)(nil),               // 56: chunksched.v1.KeyRange
+	(*ChunkSpec)(nil),              // 57: chunksched.v1.ChunkSpec
+	(Liveness)(0),                  // 58: chunksched.v1.Liveness
+	(ReplicaState)(0),              // 59: chunksched.v1.ReplicaState
+	(Reason)(0),                    // 60: chunksched.v1.Reason
+	(*WorkerSpec)(nil),             // 61: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),           // 62: chunksched.v1.WorkerStatus
+	(*Settings)(nil),               // 63: chunksched.v1.Settings
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	52, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	52, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	52, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	52, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	53, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	53, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	53, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	53, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,  // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	52, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	53, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
 	9,  // 6: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	53, // 7: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	54, // 8: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	53, // 9: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	16, // 10: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	54, // 11: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	54, // 12: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	54, // 13: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	54, // 14: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	55, // 15: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	25, // 16: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	55, // 17: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	56, // 18: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	26, // 19: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	57, // 20: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	58, // 21: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	59, // 22: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	25, // 23: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	31, // 24: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	31, // 25: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	34, // 26: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	35, // 27: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	60, // 28: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	61, // 29: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	62, // 30: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	62, // 31: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	62, // 32: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 33: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 34: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 35: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 36: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	10, // 37: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	12, // 38: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	14, // 39: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	17, // 40: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	19, // 41: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	21, // 42: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	23, // 43: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	27, // 44: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	29, // 45: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	32, // 46: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	36, // 47: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	38, // 48: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	40, // 49: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	42, // 50: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	44, // 51: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	46, // 52: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	48, // 53: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	50, // 54: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 55: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 56: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 57: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 58: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	11, // 59: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	13, // 60: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	15, // 61: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	18, // 62: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	20, // 63: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	22, // 64: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	24, // 65: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	28, // 66: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	30, // 67: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	33, // 68: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	37, // 69: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	39, // 70: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	41, // 71: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	43, // 72: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	45, // 73: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	47, // 74: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	49, // 75: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	51, // 76: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	55, // [55:77] is the sub-list for method output_type
-	33, // [33:55] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	52, // 7: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	54, // 8: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	55, // 9: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	54, // 10: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	16, // 11: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	55, // 12: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	55, // 13: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	55, // 14: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	55, // 15: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	56, // 16: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	25, // 17: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	56, // 18: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	57, // 19: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	26, // 20: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	58, // 21: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	59, // 22: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	60, // 23: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	25, // 24: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	31, // 25: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	31, // 26: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	34, // 27: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	35, // 28: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	61, // 29: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	62, // 30: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	63, // 31: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	63, // 32: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	63, // 33: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	0,  // 34: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 35: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 36: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 37: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	10, // 38: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	12, // 39: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	14, // 40: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	17, // 41: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	19, // 42: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	21, // 43: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	23, // 44: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	27, // 45: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	29, // 46: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	32, // 47: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	36, // 48: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	38, // 49: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	40, // 50: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	42, // 51: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	44, // 52: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	46, // 53: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	48, // 54: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	50, // 55: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 56: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 57: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 58: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 59: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	11, // 60: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	13, // 61: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	15, // 62: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	18, // 63: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	20, // 64: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	22, // 65: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	24, // 66: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	28, // 67: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	30, // 68: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	33, // 69: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	37, // 70: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	39, // 71: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	41, // 72: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	43, // 73: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	45, // 74: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	47, // 75: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	49, // 76: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	51, // 77: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	56, // [56:78] is the sub-list for method output_type
+	34, // [34:56] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
@@ -3308,7 +3323,7 @@ func file_chunksched_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
