@@ -58,7 +58,8 @@ func (h *workerHost) injectFault(event scenario.Event, until time.Duration) {
 	case scenario.PauseWorkers:
 		h.process.pausedUntil, h.unreachableUntil = max(h.process.pausedUntil, until), max(h.unreachableUntil, until)
 	case scenario.LagWorkers:
-		h.link.addLag(event.Delay, until)
+		h.link.addLag(event.Delay, h.s.now, until)
+		h.process.noteFault()
 	case scenario.SlowWorkers:
 		h.speedFactor, h.slowUntil = min(h.getSpeed(), event.Factor), max(h.slowUntil, until)
 	case scenario.FillDisks:
@@ -72,6 +73,7 @@ func (h *workerHost) injectFault(event scenario.Event, until time.Duration) {
 		}[event.From] {
 			*end = max(*end, until)
 		}
+		h.process.noteFault()
 	}
 }
 
@@ -123,9 +125,11 @@ func (s *simulation) corruptReplicas(event scenario.Event) {
 
 func (s *simulation) injectGatewayFault(event scenario.Event, until time.Duration) {
 	for _, index := range scenario.SelectNodes(event, len(s.gateways), func(index int) bool { return s.gateways[index].process != nil }) {
-		switch host := s.gateways[index]; event.Action {
+		host := s.gateways[index]
+		host.process.noteFault()
+		switch event.Action {
 		case scenario.LagGateways:
-			host.link.addLag(event.Delay, until)
+			host.link.addLag(event.Delay, s.now, until)
 		case scenario.PartitionGateways:
 			host.link.partitionedUntil = max(host.link.partitionedUntil, until)
 		default:

@@ -14,7 +14,7 @@ const (
 	// replicas. The reads of all others are spread in proportion to stored replicas.
 	hotChunkCount = 512
 	// countedChunkCount is the number of ranks whose reads the gateway cores count.
-	countedChunkCount = 32
+	countedChunkCount = 24
 	// retryRounds is about how often a gateway tries each overloaded replica.
 	retryRounds = 10
 	// The iteration of loadModel.solveAcceptance ends at either limit.

@@ -15,7 +15,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const defaultMaxQueries = 1_000_000
+const defaultMaxQueries = 300_000
 
 // PlannerFactory creates a new leader's planner. Nil selects the product's.
 type PlannerFactory = func(current *state.State, now time.Duration) schedulercore.Planner
@@ -58,7 +58,7 @@ type Options struct {
 	NewPlanner PlannerFactory
 	Scale      Scale
 	// MaxQueries is about the number of short queries that are sampled, and twice
-	// the number of chunk reads of long ones. Zero selects one million.
+	// the number of chunk reads of long ones. Zero selects 300,000.
 	MaxQueries int
 	// MaxMessageDelay adds a uniform random delay to each message. Streams and the
 	// log stay in order.

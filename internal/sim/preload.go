@@ -39,6 +39,7 @@ type preloadBatch struct {
 }
 
 func (s *simulation) preloadCluster() error {
+	adviseHugePages(estimateHeapBytes(s.catalog.CountChunks()))
 	p := &preloader{s: s, random: s.scenario.NewRandom("preload"), state: state.New()}
 	initialize := &pb.Command{Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
 	for _, command := range append([]*pb.Command{initialize}, s.buildDatasetCommands()...) {
@@ -77,6 +78,9 @@ func (s *simulation) preloadCluster() error {
 	}
 	return nil
 }
+
+// estimateHeapBytes is about the peak heap of a run with chunkCount chunks.
+func estimateHeapBytes(chunkCount int) int { return 256<<20 + 2500*chunkCount }
 
 func (p *preloader) buildSlots() {
 	var totalCapacity float64

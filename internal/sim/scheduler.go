@@ -73,7 +73,7 @@ func (p *schedulerProcess) receiveFromNode(st *stream, message any) {
 		p.scheduler.ReceiveGatewayReport(st.id, message, p.readClock())
 	case *pb.Hello:
 		var err error
-		if client := st.client; client.operator != "" {
+		if client := st.client; !client.isGateway() {
 			err = p.scheduler.OpenWorkerStream(st.id, client.name, client.operator, message, p.readClock())
 		} else {
 			err = p.scheduler.OpenGatewayStream(st.id, client.name, message, p.readClock())
@@ -119,26 +119,26 @@ func (p *schedulerProcess) SendToWorker(id schedulercore.StreamID, update *pb.Wo
 }
 
 func (p *schedulerProcess) SendToGateway(id schedulercore.StreamID, update *pb.GatewayUpdate) {
+	p.sendToGateway(id, update)
+}
+
+func (p *schedulerProcess) sendToGateway(id schedulercore.StreamID, message any) {
 	switch st := p.streams[id]; {
 	case st == nil:
-	case st.isLagging() && update.GetDelta() != nil:
-		st.sendLagged(update)
+	case st.isLagging():
+		st.sendLagged(message)
 	default:
-		st.sendToNode(update)
+		st.sendToNode(message)
 	}
 }
 
 func (p *schedulerProcess) SendSnapshot(id schedulercore.StreamID, full *snapshot.Snapshot) {
-	switch st := p.streams[id]; {
-	case st == nil:
-	case !p.s.isLarge():
-		for page := range full.Pages() {
-			p.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}})
-		}
-	case st.isLagging():
-		st.sendLagged(full)
-	default:
-		st.sendToNode(full)
+	if p.s.isLarge() {
+		p.sendToGateway(id, full)
+		return
+	}
+	for page := range full.Pages() {
+		p.sendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}})
 	}
 }
 

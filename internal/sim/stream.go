@@ -18,19 +18,10 @@ type linkFaults struct {
 	lags         []lag
 }
 
-type lag struct{ delay, until time.Duration }
+type lag struct{ delay, from, until time.Duration }
 
-func (f *linkFaults) addLag(delay, until time.Duration) {
-	f.lags, f.laggingUntil = append(f.lags, lag{delay, until}), max(f.laggingUntil, until)
-}
-
-// getReleaseTime returns when a lagged message that is sent at now leaves.
-func (f *linkFaults) getReleaseTime(now time.Duration) time.Duration {
-	releaseAt := now
-	for _, lag := range f.lags {
-		releaseAt = max(releaseAt, min(now+lag.delay, lag.until))
-	}
-	return releaseAt
+func (f *linkFaults) addLag(delay, from, until time.Duration) {
+	f.lags, f.laggingUntil = append(f.lags, lag{delay, from, until}), max(f.laggingUntil, until)
 }
 
 // streamNode is the worker or gateway at the end of a stream.
@@ -55,12 +46,17 @@ type streamClient struct {
 // stream is an ordered, reliable connection. A partition delays its messages
 // until the partition ends, as TCP would.
 type stream struct {
+	s         *simulation
 	id        schedulercore.StreamID
 	client    *streamClient
 	scheduler *schedulerProcess
+	openedAt  time.Duration
 	// The latest arrival times keep each direction in order.
 	upstreamAt, downstreamAt time.Duration
 	isClosedByScheduler      bool
+	// hasFaults is false until the link has had a fault. It saves a broadcast from
+	// reading each node's memory.
+	hasFaults bool
 	// lagged holds the messages that a lag delays, oldest first.
 	lagged []laggedMessage
 }
@@ -85,15 +81,27 @@ func (c *streamClient) start(node streamNode, core timedCore) {
 	c.armTimer()
 }
 
+func (c *streamClient) isGateway() bool { return c.operator == "" }
+
+// noteFault must follow each change of c.faults.
+func (c *streamClient) noteFault() {
+	if c.stream != nil {
+		c.stream.hasFaults = true
+	}
+}
+
 func (c *streamClient) crash() {
 	c.closeStream()
 	c.hasCrashed = true
 }
 
-// reconnect tries the next scheduler after a jittered exponential backoff.
+// reconnect tries the next scheduler: at once, and then with a jittered exponential backoff.
 func (c *streamClient) reconnect() {
 	c.closeStream()
-	backoff := c.s.settings.HeartbeatInterval / 16 << min(c.failureCount, 4)
+	var backoff time.Duration
+	if c.failureCount > 0 {
+		backoff = c.s.settings.HeartbeatInterval >> max(5-c.failureCount, 0)
+	}
 	c.failureCount++
 	c.runAfter(backoff/2+c.s.drawDuration(backoff/2), c.connect)
 }
@@ -113,14 +121,20 @@ func (c *streamClient) connect() {
 			return
 		}
 		c.s.lastStreamID++
-		c.stream = &stream{id: schedulercore.StreamID(c.s.lastStreamID), client: c, scheduler: target}
-		c.failureCount, target.streams[c.stream.id] = 0, c.stream
+		c.stream = &stream{
+			s: c.s, id: schedulercore.StreamID(c.s.lastStreamID), client: c, scheduler: target, openedAt: c.s.now,
+			hasFaults: c.s.now < max(c.faults.laggingUntil, c.faults.partitionedUntil),
+		}
+		target.streams[c.stream.id] = c.stream
 		c.node.handleStreamOpened()
 	})
 }
 
 func (c *streamClient) closeStream() {
 	if c.stream != nil {
+		if c.s.now-c.stream.openedAt >= c.s.settings.HeartbeatInterval {
+			c.failureCount = 0
+		}
 		c.send(streamReset{})
 		c.stream = nil
 	}
@@ -128,49 +142,67 @@ func (c *streamClient) closeStream() {
 
 func (c *streamClient) send(message any) {
 	st := c.stream
-	if message = c.intercept(message); message != nil {
+	if message = st.intercept(message); message != nil {
 		st.upstreamAt = st.getArrivalTime(st.upstreamAt)
 		c.s.schedule(st.upstreamAt, &st.scheduler.process, (*upstream)(st), message)
 	}
 }
 
-func (c *streamClient) intercept(message any) any {
-	if c.s.options.InterceptMessage != nil {
+func (st *stream) intercept(message any) any {
+	if st.s.options.InterceptMessage != nil {
 		if original, isProtocolMessage := message.(proto.Message); isProtocolMessage {
-			return c.s.options.InterceptMessage(c.name, original)
+			return st.s.options.InterceptMessage(st.client.name, original)
 		}
 	}
 	return message
 }
 
 func (st *stream) getArrivalTime(previous time.Duration) time.Duration {
-	s := st.client.s
-	return max(previous, max(s.now, st.client.faults.partitionedUntil)+s.drawLatency())
+	sentAt := st.s.now
+	if st.hasFaults {
+		sentAt = max(sentAt, st.client.faults.partitionedUntil)
+	}
+	return max(previous, sentAt+st.s.drawLatency())
 }
 
 // sendToNode sends a message that no lag delays.
 func (st *stream) sendToNode(message any) {
-	if message = st.client.intercept(message); message != nil {
+	if message = st.intercept(message); message != nil {
 		st.downstreamAt = st.getArrivalTime(st.downstreamAt)
-		st.client.s.schedule(st.downstreamAt, &st.client.process, (*downstream)(st), message)
+		st.s.schedule(st.downstreamAt, &st.client.process, (*downstream)(st), message)
 	}
 }
 
 func (st *stream) isLagging() bool {
-	return len(st.lagged) > 0 || st.client.s.now < st.client.faults.laggingUntil
+	return st.hasFaults && (len(st.lagged) > 0 || st.s.now < st.client.faults.laggingUntil)
+}
+
+// getReleaseTime returns when a lagged message that is sent now leaves.
+func (st *stream) getReleaseTime() time.Duration {
+	s := st.s
+	releaseAt := s.now
+	for _, lag := range st.client.faults.lags {
+		delay := lag.delay
+		if st.client.isGateway() {
+			// A gateway abandons a stream that is silent, so a long lag can only build
+			// up gradually: the stream runs at half speed until it is delay behind.
+			delay = min(delay, s.settings.HeartbeatInterval+s.now-max(lag.from, st.openedAt))
+		}
+		releaseAt = max(releaseAt, min(s.now+delay, lag.until))
+	}
+	return releaseAt
 }
 
 // sendLagged sends a message after the node's lag, behind earlier lagged ones.
 func (st *stream) sendLagged(message any) {
-	s := st.client.s
-	st.lagged = append(st.lagged, laggedMessage{st.client.faults.getReleaseTime(s.now), message})
+	st.lagged = append(st.lagged, laggedMessage{st.getReleaseTime(), message})
 	if len(st.lagged) == 1 {
 		st.releaseLagged()
 	}
 }
 
 func (st *stream) releaseLagged() {
-	s := st.client.s
+	s := st.s
 	if st.client.stream != st {
 		return
 	}
@@ -190,7 +222,6 @@ func (d *downstream) receive(message any) {
 		return
 	}
 	if _, isReset := message.(streamReset); isReset {
-		client.stream = nil
 		client.node.handleStreamClosed()
 		client.reconnect()
 		return
