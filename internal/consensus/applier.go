@@ -14,12 +14,11 @@ import (
 // applier adapts the StateMachine to raft.FSM. Raft calls it from one goroutine.
 type applier struct {
 	node *Node
-	// historyID is the data of the first committed barrier. It tells this log from
+	// historyID is the data of the first kindBeginPeriod entry. It tells this log from
 	// that of an earlier bootstrap, which has the same positions but other entries.
 	historyID atomic.Pointer[string]
-	// restoreParts is the input of a Node.Restore that began in restoreTerm.
+	// restoreParts is the input of a Node.Restore that is in progress.
 	restoreParts net.Buffers
-	restoreTerm  uint64
 }
 
 func (a *applier) getHistoryID() string { return *a.historyID.Load() }
@@ -39,9 +38,6 @@ func (a *applier) Apply(entry *raft.Log) any {
 	for _, peer := range node.peers {
 		peer.progress.recordCommit(getPosition(entry))
 	}
-	if entry.Term != a.restoreTerm {
-		a.restoreParts = nil
-	}
 	// An entry that was queued in one term and appended in another could overtake a lost one.
 	if header := decodeEntryHeader(entry); header.term == entry.Term {
 		result, err := a.execute(header.kind, entry)
@@ -58,9 +54,11 @@ func (a *applier) execute(kind entryKind, entry *raft.Log) (any, error) {
 	case kindCommand:
 		return machine.Apply(entry.Term, entry.Data), nil
 	case kindBarrier:
+	case kindBeginPeriod:
+		a.restoreParts = nil
 		a.adoptHistoryID(string(entry.Data))
 	case kindRestorePart:
-		a.restoreParts, a.restoreTerm = append(a.restoreParts, entry.Data), entry.Term
+		a.restoreParts = append(a.restoreParts, entry.Data)
 	case kindRestoreCommit:
 		parts := a.restoreParts
 		a.restoreParts = nil

@@ -1,31 +1,37 @@
 package consensus
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 )
 
-const (
-	// minCompactionBytes is the log growth that triggers a snapshot. A larger state
-	// raises it to the snapshot's size, which limits write amplification to 2.
-	minCompactionBytes = 32 << 20
-	// A compaction keeps this fraction of its threshold, so that a follower that lags a little needs no snapshot.
-	trailingDivisor = 4
-)
+// A compaction keeps this fraction of its threshold, so that a follower that lags a little needs no snapshot.
+const trailingDivisor = 4
 
 // compactor bounds the log in entries and in bytes; Raft's own trigger counts only entries.
 type compactor struct {
 	store         *store
 	maxEntryCount int64
+	maxByteCount  int64
 	isDue         signal
 	// entryCount and byteCount measure what was applied since the last compaction.
 	entryCount, byteCount atomic.Int64
 }
 
+func newCompactor(store *store, config *Config) *compactor {
+	return &compactor{
+		store:         store,
+		maxEntryCount: int64(cmp.Or(config.SnapshotEntryCount, defaultSnapshotEntryCount)),
+		maxByteCount:  cmp.Or(config.SnapshotByteCount, defaultSnapshotByteCount),
+		isDue:         newSignal(),
+	}
+}
+
 func (c *compactor) getMaxByteCount() int64 {
 	_, snapshotSize := c.store.getSnapshot()
-	return max(minCompactionBytes, snapshotSize)
+	return max(c.maxByteCount, snapshotSize)
 }
 
 func (c *compactor) exceedsThreshold() bool {

@@ -31,6 +31,7 @@ const (
 
 	memberCount               = 3
 	defaultSnapshotEntryCount = 8192
+	defaultSnapshotByteCount  = 32 << 20
 	minElectionTimeout        = 250 * time.Millisecond
 	maxElectionTimeout        = 5 * time.Second
 )
@@ -96,6 +97,9 @@ type Config struct {
 	HeartbeatInterval time.Duration
 	// SnapshotEntryCount is the number of entries after which the log is compacted. The default is 8192.
 	SnapshotEntryCount int
+	// SnapshotByteCount is the log growth that has the same effect. The default is 32 MiB.
+	// A larger state raises it to the snapshot's size, which limits write amplification.
+	SnapshotByteCount int64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -108,8 +112,8 @@ func (c *Config) validate() error {
 		return errors.New("consensus needs StateMachine, Dial and GetPeerName")
 	case c.HeartbeatInterval <= 0:
 		return fmt.Errorf("invalid HeartbeatInterval %s: expected a positive duration", c.HeartbeatInterval)
-	case c.SnapshotEntryCount < 0:
-		return fmt.Errorf("invalid SnapshotEntryCount %d: expected a positive count", c.SnapshotEntryCount)
+	case c.SnapshotEntryCount < 0 || c.SnapshotByteCount < 0:
+		return fmt.Errorf("invalid SnapshotEntryCount %d or SnapshotByteCount %d: expected no negative count", c.SnapshotEntryCount, c.SnapshotByteCount)
 	}
 	if _, hasSelf := c.Peers[c.Name]; hasSelf || len(c.Peers) != memberCount-1 {
 		return fmt.Errorf("invalid peers %v: expected exactly two schedulers other than %q", c.Peers, c.Name)
@@ -143,7 +147,7 @@ type timeouts struct {
 }
 
 func deriveTimeouts(heartbeatInterval time.Duration) timeouts {
-	election := min(max(heartbeatInterval*3/20, minElectionTimeout), maxElectionTimeout)
+	election := min(max(heartbeatInterval/8, minElectionTimeout), maxElectionTimeout)
 	return timeouts{election: election, retry: election / 6, query: 4 * election, rpc: 100 * election}
 }
 

@@ -33,7 +33,9 @@ type entryKind uint8
 
 const (
 	kindCommand entryKind = iota + 1
-	// kindBarrier changes no state. The data of the first one becomes the history ID.
+	// kindBeginPeriod is the first barrier of a leadership period. It abandons an
+	// unfinished restore, and its random data is a candidate for the history ID.
+	kindBeginPeriod
 	kindBarrier
 	kindRestorePart
 	kindRestoreCommit

@@ -50,7 +50,7 @@ func (n *Node) runPeriod(instance *raft.Raft, term uint64) *transferRequest {
 	}()
 
 	// Raft can still reject entries just after a failed transfer, so the first barrier is repeated.
-	barrierDone := n.proposals.enqueue(period, kindBarrier, []byte(rand.Text())).Done()
+	barrierDone := n.proposals.enqueue(period, kindBeginPeriod, []byte(rand.Text())).Done()
 	barrierRetry := time.After(n.timeouts.election)
 	var retriedBarrierDone <-chan struct{}
 	announce := func() {
@@ -70,7 +70,7 @@ func (n *Node) runPeriod(instance *raft.Raft, term uint64) *transferRequest {
 				instance.ApplyLog(entry, 0)
 			}
 		case <-barrierRetry:
-			retriedBarrierDone = n.proposals.enqueue(period, kindBarrier, []byte(rand.Text())).Done()
+			retriedBarrierDone = n.proposals.enqueue(period, kindBeginPeriod, []byte(rand.Text())).Done()
 		case <-barrierDone:
 			announce()
 		case <-retriedBarrierDone:

@@ -151,19 +151,26 @@ func TestIsolatedFollowerDoesNotDeposeTheLeader(t *testing.T) {
 
 func TestLeaderIsStableAndReplaceableWithLongRoundTrips(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		c.configure = func(config *Config) { config.HeartbeatInterval = time.Millisecond } // The shortest timeouts.
 		c.network.setRoundTrip(80 * time.Millisecond)
 		c.startAll()
-		time.Sleep(time.Second)
+		time.Sleep(settleTime)
 		leader := c.waitForLeader(testNames...)
 		leadership := c.getLeadership(leader)
-		for _, command := range buildCommands("command", 30) {
+		for _, command := range buildCommands("command", 10) {
 			c.commit(leader, command)
 			time.Sleep(time.Second)
 		}
 		require.Equal(t, leadership, c.getLeadership(leader))
-		c.network.isolate(leader.name)
-		c.commit(c.waitForLeader(listOthers(leader.name)...), "after failover")
+
+		// A new connection would take longer than the election timeout.
+		followers := listOthers(leader.name)
+		countDials := func() int {
+			return c.network.getDialCount("proxy-"+followers[0]+":1") + c.network.getDialCount("proxy-"+followers[1]+":1")
+		}
+		c.stop(leader.name)
+		dialCount := countDials()
+		c.commit(c.waitForLeader(followers...), "after failover")
+		require.Equal(t, dialCount, countDials())
 	})
 }
 

@@ -149,7 +149,10 @@ func (n *testNetwork) relay(link testLink, source, destination net.Conn) {
 	}()
 	defer destination.Close()
 	for next := range segments {
-		sleep(n.ctx, time.Until(next.arrival))
+		// Timers that are already due crash the race detector of Go 1.26 when two fire at once in a bubble.
+		if delay := time.Until(next.arrival); delay > 0 {
+			sleep(n.ctx, delay)
+		}
 		if n.waitUntilHealed(n.ctx, link) != nil {
 			source.Close()
 		} else if len(next.data) > 0 {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"math"
@@ -15,7 +16,9 @@ import (
 
 // Node is one of the three members. Its methods are safe for concurrent use.
 type Node struct {
-	config     Config
+	config Config
+	// processID is random for each Open.
+	processID  string
 	members    []string
 	timeouts   timeouts
 	logger     *slog.Logger
@@ -50,6 +53,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config:    config,
+		processID: rand.Text(),
 		members:   config.listMemberNames(),
 		timeouts:  deriveTimeouts(config.HeartbeatInterval),
 		logger:    cmp.Or(config.Logger, slog.Default()).With("component", "consensus"),
@@ -87,7 +91,7 @@ func (n *Node) load() (err error) {
 		return err
 	}
 	n.recovery = newRecovery(term, n.store.getLastPosition())
-	n.compactor = &compactor{store: n.store, maxEntryCount: int64(cmp.Or(n.config.SnapshotEntryCount, defaultSnapshotEntryCount)), isDue: newSignal()}
+	n.compactor = newCompactor(n.store, &n.config)
 	for name, address := range n.config.Peers {
 		if n.peers[name], err = newPeer(n, name, address); err != nil {
 			return err

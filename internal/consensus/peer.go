@@ -6,22 +6,20 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
 // peer is this node's view of another member.
 type peer struct {
-	name      string
-	addresses *addressBook
-	client    *http.Client
-	progress  *progress
+	name        string
+	addresses   *addressBook
+	client      *http.Client
+	progress    *progress
+	connections *connectionSet
 
 	mutex sync.Mutex
 	// status is the answer to the latest poll, or nil if that failed.
 	status *nodeStatus
-	// connections holds the Raft connections in both directions. It is nil after close.
-	connections map[*peerConnection]struct{}
 }
 
 func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
@@ -41,7 +39,7 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 		addresses:   newAddressBook(configuredAddress, stored, save),
 		client:      &http.Client{Transport: &http.Transport{DialContext: dial}},
 		progress:    &progress{changed: newSignal()},
-		connections: map[*peerConnection]struct{}{},
+		connections: &connectionSet{members: map[*peerConnection]struct{}{}},
 	}, nil
 }
 
@@ -56,21 +54,19 @@ func (n *Node) pollPeer(p *peer) {
 			return
 		}
 		wasReachable := p.swapStatus(status) != nil
-		if err != nil {
+		if err == nil {
+			if !wasReachable {
+				n.logger.Info("scheduler is reachable", "peer", p.name, "address", address)
+			}
+			n.handleAnswer(p, address, status)
+		} else {
 			if wasReachable || time.Since(lastWarning) >= n.timeouts.rpc {
 				n.logger.Warn("scheduler is unreachable", "peer", p.name, "address", address, "error", err)
 				lastWarning = time.Now()
 			}
 			p.addresses.recordFailure()
-			p.closeIdleConnections(n.timeouts.query)
-		} else {
-			if !wasReachable {
-				n.logger.Info("scheduler is reachable", "peer", p.name, "address", address)
-			}
-			n.recovery.recordAnswer(p.name, status.Term, status.Last)
-			if err := p.addresses.recordSuccess(address, status.Address); err != nil {
-				n.fail(fmt.Errorf("save the address of %q: %w", p.name, err))
-			}
+			p.connections.closeIdle(n.timeouts.query)
+			p.client.CloseIdleConnections()
 		}
 		interval := n.timeouts.election
 		if !n.IsReady() {
@@ -78,6 +74,21 @@ func (n *Node) pollPeer(p *peer) {
 		}
 		if !sleep(n.ctx, interval) {
 			return
+		}
+	}
+}
+
+func (n *Node) handleAnswer(p *peer, address string, status *nodeStatus) {
+	n.recovery.recordAnswer(p.name, status.Term, status.Last)
+	if err := p.addresses.recordSuccess(address, status.Address); err != nil {
+		n.fail(fmt.Errorf("save the address of %q: %w", p.name, err))
+	}
+	p.connections.closeOtherProcesses(status.ProcessID)
+	// A new connection takes three round trips, which can exceed the election
+	// timeout, so a follower opens those that it will need as candidate and leader.
+	if status.State != StateRecovering && p.connections.countOutbound() < pooledConnectionCount {
+		if connection, err := n.streams.connect(p); err == nil {
+			p.connections.addSpare(connection)
 		}
 	}
 }
@@ -99,75 +110,7 @@ func (p *peer) checkDuplicate(advertised string) error {
 	return nil
 }
 
-// track registers a Raft connection. After close it returns a closed connection.
-func (p *peer) track(connection net.Conn) *peerConnection {
-	tracked := &peerConnection{Conn: connection, peer: p, openedAt: time.Now()}
-	p.mutex.Lock()
-	isOpen := p.connections != nil
-	if isOpen {
-		p.connections[tracked] = struct{}{}
-	}
-	p.mutex.Unlock()
-	if !isOpen {
-		connection.Close()
-	}
-	return tracked
-}
-
-func (p *peer) closeIdleConnections(minIdleTime time.Duration) {
-	var idle []*peerConnection
-	p.mutex.Lock()
-	for connection := range p.connections {
-		if connection.getIdleTime() >= minIdleTime {
-			idle = append(idle, connection)
-		}
-	}
-	p.mutex.Unlock()
-	for _, connection := range idle {
-		connection.Close()
-	}
-	p.client.CloseIdleConnections()
-}
-
 func (p *peer) close() {
-	p.mutex.Lock()
-	connections := p.connections
-	p.connections = nil
-	p.mutex.Unlock()
-	for connection := range connections {
-		connection.Conn.Close()
-	}
+	p.connections.close()
 	p.client.CloseIdleConnections()
-}
-
-// peerConnection is a Raft connection that records when it last made progress.
-type peerConnection struct {
-	net.Conn
-	peer     *peer
-	openedAt time.Time
-	// lastActivity is a duration since openedAt.
-	lastActivity atomic.Int64
-}
-
-func (c *peerConnection) Read(buffer []byte) (int, error) {
-	defer c.recordActivity()
-	return c.Conn.Read(buffer)
-}
-
-func (c *peerConnection) Write(data []byte) (int, error) {
-	defer c.recordActivity()
-	return c.Conn.Write(data)
-}
-
-func (c *peerConnection) recordActivity() { c.lastActivity.Store(int64(time.Since(c.openedAt))) }
-
-func (c *peerConnection) getIdleTime() time.Duration {
-	return time.Since(c.openedAt) - time.Duration(c.lastActivity.Load())
-}
-
-func (c *peerConnection) Close() error {
-	c.peer.mutex.Lock()
-	delete(c.peer.connections, c)
-	c.peer.mutex.Unlock()
-	return c.Conn.Close()
 }

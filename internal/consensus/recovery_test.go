@@ -132,14 +132,9 @@ func TestNodeThatLostAnEntryDoesNotCampaign(t *testing.T) {
 	})
 }
 
-// sendRPC bypasses the sender's own gate, and first uses up its pool of broken connections.
-func (c *testCluster) sendRPC(from string, send func(*raft.NetworkTransport) error) (err error) {
-	for range pooledConnectionCount + 1 {
-		if err = send(c.processes[from].transport.NetworkTransport); err == nil {
-			break
-		}
-	}
-	return err
+// sendRPC bypasses the sender's own gate.
+func (c *testCluster) sendRPC(from string, send func(*raft.NetworkTransport) error) error {
+	return retryPastPool(func() error { return send(c.processes[from].transport.NetworkTransport) })
 }
 
 func (c *testCluster) requestVote(from, to string, term uint64, last position) bool {

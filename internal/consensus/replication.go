@@ -14,22 +14,22 @@ func (t *transport) AppendEntries(id raft.ServerID, target raft.ServerAddress, r
 	if request.PrevLogEntry == 0 && len(request.Entries) == 0 {
 		return t.NetworkTransport.AppendEntries(id, target, request, response)
 	}
-	for attempt := 0; ; attempt++ {
-		err := t.NetworkTransport.AppendEntries(id, target, request, response)
+	for {
+		err := t.sendAppendRequest(id, request, response)
 		if err == nil {
 			if response.Success {
 				t.node.peers[string(id)].progress.recordAcknowledgement(request)
 			}
 			return nil
 		}
-		// The first failures may only have emptied the pool of broken connections.
-		if attempt >= pooledConnectionCount && !sleep(t.node.ctx, t.node.timeouts.retry) {
-			return err
-		}
-		if instance := t.node.raft.Load(); instance == nil || !isLeaderOf(instance, request.Term) {
+		if instance := t.node.raft.Load(); instance == nil || !sleep(t.node.ctx, t.node.timeouts.retry) || !isLeaderOf(instance, request.Term) {
 			return err
 		}
 	}
+}
+
+func (t *transport) sendAppendRequest(id raft.ServerID, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+	return retryPastPool(func() error { return t.NetworkTransport.AppendEntries(id, raft.ServerAddress(id), request, response) })
 }
 
 // sendCommitNotices tells a follower of each commit at once, with an empty
@@ -43,7 +43,7 @@ func (t *transport) sendCommitNotices(follower *peer) {
 		}
 		if notice := follower.progress.takeCommitNotice(); notice != nil {
 			// CommitTimeout makes up for a lost notice.
-			_ = t.NetworkTransport.AppendEntries(raft.ServerID(follower.name), raft.ServerAddress(follower.name), notice, new(raft.AppendEntriesResponse))
+			_ = t.sendAppendRequest(raft.ServerID(follower.name), notice, new(raft.AppendEntriesResponse))
 		}
 	}
 }

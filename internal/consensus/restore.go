@@ -26,14 +26,14 @@ func (n *Node) Restore(ctx context.Context, reader io.Reader) error {
 
 	// A leadership period that ends in the middle fails the rest of the entries.
 	period := n.proposals.getPeriod()
+	if period == nil {
+		return ErrNotLeader
+	}
 	propose := func(kind entryKind, data []byte) error {
 		_, err := n.proposals.enqueue(period, kind, data).Wait(ctx)
 		return err
 	}
-	defer func() { n.proposals.enqueue(n.proposals.getPeriod(), kindRestoreAbort, nil) }()
-	if err := propose(kindRestoreAbort, nil); err != nil {
-		return err
-	}
+	defer n.proposals.enqueue(period, kindRestoreAbort, nil)
 	for {
 		part, err := io.ReadAll(io.LimitReader(reader, restorePartSize))
 		if err != nil {

@@ -51,16 +51,18 @@ func TestCompactionBoundsTheEntryCountAndAWipedNodeGetsASnapshot(t *testing.T) {
 
 func TestCompactionBoundsTheFileSize(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
+		const threshold = 512 << 10
+		c.configure = func(config *Config) { config.SnapshotByteCount = threshold }
 		leader, follower, _ := c.startAll()
 		c.stop(follower)
-		command := strings.Repeat("x", 1<<20)
-		for range 3 * minCompactionBytes / len(command) {
+		command := strings.Repeat("x", threshold/16)
+		for range 10 * threshold / len(command) {
 			c.commit(leader, command)
 			synctest.Wait()
 		}
 		file, err := os.Stat(filepath.Join(c.directories[leader.name], logFileName))
 		require.NoError(t, err)
-		require.Less(t, file.Size(), int64(5*minCompactionBytes/2))
+		require.LessOrEqual(t, file.Size(), int64(4*threshold))
 	})
 }
 
@@ -193,5 +195,40 @@ func TestRestoreOnADeposedLeaderDoesNotDiverge(t *testing.T) {
 		require.ErrorIs(t, deposed.Restore(t.Context(), strings.NewReader(`["restored"]`)), ErrLeadershipLost)
 		c.network.healAll()
 		c.requireCommands("before", "successor")
+	})
+}
+
+func TestRestoreInterruptedByAFailoverIsAbandoned(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, successor, _ := c.startAll()
+		_, backup := buildBackup(t)
+		reader, writer := io.Pipe()
+		result := make(chan error)
+		go func() { result <- leader.Restore(t.Context(), reader) }()
+		_, err := io.WriteString(writer, backup[:restorePartSize])
+		require.NoError(t, err)
+		synctest.Wait()
+		require.NoError(t, leader.TransferLeadership(t.Context(), successor))
+		require.NoError(t, writer.Close())
+		require.ErrorIs(t, <-result, ErrNotLeader)
+
+		require.NoError(t, c.waitForLeader(successor).Restore(t.Context(), strings.NewReader(`["restored"]`)))
+		c.requireCommands("restored")
+	})
+}
+
+// This is the reason why Node.Restore does not use raft.Restore.
+func TestLibraryRestoreDivergesOnADeposedLeader(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.history = nil
+		deposed, successor := c.startWithDeposedLeader()
+		content := snapshotHeaderPrefix + "\n" + `["restored"]`
+		meta := &raft.SnapshotMeta{Version: raft.SnapshotVersionMax, Size: int64(len(content))}
+		require.Error(t, deposed.raft.Load().Restore(meta, strings.NewReader(content), 0))
+		c.network.healAll()
+		c.commit(successor, "after")
+		time.Sleep(settleTime)
+		require.Equal(t, []string{"before", "after"}, successor.machine.getCommands())
+		require.Contains(t, deposed.machine.getCommands(), "restored")
 	})
 }

@@ -34,11 +34,12 @@ type Member struct {
 
 // nodeStatus is the answer to a status query.
 type nodeStatus struct {
-	Name    string      `json:"name"`
-	Address string      `json:"address"`
-	State   MemberState `json:"state"`
-	Term    uint64      `json:"term"`
-	Last    position    `json:"last"`
+	Name      string      `json:"name"`
+	Address   string      `json:"address"`
+	ProcessID string      `json:"process_id"`
+	State     MemberState `json:"state"`
+	Term      uint64      `json:"term"`
+	Last      position    `json:"last"`
 }
 
 // ListMembers queries both peers and returns all three members, sorted by name.
@@ -122,5 +123,5 @@ func (n *Node) serveStatus(writer http.ResponseWriter, _ *http.Request, sender *
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	// A failed write appears to the sender as a failed query.
-	_ = json.NewEncoder(writer).Encode(nodeStatus{Name: n.config.Name, Address: n.config.AdvertiseAddress, State: n.getState(), Term: term, Last: last})
+	_ = json.NewEncoder(writer).Encode(nodeStatus{Name: n.config.Name, Address: n.config.AdvertiseAddress, ProcessID: n.processID, State: n.getState(), Term: term, Last: last})
 }

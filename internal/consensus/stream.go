@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"time"
@@ -12,7 +11,10 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-const upgradeProtocol = "chunksched-raft"
+const (
+	upgradeProtocol = "chunksched-raft"
+	processIDHeader = "Chunksched-Process"
+)
 
 // streamLayer carries Raft connections over the cluster port by HTTP/1.1
 // upgrade. Its addresses are member names. It implements raft.StreamLayer.
@@ -45,6 +47,17 @@ func (s *streamLayer) Dial(name raft.ServerAddress, _ time.Duration) (net.Conn, 
 	if !isPeer {
 		return nil, fmt.Errorf("unknown peer %q", name)
 	}
+	if spare := target.connections.takeSpare(); spare != nil {
+		return spare, nil
+	}
+	connection, err := s.connect(target)
+	if err != nil {
+		return nil, err
+	}
+	return connection, nil
+}
+
+func (s *streamLayer) connect(target *peer) (*peerConnection, error) {
 	ctx, cancel := context.WithTimeout(s.node.ctx, s.node.timeouts.query)
 	defer cancel()
 	address := target.addresses.getActive()
@@ -53,37 +66,37 @@ func (s *streamLayer) Dial(name raft.ServerAddress, _ time.Duration) (net.Conn, 
 		return nil, err
 	}
 	stopWatching := context.AfterFunc(ctx, func() { connection.Close() })
-	err = s.requestUpgrade(ctx, connection, address)
+	processID, err := s.requestUpgrade(ctx, connection, address)
 	if !stopWatching() {
 		err = ctx.Err()
 	}
 	if err != nil {
 		connection.Close()
-		return nil, fmt.Errorf("open a Raft connection to %q at %s: %w", name, address, err)
+		return nil, fmt.Errorf("open a Raft connection to %q at %s: %w", target.name, address, err)
 	}
-	return target.track(connection), nil
+	return target.connections.add(connection, processID), nil
 }
 
 // requestUpgrade can discard its read buffer, because the server sends nothing before the first RPC.
-func (s *streamLayer) requestUpgrade(ctx context.Context, connection net.Conn, address string) error {
+func (s *streamLayer) requestUpgrade(ctx context.Context, connection net.Conn, address string) (processID string, err error) {
 	request, err := s.node.buildRequest(ctx, address, raftPath)
 	if err != nil {
-		return err
+		return "", err
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", upgradeProtocol)
 	if err := request.Write(connection); err != nil {
-		return err
+		return "", err
 	}
 	response, err := http.ReadResponse(bufio.NewReader(connection), request)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols {
-		return readRefusal(response)
+		return "", readRefusal(response)
 	}
-	return nil
+	return response.Header.Get(processIDHeader), nil
 }
 
 func (s *streamLayer) serveUpgrade(writer http.ResponseWriter, request *http.Request, sender *peer, _ *greeting) {
@@ -100,8 +113,8 @@ func (s *streamLayer) serveUpgrade(writer http.ResponseWriter, request *http.Req
 		http.Error(writer, "hijack the connection: "+err.Error(), http.StatusInternalServerError)
 		return
 	}
-	connection := sender.track(hijacked)
-	if _, err := io.WriteString(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+upgradeProtocol+"\r\n\r\n"); err != nil {
+	connection := sender.connections.add(hijacked, "")
+	if _, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", upgradeProtocol, processIDHeader, s.node.processID); err != nil {
 		connection.Close()
 		return
 	}

@@ -42,7 +42,7 @@ type notifyingMachine struct {
 
 func (m *notifyingMachine) Apply(uint64, []byte) any { m.applied.notify(); return nil }
 
-func startLoopbackCluster(tb testing.TB, heartbeatInterval time.Duration) *loopbackCluster {
+func startLoopbackCluster(tb testing.TB) *loopbackCluster {
 	c := &loopbackCluster{tb: tb, roots: x509.NewCertPool(), nodes: map[string]*loopbackNode{}, leaderNames: make(chan string, 1024)}
 	for _, name := range testNames {
 		c.nodes[name] = &loopbackNode{certificate: c.issueCertificate(name), applied: newSignal()}
@@ -53,7 +53,7 @@ func startLoopbackCluster(tb testing.TB, heartbeatInterval time.Duration) *loopb
 	for name, node := range c.nodes {
 		node.config = Config{
 			Name: name, AdvertiseAddress: node.server.Listener.Addr().String(), Peers: map[string]string{},
-			Directory: tb.TempDir(), HeartbeatInterval: heartbeatInterval, Logger: slog.New(slog.DiscardHandler),
+			Directory: tb.TempDir(), HeartbeatInterval: defaultHeartbeatInterval, Logger: slog.New(slog.DiscardHandler),
 			GetPeerName: func(request *http.Request) (string, error) { return request.TLS.PeerCertificates[0].DNSNames[0], nil },
 			Dial: func(ctx context.Context, peerName, address string) (net.Conn, error) {
 				dialer := tls.Dialer{Config: &tls.Config{ServerName: peerName, RootCAs: c.roots, Certificates: []tls.Certificate{node.certificate}}}
@@ -116,7 +116,7 @@ func (c *loopbackCluster) waitUntilReady() {
 
 func TestClusterFormsOverMutualTLS(t *testing.T) {
 	t.Parallel()
-	c := startLoopbackCluster(t, defaultHeartbeatInterval)
+	c := startLoopbackCluster(t)
 	// A busy machine may cause another election.
 	for name := range c.leaderNames {
 		if _, err := c.nodes[name].Load().Propose([]byte("command")).Wait(t.Context()); err == nil {
@@ -138,7 +138,7 @@ func reportPercentiles(b *testing.B, name string, samples []time.Duration) {
 
 // BenchmarkCommit measures a 1 KiB command on a quiet log, and how much later both followers have applied it.
 func BenchmarkCommit(b *testing.B) {
-	c := startLoopbackCluster(b, defaultHeartbeatInterval)
+	c := startLoopbackCluster(b)
 	c.waitUntilReady()
 	leader := c.nodes[<-c.leaderNames].Load()
 	var commitTimes, followerDelays []time.Duration
@@ -159,7 +159,7 @@ func BenchmarkCommit(b *testing.B) {
 // BenchmarkThroughput measures batches of 1,000 concurrent 1 KiB commands.
 func BenchmarkThroughput(b *testing.B) {
 	const batchSize = 1000
-	c := startLoopbackCluster(b, defaultHeartbeatInterval)
+	c := startLoopbackCluster(b)
 	c.waitUntilReady()
 	leader := c.nodes[<-c.leaderNames].Load()
 	for b.Loop() {
@@ -173,7 +173,7 @@ func BenchmarkThroughput(b *testing.B) {
 
 // BenchmarkFailover measures from the leader's stop to its successor's notification, and from its restart to Ready.
 func BenchmarkFailover(b *testing.B) {
-	c := startLoopbackCluster(b, defaultHeartbeatInterval)
+	c := startLoopbackCluster(b)
 	c.waitUntilReady()
 	leader := c.nodes[<-c.leaderNames]
 	var failoverTimes, restartTimes []time.Duration

@@ -52,12 +52,21 @@ func (t *transport) RequestPreVote(id raft.ServerID, target raft.ServerAddress, 
 	})
 }
 
-// campaign gates this node's vote for itself. It retries because the pool may
-// hold only connections to an earlier process, and a lost request costs an election timeout.
-func (t *transport) campaign(last position, send func() error) (err error) {
+func (t *transport) TimeoutNow(id raft.ServerID, target raft.ServerAddress, request *raft.TimeoutNowRequest, response *raft.TimeoutNowResponse) error {
+	return retryPastPool(func() error { return t.NetworkTransport.TimeoutNow(id, target, request, response) })
+}
+
+// campaign gates this node's vote for itself.
+func (t *transport) campaign(last position, send func() error) error {
 	if !t.node.recovery.allowsCandidate(last) {
 		return errLogTooShort
 	}
+	return retryPastPool(send)
+}
+
+// retryPastPool repeats an idempotent RPC until it has tried a connection from
+// outside Raft's pool, which may hold only broken ones after a peer's restart.
+func retryPastPool(send func() error) (err error) {
 	for range pooledConnectionCount + 1 {
 		if err = send(); err == nil {
 			break

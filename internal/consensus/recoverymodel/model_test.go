@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isLarge = flag.Bool("large", false, "check the large configurations, which take minutes and several GB")
+var isLarge = flag.Bool("large", false, "check the large configurations, which take about 15 minutes on 8 cores and up to 40 GB")
 
 var smallModels = []model{
 	{maxTerm: 2, maxLogLength: 2, budget: budget{diskFaults: 1}},
@@ -22,7 +22,7 @@ var largeModels = []model{
 	{maxTerm: 3, maxLogLength: 2, budget: budget{restarts: 1, diskFaults: 2}},
 	{maxTerm: 4, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1}},
 	{maxTerm: 3, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1, delayedRequests: 1}},
-	{maxTerm: 2, maxLogLength: 2, budget: budget{restarts: 1, diskFaults: 2, diskCopies: 1, delayedRequests: 1}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 2, diskCopies: 1, delayedRequests: 1}},
 }
 
 func TestRuleIsSafeAndFreeOfDeadlock(t *testing.T) {

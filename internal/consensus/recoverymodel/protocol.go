@@ -4,7 +4,8 @@ package recoverymodel
 type omission uint8
 
 const (
-	omitNothing omission = iota
+	// The zero value is the complete rule.
+	_ omission = iota
 	// omitSecondPeer starts Raft after one answer.
 	omitSecondPeer
 	// omitTermFloor abstains in the highest reported term, but accepts a leader below it.

@@ -38,9 +38,9 @@ func (l entryLog) getLastTerm() uint8 {
 func (l entryLog) getPosition() uint8 { return l.getLastTerm()<<4 | l.getLength() }
 
 func (l entryLog) String() string {
-	terms := []uint8{}
+	terms := []int{}
 	for length := range l.getLength() {
-		terms = append(terms, l.getPrefix(length+1).getLastTerm())
+		terms = append(terms, int(l.getPrefix(length+1).getLastTerm()))
 	}
 	return fmt.Sprint(terms)
 }
