@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/controlstream"
@@ -18,6 +19,9 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
+// movedLookupTimeout limits the delay that silent schedulers add to a retry.
+const movedLookupTimeout = time.Second
+
 var errNoPeer = errors.New("no other worker holds the version")
 
 // fetcher opens ranges at the origin and at peers.
@@ -27,6 +31,8 @@ type fetcher struct {
 	origin, peers *origin.Client
 	// sources maps a version to its *pb.GetChunkSourcesResponse, until a range fails.
 	sources sync.Map
+	// originMayHaveMoved is set until a request to a chunk's own URL succeeds.
+	originMayHaveMoved atomic.Bool
 }
 
 func newFetcher(credentials *pki.Credentials, schedulers *controlstream.Client) *fetcher {
@@ -71,13 +77,29 @@ func (f *fetcher) openRange(ctx context.Context, request workercore.FetchRequest
 	case request.FromPeer:
 		return f.openPeerRange(ctx, request, selected)
 	case !strings.HasPrefix(strings.ToLower(chunk.Url), "s3://"):
-		return f.origin.OpenRange(ctx, chunk.Url, selected)
+		return f.openHTTPRange(ctx, request.Version, chunk.Url, selected)
 	}
 	body, err := f.openPresignedRange(ctx, request.Version, selected)
 	if origin.GetKind(err) == origin.KindExpired {
 		f.forgetVersion(request.Version)
 		return f.openPresignedRange(ctx, request.Version, selected)
 	}
+	return body, err
+}
+
+// openHTTPRange needs no scheduler while the origin answers. After a failure it
+// asks one for the URL, because the origin may have moved.
+func (f *fetcher) openHTTPRange(ctx context.Context, version uint64, chunkURL string, selected origin.Range) (io.ReadCloser, error) {
+	currentURL := chunkURL
+	if f.originMayHaveMoved.Load() {
+		lookupContext, cancel := context.WithTimeout(ctx, movedLookupTimeout)
+		defer cancel()
+		if sources, err := f.getSources(lookupContext, version); err == nil && sources.Url != "" {
+			currentURL = sources.Url
+		}
+	}
+	body, err := f.origin.OpenRange(ctx, currentURL, selected)
+	f.originMayHaveMoved.Store(currentURL != chunkURL || err != nil && !errors.Is(err, context.Canceled))
 	return body, err
 }
 
