@@ -69,6 +69,9 @@ func (c *Client) uploadPart(ctx context.Context, part *pb.UploadPart, content io
 		return "", err
 	}
 	request.ContentLength = part.Size
+	for name, value := range part.Headers {
+		request.Header.Set(name, value)
+	}
 	response, err := c.originHTTP.Do(request)
 	if err != nil {
 		// The *url.Error around the cause would print the URL's signature.
