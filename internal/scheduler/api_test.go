@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -87,11 +88,16 @@ func TestJSONAndSizeLimits(t *testing.T) {
 
 	padding := strings.Repeat("x", 5<<20)
 	_, err := follower.admin.DrainNode(t.Context(), &pb.DrainNodeRequest{Name: padding})
-	assertCode(t, connect.CodeResourceExhausted, err, "4194304")
+	assertCode(t, connect.CodeResourceExhausted, err, "limit of 4 MiB")
 	_, err = follower.admin.SubmitChange(t.Context(), &pb.SubmitChangeRequest{Change: &pb.ChangeRequest{Dataset: "blocks", IdempotencyKey: padding}})
 	assertCode(t, connect.CodeInvalidArgument, err, "idempotency key")
-	_, err = follower.admin.SubmitChange(t.Context(), &pb.SubmitChangeRequest{Change: &pb.ChangeRequest{Dataset: "blocks", IdempotencyKey: strings.Repeat("x", 64<<20)}})
-	assertCode(t, connect.CodeResourceExhausted, err, "67108864")
+	_, body = c.sendHTTP(client, follower, api.SchedulerServiceSubmitChangeProcedure, string(make([]byte, 64<<20+1)))
+	assert.Contains(t, body, "limit of 64 MiB")
+
+	// The limit also applies to the size after decompression.
+	compressing := connect.NewClient(connecthttp.NewTransport(client, "https://"+follower.address, connecthttp.WithSendGzip()))
+	_, err = api.NewSchedulerServiceClient(compressing).DrainNode(t.Context(), &pb.DrainNodeRequest{Name: padding})
+	assertCode(t, connect.CodeResourceExhausted, err, "4194304")
 }
 
 func TestLeaderTransfer(t *testing.T) {

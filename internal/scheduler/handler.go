@@ -64,16 +64,32 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 func newConnectHandler(server *connect.Server) http.Handler {
 	mux := http.NewServeMux()
 	connecthttp.Mount(mux, server, append(httpserver.ConnectOptions(), connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
-		switch spec.Procedure {
-		case api.SchedulerServiceSubmitChangeProcedure, api.SchedulerServiceSubmitChangesProcedure, api.PeerServiceForwardReportsProcedure:
-			return []connecthttp.Option{connecthttp.WithReadMaxBytes(maxSubmitBytes)}
-		case api.NodeServiceStreamGatewayProcedure, api.SchedulerServiceBackupProcedure:
+		options := []connecthttp.Option{connecthttp.WithReadMaxBytes(getMessageLimit(spec.Procedure))}
+		if spec.Procedure == api.NodeServiceStreamGatewayProcedure || spec.Procedure == api.SchedulerServiceBackupProcedure {
 			// A delta would be compressed once for each gateway, and a backup is compressed already.
-			return []connecthttp.Option{connecthttp.WithCompressMinBytes(math.MaxInt32)}
+			options = append(options, connecthttp.WithCompressMinBytes(math.MaxInt32))
 		}
-		return nil
+		return options
 	}))...)
-	return mux
+	errorWriter := connecthttp.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// Connect would buffer a message up to the limit before it refuses it.
+		if limit := getMessageLimit(request.URL.Path); request.ContentLength > int64(limit) && request.URL.Path != api.SchedulerServiceRestoreProcedure {
+			refusal := connect.Errorf(connect.CodeResourceExhausted, "the request has %d bytes, above the limit of %d MiB", request.ContentLength, limit>>20)
+			_ = errorWriter.Write(writer, request, refusal) // The client is gone.
+			return
+		}
+		mux.ServeHTTP(writer, request)
+	})
+}
+
+func getMessageLimit(procedure string) int {
+	switch procedure {
+	case api.SchedulerServiceSubmitChangeProcedure, api.SchedulerServiceSubmitChangesProcedure, api.PeerServiceForwardReportsProcedure:
+		return maxSubmitBytes
+	default:
+		return httpserver.MaxMessageBytes
+	}
 }
 
 func exposeController(next http.Handler) http.Handler {

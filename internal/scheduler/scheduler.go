@@ -44,14 +44,15 @@ type Config struct {
 	CredentialsDirectory string
 	// ListenAddress is the host:port of the cluster port.
 	ListenAddress string
-	// AdvertiseAddress is where the other schedulers reach this one. Empty selects the listener's address.
+	// AdvertiseAddress is where the other schedulers reach this one. The default
+	// is its own entry in Peers, or else the listener's address.
 	AdvertiseAddress string
 	// MetricsAddress may be empty, for no plain HTTP monitoring endpoints.
 	MetricsAddress string
 	// Profiling adds /debug/pprof/ to the endpoints at MetricsAddress.
 	Profiling bool
-	// Peers maps the names of the other two schedulers to their addresses. An
-	// entry for this scheduler is ignored, so all three can share one list.
+	// Peers maps the names of the other two schedulers to their addresses. It may
+	// have an entry for this scheduler too, so that all three can share one list.
 	Peers map[string]string
 	// Origins are the URL prefixes that chunks may come from; see origin.SetConfig.
 	Origins []string
@@ -175,7 +176,7 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 	defer s.mutex.Unlock()
 	s.node, err = consensus.Open(consensus.Config{
 		Name:             s.name,
-		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, listenAddress),
+		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, config.Peers[s.name], listenAddress),
 		Peers:            peers,
 		Directory:        config.DataDirectory,
 		StateMachine:     stateMachine{s},
