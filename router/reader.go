@@ -27,8 +27,10 @@ type Reader struct {
 	results  chan *attempt
 	failures map[string]failure
 	// winner is the attempt being streamed, which started at the offset resumedAt.
-	winner     *attempt
-	resumedAt  int64
+	winner    *attempt
+	resumedAt int64
+	// winnerErr is an error that came with bytes, and is handled by the next Read.
+	winnerErr  error
 	stallTimer *time.Timer
 
 	// offset counts the bytes returned. size is negative while it is unknown.
@@ -78,7 +80,7 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 			r.err = io.EOF
 			return byteCount, io.EOF
 		case byteCount > 0 || err == nil:
-			// After an error, the next read of the body fails too.
+			r.winnerErr = err
 			return byteCount, nil
 		}
 		r.resumeAnswer(err)
@@ -91,6 +93,9 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 func (r *Reader) readFromWinner(buffer []byte) (int, error) {
 	if r.ctx.Err() != nil {
 		return 0, r.ctx.Err()
+	}
+	if r.winnerErr != nil {
+		return 0, r.winnerErr
 	}
 	if r.query.router.selector.Snapshot().IsRevoked(r.winner.worker.Name) {
 		return 0, errors.New("the worker is revoked")
@@ -116,7 +121,7 @@ func (r *Reader) readFromWinner(buffer []byte) (int, error) {
 func (r *Reader) resumeAnswer(cause error) {
 	broken := r.winner
 	broken.releaseResources()
-	r.winner, r.stallTimer = nil, nil
+	r.winner, r.winnerErr, r.stallTimer = nil, nil, nil
 	if r.ctx.Err() != nil {
 		r.err = r.getContextError()
 		return

@@ -48,6 +48,11 @@ func (s *subscription) Connected() { s.handleEvent(s.core.StreamOpened) }
 // Received implements controlstream.Handler.
 func (s *subscription) Received(update *pb.GatewayUpdate) {
 	s.handleEvent(func(now time.Duration) {
+		if !s.core.IsConnected() {
+			// The stream ignores a Reconnect during its handshake.
+			s.stream.Reconnect()
+			return
+		}
 		// Frequent changes trigger reports that keep postponing the timer.
 		s.reads.drainCounts(s.core.CountReads)
 		s.core.Receive(update, now)

@@ -141,6 +141,9 @@ func (c *Core) StreamClosed() {
 	c.connected, c.welcomed, c.transfer = false, false, nil
 }
 
+// IsConnected reports whether the core has a stream that it has not abandoned.
+func (c *Core) IsConnected() bool { return c.connected }
+
 func (c *Core) reconnect(reason error) {
 	c.StreamClosed()
 	c.output.Reconnect(reason)

@@ -99,13 +99,13 @@ type Read struct {
 
 	// Each timer is Never unless it is running.
 	hedgeAt, bypassAt, retryAt time.Duration
-	// retryUntil is Never until the first transient failure since the last progress.
-	retryUntil time.Duration
-	roundCount int
+	// failingSince is the first transient failure since the last progress, or Never.
+	failingSince time.Duration
+	roundCount   int
 }
 
 func (s *Selector) newRead(request ReadRequest, output ReadOutput) *Read {
-	r := &Read{selector: s, output: output, request: request, active: true, hedgeAt: Never, bypassAt: Never, retryAt: Never, retryUntil: Never}
+	r := &Read{selector: s, output: output, request: request, active: true, hedgeAt: Never, bypassAt: Never, retryAt: Never, failingSince: Never}
 	r.random.Seed(request.Seed, request.Chunk.Version)
 	r.candidates = r.storage[:0]
 	return r
@@ -130,13 +130,19 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		r.startAttempt(next, kind, now)
 		return
 	}
+	// While an attempt is pending the read waits anyway, so the others keep being
+	// retried: a hung replica must not use up their retry period.
+	isWaiting, retryPeriod := r.hasCandidate(candidatePending), time.Duration(retryHeartbeats)
+	if isWaiting {
+		retryPeriod = attemptHeartbeats
+	}
 	switch {
-	case r.hasCandidate(candidateFailed) && now < r.retryUntil:
+	case r.hasCandidate(candidateFailed) && now-r.failingSince < retryPeriod*r.selector.getHeartbeatInterval():
 		if r.retryAt == Never {
 			backoff := r.selector.getHeartbeatInterval() / 256 << min(r.roundCount, 6)
 			r.retryAt = now + backoff/2 + time.Duration(r.drawFraction()*float64(backoff))
 		}
-	case !r.hasCandidate(candidatePending):
+	case !isWaiting:
 		r.failRead(ErrNoReplica)
 	}
 }
@@ -211,7 +217,7 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 	default:
 		r.selector.recordStrike(entry.worker.ID, elapsed, now)
 	}
-	r.retryUntil = min(r.retryUntil, now+retryHeartbeats*r.selector.getHeartbeatInterval())
+	r.failingSince = min(r.failingSince, now)
 }
 
 // Resume continues on another replica after the winner's answer broke or
@@ -220,7 +226,7 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 func (r *Read) Resume(progressed bool, now time.Duration) {
 	r.active = true
 	if progressed {
-		r.retryUntil, r.roundCount = Never, 0
+		r.failingSince, r.roundCount = Never, 0
 	}
 	r.recordFailure(&r.candidates[r.winner], Broken, 0, now)
 	r.continueRead(RetryAttempt, now)

@@ -1,0 +1,127 @@
+// Package fakecluster runs a scripted scheduler and workers on loopback, with
+// real TLS, for the tests of package router and package gateway.
+package fakecluster
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
+	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/snapshot"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Dataset is the name of the cluster's only dataset.
+const Dataset = "events"
+
+// RowSize is the length of every row, in bytes.
+const RowSize = 64
+
+// Cluster is one scheduler and three workers, each of which holds every version.
+type Cluster struct {
+	Workers []*Worker
+	// Silent makes the scheduler send no heartbeats.
+	Silent atomic.Bool
+	// LastReport is the newest report of any gateway.
+	LastReport atomic.Pointer[pb.GatewayReport]
+
+	t                testing.TB
+	identities       *pkitest.Cluster
+	schedulerAddress string
+	current          atomic.Pointer[snapshot.Snapshot]
+
+	// mutex orders the updates of all streams.
+	mutex   sync.Mutex
+	streams map[chan *pb.GatewayUpdate]bool
+}
+
+// New starts a cluster that runs until the test ends. overrides are cluster settings.
+func New(t testing.TB, overrides map[string]string) *Cluster {
+	values := map[string]string{"cycle": "100ms", "heartbeat_interval": "200ms"}
+	maps.Copy(values, overrides)
+	clusterSettings, err := settings.Default().With(values)
+	require.NoError(t, err)
+
+	c := &Cluster{t: t, identities: pkitest.New(t), streams: map[chan *pb.GatewayUpdate]bool{}}
+	c.current.Store(snapshot.Empty())
+	delta := &pb.SnapshotDelta{Settings: clusterSettings.ToProto(), Datasets: []*pb.Dataset{{Name: Dataset, Replicas: 3, KeyField: "key"}}}
+	for id := uint32(1); id <= 3; id++ {
+		worker := c.startWorker(fmt.Sprint("worker-", id))
+		c.Workers = append(c.Workers, worker)
+		delta.Workers = append(delta.Workers, &pb.RoutingWorker{Id: id, Name: worker.Name, Address: worker.Address, Liveness: pb.Liveness_LIVENESS_ALIVE})
+	}
+	c.Publish(delta)
+	c.startScheduler()
+	return c
+}
+
+// CreateToken returns a join token of the role gateway.
+func (c *Cluster) CreateToken() string {
+	return c.identities.CreateToken(pki.RoleGateway, "gateway-1", c.schedulerAddress)
+}
+
+// Snapshot returns the newest snapshot.
+func (c *Cluster) Snapshot() *snapshot.Snapshot { return c.current.Load() }
+
+// Publish numbers the delta, sends it to all gateways, and returns its number.
+// Only one goroutine may publish.
+func (c *Cluster) Publish(delta *pb.SnapshotDelta) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delta.Base = c.Snapshot().Number()
+	delta.Number = delta.Base + 1
+	next, err := c.Snapshot().Advance(delta)
+	require.NoError(c.t, err)
+	c.current.Store(next)
+	for stream := range c.streams {
+		stream <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}}
+	}
+	return delta.Number
+}
+
+// PutChunks publishes one change that adds a chunk between each pair of adjacent
+// bounds, and replaces the chunks that those overlap.
+func (c *Cluster) PutChunks(bounds ...int64) uint64 {
+	current := c.Snapshot()
+	number := current.Number() + 1
+	delta := &pb.SnapshotDelta{LastVersion: current.LastVersion()}
+	for old := range current.Chunks(Dataset, bounds[0], bounds[len(bounds)-1]) {
+		delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{
+			Version: old.Version, Dataset: Dataset, Start: old.Start, End: old.End, Size: old.Size,
+			Replicas: old.Replicas, VisibleFrom: old.VisibleFrom, ReplacedAt: number,
+		})
+	}
+	for index, end := range bounds[1:] {
+		delta.LastVersion++
+		delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{
+			Version: delta.LastVersion, Dataset: Dataset, Start: bounds[index], End: end, Size: (end - bounds[index]) * RowSize,
+			Replicas: []uint32{1, 2, 3}, VisibleFrom: number,
+		})
+	}
+	return c.Publish(delta)
+}
+
+// FormatRows returns the rows of a version with keys in [from, to). Every key has one row.
+func FormatRows(version uint64, from, to int64) []byte {
+	var rows bytes.Buffer
+	for key := from; key < to; key++ {
+		fmt.Fprintf(&rows, "%-*s\n", RowSize-1, fmt.Sprintf(`{"key":%d,"version":%d}`, key, version))
+	}
+	return rows.Bytes()
+}
+
+// FormatAnswer returns the correct answer of a rows query in the newest snapshot.
+func (c *Cluster) FormatAnswer(from, to int64) (rows []byte) {
+	for chunk := range c.Snapshot().Chunks(Dataset, from, to) {
+		rows = append(rows, FormatRows(chunk.Version, max(from, chunk.Start), min(to, chunk.End))...)
+	}
+	return rows
+}

@@ -1,0 +1,181 @@
+package gateway_test
+
+import (
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/gateway"
+	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	"github.com/fathom-archive/chunksched/internal/workerapi"
+)
+
+// A retry, a hedge or a resumed read must never repeat or omit a byte.
+func TestEachChunkAppearsOnceUnderFaults(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "500ms"})
+	cluster.PutChunks(buildBounds(20, 400)...)
+	g := startGateway(t, cluster)
+	cluster.SetFaults(func(worker *fakecluster.Worker, version uint64) fakecluster.Fault {
+		// One replica of each version fails only in ways that a retry overcomes.
+		isReliable := worker == cluster.Workers[version%3]
+		switch draw := rand.N(100); {
+		case draw < 15:
+			return fakecluster.Fault{Status: workerapi.StatusOverloaded}
+		case draw < 40:
+			return fakecluster.Fault{BreakAfter: 1 + rand.N(20000)}
+		case draw < 55:
+			return fakecluster.Fault{Delay: rand.N(40 * time.Millisecond)}
+		case isReliable || draw >= 66:
+			return fakecluster.Fault{}
+		case draw < 56:
+			return fakecluster.Fault{BreakAfter: 1 + rand.N(20000), Stall: true}
+		case draw < 60:
+			return fakecluster.Fault{Delay: time.Hour}
+		}
+		return fakecluster.Fault{Status: []int{workerapi.StatusCorrupt, workerapi.StatusNotHeld}[rand.N(2)]}
+	})
+	answers := make([]answer, 12)
+	var clients sync.WaitGroup
+	for index := range answers {
+		clients.Go(func() { answers[index] = g.getRows(int64(37*index), 7990) })
+	}
+	clients.Wait()
+	for index, rows := range answers {
+		requireBody(t, rows, http.StatusOK, cluster.FormatAnswer(int64(37*index), 7990))
+	}
+	assert.False(t, g.hasMetric("read_resumes_total 0"))
+	assert.False(t, g.hasMetric(`read_attempts_total{kind="hedge"} 0`))
+}
+
+func TestLostChunkIsAnExplicitError(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	cluster.PutChunks(0, 10, 20, 30)
+	g := startGateway(t, cluster)
+	failVersion := func(status int) {
+		cluster.SetFaults(func(_ *fakecluster.Worker, version uint64) (fault fakecluster.Fault) {
+			if version == 2 {
+				fault.Status = status
+			}
+			return fault
+		})
+	}
+	failVersion(workerapi.StatusNotHeld)
+	detail := requireProblem(t, g.getRows(10, 30), http.StatusServiceUnavailable, "chunk_unavailable")
+	for _, worker := range cluster.Workers {
+		assert.Contains(t, detail, worker.Name+": status 404")
+	}
+	requireProblem(t, g.get(g.listChunks("").Chunks[1].URL, "Range", "bytes=0-5"), http.StatusServiceUnavailable, "chunk_unavailable")
+
+	aborted := g.getRows(0, 30)
+	require.ErrorIs(t, aborted.err, io.ErrUnexpectedEOF)
+	assert.Equal(t, fakecluster.FormatRows(1, 0, 10), aborted.body)
+
+	failVersion(workerapi.StatusNotRows)
+	requireProblem(t, g.getRows(10, 30), http.StatusUnprocessableEntity, "not_rows")
+	failVersion(workerapi.StatusOverloaded)
+	requireProblem(t, g.getRows(10, 30), http.StatusServiceUnavailable, "workers_overloaded")
+}
+
+func TestQueryKeepsItsSnapshotAndBoundsReadAhead(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "2s"})
+	cluster.PutChunks(buildBounds(30, 10)...)
+	g, expected := startGateway(t, cluster), cluster.FormatAnswer(0, 300)
+	release := make(chan struct{})
+	var openedVersions [32]atomic.Bool
+	cluster.SetFaults(func(_ *fakecluster.Worker, version uint64) fakecluster.Fault {
+		if openedVersions[min(version, 31)].Store(true); version == 1 {
+			<-release
+		}
+		return fakecluster.Fault{}
+	})
+	answers := make(chan answer)
+	go func() { answers <- g.getRows(0, 300) }()
+	g.waitUntil(openedVersions[4].Load)
+	cluster.PutChunks(100, 300)
+	g.waitUntilCurrent()
+	assert.False(t, openedVersions[5].Load())
+	close(release)
+	requireBody(t, <-answers, http.StatusOK, expected)
+}
+
+func TestStartRule(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	cluster.PutChunks(0, 10)
+	cluster.Silent.Store(true)
+	g := launchGateway(t, cluster, gateway.Config{})
+	g.waitUntil(func() bool { return g.hasMetric("snapshot 2") })
+	requireProblem(t, g.getRows(0, 10), http.StatusServiceUnavailable, "not_ready")
+	assert.Equal(t, http.StatusServiceUnavailable, g.get("/readyz").status)
+	assert.Equal(t, http.StatusOK, g.get("/healthz").status)
+
+	cluster.Silent.Store(false)
+	g.waitUntil(func() bool { return g.get("/readyz").status == http.StatusOK })
+	requireBody(t, g.getRows(0, 10), http.StatusOK, cluster.FormatAnswer(0, 10))
+	behind := g.get(datasetPath + "/rows?min_snapshot=3")
+	requireProblem(t, behind, http.StatusServiceUnavailable, "snapshot_behind")
+	assert.Equal(t, "2", behind.header.Get("Chunksched-Snapshot"))
+}
+
+func TestStaleRule(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, map[string]string{"grace_window": "600ms"})
+	cluster.PutChunks(0, 10, 20)
+	g := startGateway(t, cluster)
+	for _, worker := range cluster.Workers {
+		worker.Replaced.Store(uint64(2), true)
+	}
+	cluster.Silent.Store(true)
+	g.waitUntil(func() bool { return g.getRows(0, 10).header.Get("Chunksched-Stale") == "true" })
+	requireBody(t, g.getRows(0, 10), http.StatusOK, cluster.FormatAnswer(0, 10))
+	requireProblem(t, g.getRows(10, 20), http.StatusServiceUnavailable, "stale_snapshot")
+	requireProblem(t, g.get(g.listChunks("").Chunks[1].URL), http.StatusServiceUnavailable, "stale_snapshot")
+	assert.Equal(t, http.StatusOK, g.get("/readyz").status)
+
+	cluster.Silent.Store(false)
+	g.waitUntil(func() bool {
+		rows := g.getRows(10, 20)
+		return rows.status == http.StatusOK && rows.header.Get("Chunksched-Stale") == ""
+	})
+}
+
+func TestMaxQueryDurationEndsBlockedQueries(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "1s", "heartbeat_interval": "2s"})
+	// The answer must exceed the socket buffers.
+	cluster.PutChunks(buildBounds(200, 5000)...)
+	g := startGateway(t, cluster)
+	connection := g.sendRaw("GET " + datasetPath + "/rows HTTP/1.1\r\nHost: gateway\r\n\r\n")
+	g.waitUntil(func() bool { return g.hasMetric(`requests_total{code="query_timeout",endpoint="rows"} 1`) })
+	received, _ := io.ReadAll(connection)
+	assert.NotContains(t, string(received[max(len(received)-7, 0):]), "\r\n0\r\n\r\n", "an aborted answer must lack the last chunk")
+
+	cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault { return fakecluster.Fault{Delay: time.Hour} })
+	requireProblem(t, g.getRows(0, 1), http.StatusGatewayTimeout, "query_timeout")
+}
+
+func TestConcurrentQueryLimit(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "2s"})
+	cluster.PutChunks(0, 10)
+	g := launchGateway(t, cluster, gateway.Config{MaxConcurrentQueries: 1}).waitUntilCurrent()
+	cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault { return fakecluster.Fault{Delay: time.Hour} })
+	g.waitUntil(func() bool { return g.hasMetric("queries_in_flight 0") })
+	connection := g.sendRaw("GET " + datasetPath + "/rows HTTP/1.1\r\nHost: gateway\r\n\r\n")
+	g.waitUntil(func() bool { return g.hasMetric("queries_in_flight 1") })
+	requireProblem(t, g.get("/v1/datasets"), http.StatusTooManyRequests, "too_many_queries")
+
+	require.NoError(t, connection.Close())
+	g.waitUntil(func() bool { return g.hasMetric(`requests_total{code="client_closed",endpoint="rows"} 1`) })
+	assert.Equal(t, http.StatusOK, g.get("/v1/datasets").status)
+}
