@@ -65,8 +65,11 @@ var errFinished = errors.New("the simulation has finished")
 // Run simulates the scenario. A violated promise is not an error: it is counted
 // in the report.
 func Run(ctx context.Context, spec *scenario.Scenario, options Options) (*report.Report, error) {
+	return newSimulation(spec, options).run(ctx)
+}
+
+func (s *simulation) run(ctx context.Context) (*report.Report, error) {
 	startedAt := time.Now()
-	s := newSimulation(spec, options)
 	if err := s.startCluster(); err != nil {
 		return nil, err
 	}
