@@ -44,13 +44,22 @@ type acceptedStream struct {
 	chunkschedv1connect.NodeServiceStreamWorkerServerStream
 	scheduler string
 	result    chan error
+	// sending keeps the handler from returning while the test uses its stream.
+	sending sync.Mutex
+}
+
+func (s *acceptedStream) Send(update *pb.WorkerUpdate) error {
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	return s.NodeServiceStreamWorkerServerStream.Send(update)
 }
 
 func (s *scriptedScheduler) StreamWorker(ctx context.Context, stream chunkschedv1connect.NodeServiceStreamWorkerServerStream) error {
 	if message, err := stream.Receive(); err != nil || message.GetHello() == nil {
 		return connect.NewError(connect.CodeInvalidArgument, "expected a Hello")
 	}
-	accepted := &acceptedStream{stream, s.name, make(chan error, 1)}
+	accepted := &acceptedStream{NodeServiceStreamWorkerServerStream: stream, scheduler: s.name, result: make(chan error, 1)}
+	defer func() { accepted.sending.Lock(); defer accepted.sending.Unlock() }()
 	s.streams <- accepted
 	select {
 	case err := <-accepted.result:
@@ -250,7 +259,8 @@ func TestRefusalsAreSurfaced(t *testing.T) {
 		},
 		"protocol version 0": func(f *fixture) {
 			f.startWorker()
-			require.NoError(f.t, receiveValue(f.t, f.streams).Send(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: &pb.Welcome{}}}))
+			// The node may close the connection before Send returns.
+			_ = receiveValue(f.t, f.streams).Send(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: &pb.Welcome{}}})
 		},
 	} {
 		t.Run(message, func(t *testing.T) {

@@ -131,7 +131,7 @@ func (r *exactReader) Read(buffer []byte) (int, error) {
 	}
 	byteCount, err := r.ReadCloser.Read(buffer[:min(int64(len(buffer)), r.remaining)])
 	r.remaining -= int64(byteCount)
-	if err == io.EOF && r.remaining > 0 {
+	if errors.Is(err, io.EOF) && r.remaining > 0 {
 		err = fmt.Errorf("the response ended %d bytes before the end of the range: %w", r.remaining, io.ErrUnexpectedEOF)
 	}
 	return byteCount, err

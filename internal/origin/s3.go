@@ -29,6 +29,8 @@ const (
 	defaultPartSize   = 64 << 20
 	// maxPartCount keeps the presigned URLs of one upload within an RPC message.
 	maxPartCount = 1000
+	// Amazon S3 documents that it verifies checksumHeader. SeaweedFS 4.18 does not.
+	checksumHeader = "X-Amz-Checksum-Sha256"
 	// Limits of S3.
 	maxURLLifetime = 7 * 24 * time.Hour
 	minPartSize    = 5 << 20
@@ -97,11 +99,11 @@ func newS3Backend(config S3Config, bucket string) (*s3Backend, error) {
 }
 
 func (b *s3Backend) resolve(ctx context.Context, object location) (string, error) {
-	return b.presign(ctx, http.MethodGet, object, b.urlLifetime, nil)
+	return b.presign(ctx, http.MethodGet, object, b.urlLifetime, nil, nil)
 }
 
-func (b *s3Backend) presign(ctx context.Context, method string, object location, lifetime time.Duration, parameters url.Values) (string, error) {
-	presigned, err := b.core.Presign(ctx, method, object.host, object.key, lifetime, parameters)
+func (b *s3Backend) presign(ctx context.Context, method string, object location, lifetime time.Duration, parameters url.Values, header http.Header) (string, error) {
+	presigned, err := b.core.PresignHeader(ctx, method, object.host, object.key, lifetime, parameters, header)
 	if err != nil {
 		return "", classifyS3Error(err)
 	}
@@ -134,8 +136,10 @@ func (b *s3Backend) createUpload(ctx context.Context, object location, size int6
 	if err != nil {
 		return nil, err
 	}
-	putURL, err := b.presign(ctx, http.MethodPut, object, uploadURLLifetime, url.Values{"x-amz-checksum-sha256": {base64.StdEncoding.EncodeToString(digest)}})
-	return &pb.CreateUploadResponse{Parts: []*pb.UploadPart{{PutUrl: putURL, Size: size}}}, err
+	checksum := base64.StdEncoding.EncodeToString(digest)
+	putURL, err := b.presign(ctx, http.MethodPut, object, uploadURLLifetime, nil, http.Header{checksumHeader: {checksum}})
+	part := &pb.UploadPart{PutUrl: putURL, Size: size, Headers: map[string]string{checksumHeader: checksum}}
+	return &pb.CreateUploadResponse{Parts: []*pb.UploadPart{part}}, err
 }
 
 func (b *s3Backend) createMultipartUpload(ctx context.Context, object location, size int64) (*pb.CreateUploadResponse, error) {
@@ -149,7 +153,7 @@ func (b *s3Backend) createMultipartUpload(ctx context.Context, object location, 
 	partSize := max(b.partSize, (size+maxPartCount-1)/maxPartCount)
 	for offset := int64(0); offset < size; offset += partSize {
 		parameters := url.Values{"uploadId": {uploadID}, "partNumber": {strconv.Itoa(len(response.Parts) + 1)}}
-		putURL, err := b.presign(ctx, http.MethodPut, object, uploadURLLifetime, parameters)
+		putURL, err := b.presign(ctx, http.MethodPut, object, uploadURLLifetime, parameters, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -34,8 +34,9 @@ var allRoles = []Role{RoleScheduler, RoleWorker, RoleGateway, RoleOrigin, RolePu
 const AllDatasets = "*"
 
 const (
-	maxNameLength = 64
-	maxDatasets   = 64
+	maxNameLength        = 64
+	maxDatasetNameLength = 128
+	maxDatasets          = 64
 	// datasetScheme is the scheme of the URI names that list a publisher's datasets.
 	datasetScheme = "chunksched-dataset"
 )
@@ -110,13 +111,17 @@ func (i Identity) equal(other Identity) bool {
 // ValidateName checks the name of a node, operator or dataset; kind says which.
 // A valid name is safe as a path element, URL segment, header value or label.
 func ValidateName(kind, name string) error {
-	valid := name != "" && len(name) <= maxNameLength
+	maxLength := maxNameLength
+	if kind == "dataset" {
+		maxLength = maxDatasetNameLength
+	}
+	valid := name != "" && len(name) <= maxLength
 	for index, character := range name {
 		alphanumeric := character >= 'a' && character <= 'z' || character >= 'A' && character <= 'Z' || character >= '0' && character <= '9'
 		valid = valid && (alphanumeric || index > 0 && strings.ContainsRune("-_.", character))
 	}
 	if !valid {
-		return fmt.Errorf(`invalid %s name %.80q: expected 1 to %d letters, digits, "-", "_" or ".", starting with a letter or digit`, kind, name, maxNameLength)
+		return fmt.Errorf(`invalid %s name %.80q: expected 1 to %d letters, digits, "-", "_" or ".", starting with a letter or digit`, kind, name, maxLength)
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ const undialedAddress = "scheduler.test:7000"
 
 func TestTokenRoundTrip(t *testing.T) {
 	authority := pkitest.New(t, undialedAddress).Authority
-	identity := pki.Identity{Role: pki.RolePublisher, Name: "pipeline", Datasets: []string{"blocks", "logs"}}
+	identity := pki.Identity{Role: pki.RolePublisher, Name: "pipeline", Datasets: []string{strings.Repeat("a", 128), "logs"}}
 	text, err := authority.CreateToken(identity, 0)
 	require.NoError(t, err)
 	assert.Regexp(t, `^[A-Za-z0-9._-]+$`, text)

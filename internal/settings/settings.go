@@ -124,6 +124,9 @@ func (s Settings) validate() error {
 		return fmt.Errorf("repair_delay %s must be at least three times heartbeat_interval %s", s.RepairDelay, s.HeartbeatInterval)
 	case s.GraceWindow < s.SilenceTimeout():
 		return fmt.Errorf("grace_window %s must be at least three times heartbeat_interval %s", s.GraceWindow, s.HeartbeatInterval)
+	case s.OriginBudget > 1e12:
+		// The encoding, in bytes per hour, must stay exact.
+		return fmt.Errorf("origin_budget %s/s must be at most 1TB/s; 0 is unlimited", units.FormatSize(int64(s.OriginBudget)))
 	case s.WorkerQueryCapacity <= 0:
 		return errors.New("worker_query_capacity must be above 0/s")
 	}

@@ -16,12 +16,13 @@ var secondsPerUnit = map[string]float64{"s": 1, "m": 60, "h": 3600}
 // ParseSize parses a byte count with an optional SI or IEC unit, such as 500MB
 // or 1MiB.
 func ParseSize(text string) (int64, error) {
-	size, err := humanize.ParseBytes(strings.TrimSpace(text))
+	// ParseBytes computes in floating point, and makes 4.1GB one byte too small.
+	size, err := humanize.ParseBigBytes(strings.TrimSpace(text))
 	// A comma is a decimal separator in some locales, so "1,5GB" is ambiguous.
-	if err != nil || size > math.MaxInt64 || strings.Contains(text, ",") {
+	if err != nil || !size.IsInt64() || strings.Contains(text, ",") {
 		return 0, fmt.Errorf("invalid size %q: expected a number and a unit, such as 500MB or 1.5GiB", text)
 	}
-	return int64(size), nil
+	return size.Int64(), nil
 }
 
 // FormatSize formats a byte count for display, with an SI unit.
