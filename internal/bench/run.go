@@ -160,7 +160,7 @@ func (r *run) connect(cluster endpoints) (err error) {
 		Scenario: s, Client: r.client, Store: r.store, Log: r.log, OriginURL: cluster.originURL,
 		Spawn: r.spawn, OnSubmit: r.changes.Submit, OnAck: r.changes.Acknowledge,
 	})
-	r.generator = load.NewGenerator(load.Config{
+	r.generator, err = load.NewGenerator(load.Config{
 		Scenario: s, Catalog: r.catalog, Store: r.store, Log: r.log, Gateways: cluster.gateways, TLS: cluster.client.GatewayTLS,
 		GetServedEnd: r.changes.GetServedEnd, OnSnapshot: r.changes.ObserveGateway,
 		// The recorder takes only the latency. The checker classifies the outcome.
@@ -169,6 +169,9 @@ func (r *run) connect(cluster endpoints) (err error) {
 			r.recorder.AddQuery(report.QuerySucceeded, false, latency)
 		},
 	})
+	if err != nil {
+		return err
+	}
 	for _, credentials := range identities {
 		r.spawn(func(ctx context.Context) error { return r.observer.Subscribe(ctx, credentials) })
 	}

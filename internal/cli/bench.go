@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,8 +14,12 @@ import (
 	"github.com/fathom-archive/chunksched/internal/bench"
 )
 
-// compressedSuffix marks a history file in gzip format.
-const compressedSuffix = ".gz"
+const (
+	// compressedSuffix marks a history file in gzip format.
+	compressedSuffix = ".gz"
+	// benchGCPercent makes collections rare, because each one adds to the measured latency.
+	benchGCPercent = 400
+)
 
 func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -51,6 +56,7 @@ no faults. That cluster's origin must be the one that bench serves.`,
 				return err
 			}
 		}
+		debug.SetGCPercent(benchGCPercent)
 		options.Progress = command.ErrOrStderr()
 		result, err := bench.Run(command.Context(), spec, options)
 		if err = errors.Join(err, closeHistory()); err != nil {

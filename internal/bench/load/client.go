@@ -1,35 +1,23 @@
 package load
 
 import (
-	"context"
-	"encoding/json"
+	"crypto/tls"
 	"fmt"
-	"io"
-	"net"
-	"net/http"
-	"strconv"
+	"net/url"
 	"strings"
 	"sync"
 
 	"github.com/fathom-archive/chunksched/internal/checker"
 )
 
-const (
-	// maxConnections keeps a stalled gateway from exhausting file descriptors. A
-	// query that waits for a connection accumulates latency like any other.
-	maxConnections = 512
-	// scanReceiveBuffer keeps the kernel from absorbing a paced scan, which would
-	// end it early on the gateway's side.
-	scanReceiveBuffer = 64 << 10
-	answersPerEvent   = 256
-	maxProblemSize    = 4 << 10
-)
+const answersPerEvent = 256
 
-// gatewayClient makes requests to one gateway and records their results.
+// gatewayClient holds what the connections to one gateway share.
 type gatewayClient struct {
 	Gateway
-	config                   *Config
-	transport, scanTransport *http.Transport
+	config    *Config
+	url       *url.URL
+	tlsConfig *tls.Config
 
 	mutex sync.Mutex
 	// batches holds, by dataset, the answers that are not yet recorded, each with
@@ -37,59 +25,17 @@ type gatewayClient struct {
 	batches map[string][]int64
 }
 
-func newGatewayClient(config *Config, gateway Gateway) *gatewayClient {
-	transport := &http.Transport{
-		TLSClientConfig: config.TLS, DisableCompression: true, ReadBufferSize: 16 << 10,
-		MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections,
+func newGatewayClient(config *Config, gateway Gateway) (*gatewayClient, error) {
+	parsed, err := url.Parse(strings.TrimRight(gateway.URL, "/"))
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return nil, fmt.Errorf("invalid gateway URL %q: expected http://HOST:PORT or https://HOST:PORT", gateway.URL)
 	}
-	scanTransport := transport.Clone()
-	scanTransport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := new(net.Dialer).DialContext(ctx, network, address)
-		if tcp, isTCP := connection.(*net.TCPConn); isTCP {
-			_ = tcp.SetReadBuffer(scanReceiveBuffer) // It only sharpens the pacing.
-		}
-		return connection, err
+	tlsConfig := new(tls.Config)
+	if config.TLS != nil {
+		tlsConfig = config.TLS.Clone()
 	}
-	gateway.URL = strings.TrimRight(gateway.URL, "/")
-	return &gatewayClient{Gateway: gateway, config: config, transport: transport, scanTransport: scanTransport, batches: map[string][]int64{}}
-}
-
-// problemError is an error response.
-type problemError struct {
-	status int
-	Code   string `json:"code"`
-	Detail string `json:"detail"`
-}
-
-func (e *problemError) Error() string {
-	return fmt.Sprintf("status %d, %s: %s", e.status, e.Code, e.Detail)
-}
-
-// get returns the body of a successful response. It fills served as far as it can.
-func (c *gatewayClient) get(ctx context.Context, transport *http.Transport, url, byteRange string, served *checker.Served) (io.ReadCloser, error) {
-	*served = checker.Served{Gateway: c.Name, Sent: c.config.Log.Now()}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	if byteRange != "" {
-		request.Header.Set("Range", byteRange)
-	}
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	served.Snapshot, _ = strconv.ParseUint(response.Header.Get("Chunksched-Snapshot"), 10, 64) // An error may have none.
-	served.Stale = response.Header.Get("Chunksched-Stale") == "true"
-	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
-		return response.Body, nil
-	}
-	defer response.Body.Close()
-	problem := &problemError{status: response.StatusCode}
-	if text, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemSize)); json.Unmarshal(text, problem) != nil {
-		problem.Detail = string(text)
-	}
-	return nil, problem
+	tlsConfig.ServerName = parsed.Hostname()
+	return &gatewayClient{Gateway: gateway, config: config, url: parsed, tlsConfig: tlsConfig, batches: map[string][]int64{}}, nil
 }
 
 // recordQuery uses the compact form for an ordinary answer.
@@ -118,12 +64,10 @@ func (c *gatewayClient) flushBatch(dataset string) {
 	c.batches[dataset] = make([]int64, 0, len(values))
 }
 
-func (c *gatewayClient) close() {
+func (c *gatewayClient) flushBatches() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for dataset := range c.batches {
 		c.flushBatch(dataset)
 	}
-	c.transport.CloseIdleConnections()
-	c.scanTransport.CloseIdleConnections()
 }

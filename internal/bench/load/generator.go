@@ -56,13 +56,17 @@ type Generator struct {
 }
 
 // NewGenerator returns a generator with the scenario's initial rate.
-func NewGenerator(config Config) *Generator {
+func NewGenerator(config Config) (*Generator, error) {
 	generator := &Generator{config: config}
 	for _, gateway := range config.Gateways {
-		generator.clients = append(generator.clients, newGatewayClient(&generator.config, gateway))
+		client, err := newGatewayClient(&generator.config, gateway)
+		if err != nil {
+			return nil, err
+		}
+		generator.clients = append(generator.clients, client)
 	}
 	generator.SetRate(config.Scenario.Queries.Rate)
-	return generator
+	return generator, nil
 }
 
 // SetRate sets the queries per second of all gateways together.
@@ -81,43 +85,21 @@ func (g *Generator) Run(ctx context.Context, stop <-chan struct{}) {
 func (g *Generator) scheduleQueries(ctx context.Context, stop <-chan struct{}, gateway int) {
 	client := g.clients[gateway]
 	random := g.config.Scenario.NewRandom("queries of " + client.Name)
-	// Senders are reused, because a new goroutine would first have to grow its stack.
-	var senders sync.WaitGroup
-	idle := make(chan request)
-	defer func() {
-		close(idle)
-		senders.Wait()
-		client.close()
-	}()
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for scheduled := g.config.Log.GetElapsed(); ; {
+	pool := newSenderPool(client, stop)
+	defer pool.close()
+	for scheduled := g.config.Log.GetElapsed(); ctx.Err() == nil; {
 		// Poisson arrivals are memoryless, so a long gap can be cut and drawn again.
 		gap := random.ExpFloat64() * float64(len(g.clients)) / math.Float64frombits(g.rateBits.Load())
-		isCut := gap > maxSleep.Seconds()
 		scheduled += time.Duration(min(gap, maxSleep.Seconds()) * float64(time.Second))
-		timer.Reset(scheduled - g.config.Log.GetElapsed())
+		time.Sleep(scheduled - g.config.Log.GetElapsed())
 		select {
-		case <-timer.C:
 		case <-stop:
 			return
-		case <-ctx.Done():
-			return
-		}
-		next, exists := g.drawRequest(random, gateway)
-		if isCut || !exists {
-			continue
-		}
-		next.scheduled = scheduled
-		select {
-		case idle <- next:
 		default:
-			senders.Go(func() {
-				sender := &sender{gatewayClient: client, stop: stop}
-				for isOpen := true; isOpen; next, isOpen = <-idle {
-					sender.send(ctx, next)
-				}
-			})
+		}
+		if next, exists := g.drawRequest(random, gateway); exists && gap <= maxSleep.Seconds() {
+			next.scheduled = scheduled
+			pool.submit(ctx, next)
 		}
 	}
 }

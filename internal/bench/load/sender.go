@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/bench/chunkdata"
@@ -17,33 +15,42 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scenario"
 )
 
-// overloadCode is the problem code of a query whose replicas all refused it for load.
-const overloadCode = "workers_overloaded"
+const (
+	// overloadCode is the problem code of a query whose replicas all refused it for load.
+	overloadCode = "workers_overloaded"
+	// scanReceiveBuffer keeps the kernel from absorbing a paced scan, which would
+	// end it early on the gateway's side.
+	scanReceiveBuffer = 64 << 10
+)
+
+var errNotSent = errors.New("timeout while all connections to the gateway were busy")
 
 // sender runs one query at a time.
 type sender struct {
-	*gatewayClient
+	connection
 	stop     <-chan struct{}
 	verifier chunkdata.Verifier
 	buffer   [16 << 10]byte
 	query    checker.Query
+	deadline time.Time
 }
 
 func (s *sender) send(ctx context.Context, next request) {
 	queries := s.config.Scenario.Queries
 	s.query = checker.Query{Dataset: next.dataset, From: next.from, To: next.to}
-	transport := s.transport
 	if next.kind == longScan {
-		s.query.Paced, transport = checker.FromDuration(queries.LongDuration), s.scanTransport
+		s.query.Paced, s.receiveBuffer = checker.FromDuration(queries.LongDuration), scanReceiveBuffer
 	}
 	timeout := next.scheduled + queries.Timeout + s.query.Paced.Duration() - s.config.Log.GetElapsed()
-	queryContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	s.deadline = time.Now().Add(timeout)
 	var err error
-	if next.kind == rangedRead {
-		err = s.readChunkRange(queryContext)
-	} else {
-		err = s.readAnswer(queryContext, transport, s.buildURL("rows"), "")
+	switch {
+	case timeout <= 0:
+		s.query.Served, err = checker.Served{Gateway: s.Name}, errNotSent
+	case next.kind == rangedRead:
+		err = s.readChunkRange(ctx)
+	default:
+		err = s.readAnswer(ctx, s.buildTarget("rows"), "")
 	}
 	if ctx.Err() != nil {
 		return
@@ -55,21 +62,24 @@ func (s *sender) send(ctx context.Context, next request) {
 		problem, isProblem := errors.AsType[*problemError](err)
 		s.query.Error, s.query.Overloaded = err.Error(), isProblem && problem.Code == overloadCode
 	}
+	if err != nil && s.query.Snapshot == 0 {
+		// A fault at any time since the scheduled start may have caused the failure.
+		s.query.Sent = checker.FromDuration(next.scheduled)
+	}
 	s.recordQuery(&s.query)
 }
 
-func (s *sender) buildURL(resource string) string {
-	return s.URL + "/v1/datasets/" + url.PathEscape(s.query.Dataset) + "/" + resource +
+func (s *sender) buildTarget(resource string) string {
+	return s.url.EscapedPath() + "/v1/datasets/" + url.PathEscape(s.query.Dataset) + "/" + resource +
 		"?from=" + strconv.FormatInt(s.query.From, 10) + "&to=" + strconv.FormatInt(s.query.To, 10)
 }
 
 // readAnswer returns an explicit failure, and stores wrong bytes in the query.
-func (s *sender) readAnswer(ctx context.Context, transport *http.Transport, url, byteRange string) error {
-	body, err := s.get(ctx, transport, url, byteRange, &s.query.Served)
+func (s *sender) readAnswer(ctx context.Context, target, byteRange string) error {
+	body, err := s.get(ctx, target, byteRange, s.deadline, &s.query.Served)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
 	s.verifier.Reset(s.config.Store, s.query.From, s.query.To)
 	var mismatch error
 	for err == nil && mismatch == nil {
@@ -125,18 +135,18 @@ func (s *sender) readChunkRange(ctx context.Context) error {
 	first := layout.FindOffset(s.query.From)
 	s.query.To = min(chunk.End, max(s.query.To, layout.GetKey(first/chunkdata.RowSize)+1))
 	s.query.Version = chunk.Version
-	if strings.HasPrefix(chunk.URL, "/") {
-		chunk.URL = s.URL + chunk.URL
+	location, err := s.url.Parse(chunk.URL)
+	if err != nil {
+		return err
 	}
-	return s.readAnswer(ctx, s.transport, chunk.URL, fmt.Sprintf("bytes=%d-%d", first, layout.FindOffset(s.query.To)-1))
+	return s.readAnswer(ctx, location.RequestURI(), fmt.Sprintf("bytes=%d-%d", first, layout.FindOffset(s.query.To)-1))
 }
 
 func (s *sender) listChunks(ctx context.Context) ([]listedChunk, error) {
-	body, err := s.get(ctx, s.transport, s.buildURL("chunks"), "", &s.query.Served)
+	body, err := s.get(ctx, s.buildTarget("chunks"), "", s.deadline, &s.query.Served)
 	if err != nil {
 		return nil, err
 	}
-	defer body.Close()
 	text, err := io.ReadAll(body)
 	var page struct{ Chunks []listedChunk }
 	if err == nil {

@@ -17,13 +17,12 @@ const watchRetryDelay = 20 * time.Millisecond
 // request with min_snapshot open, so it sees a new number within one response time.
 func (g *Generator) WatchSnapshots(ctx context.Context) {
 	var group sync.WaitGroup
-	for index, gateway := range g.config.Gateways {
-		// A client of its own, so that a backlog of queries does not delay it.
-		client := newGatewayClient(&g.config, gateway)
+	for index, client := range g.clients {
 		group.Go(func() {
-			defer client.close()
+			watcher := &connection{gatewayClient: client}
+			defer watcher.close()
 			for minimum := uint64(0); ctx.Err() == nil; {
-				if served, err := client.fetchSnapshot(ctx, minimum); err == nil {
+				if served, err := watcher.fetchSnapshot(ctx, minimum); err == nil {
 					g.config.Log.Record(checker.Event{Served: &served})
 					g.config.OnSnapshot(index, served.Snapshot)
 					minimum = served.Snapshot + 1
@@ -40,14 +39,11 @@ func (g *Generator) WatchSnapshots(ctx context.Context) {
 	group.Wait()
 }
 
-func (c *gatewayClient) fetchSnapshot(ctx context.Context, minimum uint64) (served checker.Served, err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.config.Scenario.Queries.Timeout)
-	defer cancel()
-	body, err := c.get(ctx, c.transport, fmt.Sprintf("%s/v1/datasets?min_snapshot=%d", c.URL, minimum), "", &served)
-	if err != nil {
-		return served, err
+func (c *connection) fetchSnapshot(ctx context.Context, minimum uint64) (served checker.Served, err error) {
+	target := fmt.Sprintf("%s/v1/datasets?min_snapshot=%d", c.url.EscapedPath(), minimum)
+	body, err := c.get(ctx, target, "", time.Now().Add(c.config.Scenario.Queries.Timeout), &served)
+	if err == nil {
+		_, err = io.Copy(io.Discard, body)
 	}
-	defer body.Close()
-	_, err = io.Copy(io.Discard, body)
 	return served, err
 }

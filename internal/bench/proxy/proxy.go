@@ -9,7 +9,7 @@ import (
 
 const (
 	// queueLength bounds the reads that a delayed direction holds back.
-	queueLength = 1024
+	queueLength = 256
 	bufferSize  = 8 << 10
 	// maxResponseTime bounds what Slowdown multiplies, so that an idle period
 	// does not count as response time.

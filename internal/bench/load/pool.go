@@ -1,0 +1,86 @@
+package load
+
+import (
+	"context"
+	"sync"
+)
+
+// maxConnections bounds the short queries in flight at one gateway.
+const maxConnections = 256
+
+// senderPool runs the queries of one gateway. While every connection is busy,
+// queries wait as plain values and accumulate latency like any other: a goroutine
+// for each would make an overloaded run collapse in garbage collection.
+type senderPool struct {
+	client *gatewayClient
+	stop   <-chan struct{}
+	group  sync.WaitGroup
+
+	mutex sync.Mutex
+	// idle is a stack, so that the load stays on few connections.
+	idle        []chan request
+	backlog     []request
+	senderCount int
+	closed      bool
+}
+
+func newSenderPool(client *gatewayClient, stop <-chan struct{}) *senderPool {
+	return &senderPool{client: client, stop: stop}
+}
+
+// submit never blocks.
+func (p *senderPool) submit(ctx context.Context, next request) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch last := len(p.idle) - 1; {
+	case next.kind == longScan:
+		p.group.Go(func() { p.runSender(ctx, next) })
+	case last >= 0:
+		p.idle[last] <- next
+		p.idle = p.idle[:last]
+	case p.senderCount < maxConnections:
+		p.senderCount++
+		p.group.Go(func() { p.runSender(ctx, next) })
+	default:
+		p.backlog = append(p.backlog, next)
+	}
+}
+
+func (p *senderPool) runSender(ctx context.Context, next request) {
+	sender := &sender{connection: connection{gatewayClient: p.client}, stop: p.stop}
+	defer sender.close()
+	inbox := make(chan request, 1)
+	for isOpen := true; isOpen; next, isOpen = <-inbox {
+		if sender.send(ctx, next); next.kind == longScan {
+			return
+		}
+		p.refill(inbox)
+	}
+}
+
+// refill gives a sender the oldest waiting query, or makes it idle.
+func (p *senderPool) refill(inbox chan request) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case len(p.backlog) > 0:
+		inbox <- p.backlog[0]
+		p.backlog = p.backlog[1:]
+	case p.closed:
+		close(inbox)
+	default:
+		p.idle = append(p.idle, inbox)
+	}
+}
+
+// close waits for the submitted queries and records the last answers.
+func (p *senderPool) close() {
+	p.mutex.Lock()
+	p.closed = true
+	for _, inbox := range p.idle {
+		close(inbox)
+	}
+	p.mutex.Unlock()
+	p.group.Wait()
+	p.client.flushBatches()
+}
