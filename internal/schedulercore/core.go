@@ -83,6 +83,9 @@ type Core struct {
 	// commitTimes holds when this process applied each number, and barrierTimes
 	// when a heartbeat first announced it.
 	commitTimes, barrierTimes timeline
+	// suspectedAt holds when this process applied the verdict on each suspect
+	// worker, so that a failover does not restart repair_delay.
+	suspectedAt map[*state.Worker]time.Duration
 
 	workers   streamSet[*workerStream]
 	gateways  streamSet[*gatewayStream]
@@ -108,7 +111,7 @@ func New(config Config, machine *Machine, output Output, now time.Duration) *Cor
 // restarts every retention, and restarts the leader's term state if there is one.
 func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 	c.machine, c.state = machine, machine.state
-	c.commitTimes, c.barrierTimes = timeline{}, timeline{}
+	c.commitTimes, c.barrierTimes, c.suspectedAt = timeline{}, timeline{}, map[*state.Worker]time.Duration{}
 	c.commitTimes.record(c.state.Number(), now)
 	c.closeStreams(func(string) error { return state.Errorf(state.Unavailable, "the scheduler's state was replaced") })
 	if c.leader != nil {
@@ -124,6 +127,7 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 		if commit.SettingsChanged {
 			c.closeStreams(c.checkRevocation)
 		}
+		c.recordSuspects(commit, now)
 		c.pushAssignments(commit)
 		c.pushDelta(commit)
 	}

@@ -60,7 +60,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	}
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
-	l.workers.initialize(current, now)
+	l.workers.initialize(core, now)
 	l.gateways.initialize(current, now)
 	l.extendGrace(now)
 	return l

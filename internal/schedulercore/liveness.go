@@ -1,6 +1,7 @@
 package schedulercore
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"time"
@@ -53,15 +54,34 @@ type workerTracker struct {
 	reachability reachability
 }
 
-func (t *workerTable) initialize(current *state.State, now time.Duration) {
-	t.byName, t.massFailureAt = map[string]*workerTracker{}, never
-	for worker := range current.Workers() {
-		t.addTracker(worker, now)
+func (c *Core) recordSuspects(commit *Commit, now time.Duration) {
+	for _, delta := range commit.Assignments {
+		if !delta.StatusChanged {
+			continue
+		}
+		if _, isKnown := c.suspectedAt[delta.Worker]; delta.Worker.Liveness != state.Suspect {
+			delete(c.suspectedAt, delta.Worker)
+		} else if !isKnown {
+			c.suspectedAt[delta.Worker] = now
+		}
 	}
 }
 
-func (t *workerTable) addTracker(worker *state.Worker, now time.Duration) *workerTracker {
-	tracker := &workerTracker{worker: worker, session: worker.Session, liveness: worker.Liveness, heardAt: now}
+func (t *workerTable) initialize(core *Core, now time.Duration) {
+	t.byName, t.massFailureAt = map[string]*workerTracker{}, never
+	getHeardAt := func(worker *state.Worker) time.Duration {
+		if suspectedAt, isSuspect := core.suspectedAt[worker]; isSuspect {
+			return suspectedAt - core.state.Settings().SilenceTimeout()
+		}
+		return now
+	}
+	for _, worker := range slices.SortedStableFunc(core.state.Workers(), func(a, b *state.Worker) int { return cmp.Compare(getHeardAt(a), getHeardAt(b)) }) {
+		t.addTracker(worker, getHeardAt(worker))
+	}
+}
+
+func (t *workerTable) addTracker(worker *state.Worker, heardAt time.Duration) *workerTracker {
+	tracker := &workerTracker{worker: worker, session: worker.Session, liveness: worker.Liveness, heardAt: heardAt}
 	tracker.element = t.byLiveness[tracker.liveness].PushBack(tracker)
 	t.byName[worker.Name] = tracker
 	return tracker

@@ -103,3 +103,13 @@ func TestWorkerThatSeveralGatewaysCannotReachCountsAsSilent(t *testing.T) {
 	complain(0)
 	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)
 }
+
+func TestFailoverDoesNotRestartRepairDelay(t *testing.T) {
+	h := newHarness(t, 4)
+	h.workers[0].isSilent = true
+	h.runFor(100 * time.Second)
+	h.core.BecomeLeader(1, h.now)
+	h.runFor(23 * time.Second)
+	assert.Equal(t, state.Dead, h.getRecord(0).Liveness)
+	assert.EqualValues(t, 3, h.getStatus().GetAliveWorkers())
+}
