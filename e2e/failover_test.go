@@ -27,7 +27,7 @@ type observation struct {
 // one whole revision, and no snapshot may be older than the one before.
 func readContinuously(t *testing.T, gateway node, rowCount int, isStopped *atomic.Bool) (observations []observation) {
 	for previous := uint64(0); !isStopped.Load(); time.Sleep(time.Millisecond) {
-		rows, snapshot, err := fetchRows(gateway, 0, rowCount)
+		rows, snapshot, err := fetchRows(gateway, rowCount)
 		var revision int
 		_, _ = fmt.Sscanf(rows, `{"key":0,"revision":%d}`, &revision)
 		if !assert.NoError(t, err) || !assert.GreaterOrEqual(t, snapshot, previous) ||
@@ -44,7 +44,7 @@ func TestAnswersStayCompleteWhileAWorkerAndTheLeaderDie(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--set", "heartbeat_interval=1s")
 	w.runCommand("dataset create events")
-	firstSnapshots := []uint64{w.putRows(0, rowCount, 0)}
+	firstSnapshots := []uint64{w.putRows(rowCount, 0)}
 	require.Equal(t, buildRows(10, 20, 0), w.runCommand("query events --from 10 --to 20"))
 
 	var isStopped atomic.Bool
@@ -58,9 +58,9 @@ func TestAnswersStayCompleteWhileAWorkerAndTheLeaderDie(t *testing.T) {
 	}
 	correctChunk := func() {
 		revision := len(firstSnapshots)
-		firstSnapshots = append(firstSnapshots, w.putRows(0, rowCount, revision))
+		firstSnapshots = append(firstSnapshots, w.putRows(rowCount, revision))
 		for _, gateway := range gateways {
-			rows, _, err := fetchRows(gateway, 0, 3)
+			rows, _, err := fetchRows(gateway, 3)
 			require.NoError(t, err)
 			require.Equal(t, buildRows(0, 3, revision), rows, "%s after --wait", gateway.Name)
 		}
@@ -92,9 +92,9 @@ func TestQueryFailsExplicitlyWithoutAnyReplica(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "1", "--gateways", "1")
 	w.runCommand("dataset create events --replicas 1")
-	w.putRows(0, 100, 0)
+	w.putRows(100, 0)
 	killNode(t, dev.getNode("worker-1"))
-	_, _, err := fetchRows(dev.getNode("gateway-1"), 0, 100)
+	_, _, err := fetchRows(dev.getNode("gateway-1"), 100)
 	assert.ErrorContains(t, err, "answered 50")
 }
 
@@ -102,7 +102,7 @@ func TestCommandRestartsANodeWithAnEmptyDirectory(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "1", "--gateways", "1")
 	w.runCommand("dataset create events --replicas 1")
-	w.putRows(0, 100, 0)
+	w.putRows(100, 0)
 	for _, name := range []string{w.getStatus().Leader, "worker-1", "gateway-1"} {
 		target := dev.getNode(name)
 		killNode(t, target)
@@ -110,7 +110,7 @@ func TestCommandRestartsANodeWithAnEmptyDirectory(t *testing.T) {
 		w.startProcess(target.Command...)
 	}
 	waitUntil(t, "the only worker has downloaded the chunk again", func() bool {
-		rows, _, err := fetchRows(dev.getNode("gateway-1"), 0, 100)
+		rows, _, err := fetchRows(dev.getNode("gateway-1"), 100)
 		return err == nil && assert.Equal(t, buildRows(0, 100, 0), rows)
 	})
 	waitUntil(t, "all schedulers have recovered", func() bool {
@@ -123,7 +123,7 @@ func TestReopeningLosesNothing(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "3", "--set", "repair_delay=7m")
 	w.runCommand("dataset create events")
-	w.putRows(0, 100, 0)
+	w.putRows(100, 0)
 	assert.Contains(t, w.runFailingCommand("dev --dir cluster"), "in use by another running cluster")
 
 	expected := buildRows(0, 100, 0)
@@ -152,7 +152,7 @@ func TestReopeningSurvivesTheLossOfEveryPort(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "1", "--gateways", "1")
 	w.runCommand("dataset create events --replicas 1")
-	w.putRows(0, 100, 0)
+	w.putRows(100, 0)
 	dev.stop(t, syscall.SIGINT)
 	for _, stopped := range dev.Nodes {
 		_, address, _ := strings.Cut(stopped.URL, "://")
@@ -168,7 +168,7 @@ func TestReopeningSurvivesTheLossOfEveryPort(t *testing.T) {
 	reopened := w.startDev()
 	assert.NotEqual(t, dev.getNode("origin").URL, reopened.getNode("origin").URL)
 	waitUntil(t, "the worker has downloaded the chunk from the moved origin", func() bool {
-		rows, _, err := fetchRows(reopened.getNode("gateway-1"), 0, 100)
+		rows, _, err := fetchRows(reopened.getNode("gateway-1"), 100)
 		return err == nil && assert.Equal(t, buildRows(0, 100, 0), rows)
 	})
 }

@@ -225,18 +225,18 @@ func buildRows(start, end, revision int) string {
 	return text.String()
 }
 
-// putRows publishes buildRows in the dataset "events", and returns the snapshot that serves them.
-func (w workspace) putRows(start, end, revision int) uint64 {
+// putRows publishes the keys [0, end) of "events", and returns the snapshot that serves them.
+func (w workspace) putRows(end, revision int) uint64 {
 	w.t.Helper()
-	w.writeFile("rows.jsonl", buildRows(start, end, revision))
-	return runJSONCommand[struct{ Snapshot uint64 }](w, "chunk put events rows.jsonl --range %d:%d --wait", start, end).Snapshot
+	w.writeFile("rows.jsonl", buildRows(0, end, revision))
+	return runJSONCommand[struct{ Snapshot uint64 }](w, "chunk put events rows.jsonl --range 0:%d --wait", end).Snapshot
 }
 
 var httpClient = &http.Client{Transport: &http.Transport{}, Timeout: testTimeout}
 
-// fetchRows queries "events" as curl would. Any status but 200 is an error.
-func fetchRows(gateway node, from, to int) (rows string, snapshot uint64, err error) {
-	response, err := httpClient.Get(fmt.Sprintf("%s/v1/datasets/events/rows?from=%d&to=%d", gateway.URL, from, to))
+// fetchRows queries the keys [0, to) of "events" as curl would. Any status but 200 is an error.
+func fetchRows(gateway node, to int) (rows string, snapshot uint64, err error) {
+	response, err := httpClient.Get(fmt.Sprintf("%s/v1/datasets/events/rows?from=0&to=%d", gateway.URL, to))
 	if err != nil {
 		return "", 0, err
 	}

@@ -11,7 +11,7 @@ func TestWorkerLeavesOnceItsReplicasHaveMoved(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "2", "--gateways", "1", "--set", "heartbeat_interval=1s,grace_window=3s,max_query_duration=1s")
 	w.runCommand("dataset create events --replicas 1")
-	w.putRows(0, 100, 0)
+	w.putRows(100, 0)
 	holder := dev.getNode(w.listChunks()[0].Replicas[0].Worker)
 
 	assert.Contains(t, w.runCommand("worker status --data-dir %s", holder.DataDirectory), "listed")
@@ -26,10 +26,10 @@ func TestRestoreReturnsToTheBackup(t *testing.T) {
 	w := newWorkspace(t)
 	w.startDev("--workers", "3", "--gateways", "1")
 	w.runCommand("dataset create events")
-	w.putRows(0, 100, 0)
+	w.putRows(100, 0)
 	w.runCommand("pause rebalance")
 	w.runCommand("backup state.backup")
-	lastSnapshot := w.putRows(0, 100, 1)
+	lastSnapshot := w.putRows(100, 1)
 
 	w.writeFile("other.backup", "not a backup")
 	assert.Contains(t, w.runFailingCommand("restore other.backup"), "backup")
@@ -43,6 +43,6 @@ func TestRestoreReturnsToTheBackup(t *testing.T) {
 	assert.ElementsMatch(t, []string{"rebalance", "deletions"}, w.getStatus().Paused)
 	w.runCommand("resume deletions")
 	assert.Equal(t, []string{"rebalance"}, w.getStatus().Paused)
-	w.putRows(0, 100, 2)
+	w.putRows(100, 2)
 	assert.Equal(t, buildRows(0, 100, 2), w.runCommand("query events --from 0 --to 100"))
 }

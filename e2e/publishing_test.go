@@ -22,7 +22,7 @@ func TestBadChangesAreExplainedAndLeaveTheDataAlone(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "4", "--gateways", "1", "--capacity", "1MB")
 	w.runCommand("dataset create events")
-	w.putRows(0, 100, 0)
+	w.putRows(100, 0)
 	version := w.listChunks()[0].Version
 
 	correction, unsorted, outside := buildRows(0, 100, 1), buildRows(5, 9, 1)+buildRows(2, 3, 1), buildRows(98, 101, 1)
@@ -112,7 +112,7 @@ func TestPipelineCanRerunAndRepartition(t *testing.T) {
 	const merge = "chunk put events merged.jsonl --range 0:100 --replace 0:100 --idempotency-key merge --wait"
 	first := runPublisher(merge)
 	assert.Equal(t, 10, first.RemovedCount)
-	w.putRows(0, 100, 2)
+	w.putRows(100, 2)
 	assert.Equal(t, first, runPublisher(merge), "a stale job must not overwrite a newer correction")
 	assert.Equal(t, 5, runPublisher("chunk delete events --range 150:200 --wait").RemovedCount)
 	assert.Equal(t, buildRows(0, 100, 2)+buildRows(100, 150, 0), w.runCommand("query events --from 0 --to 150"))

@@ -93,9 +93,11 @@ func newChunkExplainCommand() *cobra.Command {
 
 func writeVersion(output table, version *pb.ChunkInfo) {
 	output.addLine("")
-	output.addLine("version %d is %s: range %s, %s, target of %s", version.Version, version.Phase,
-		formatRange(version.Chunk), units.FormatSize(version.Chunk.GetSize()), formatCount(int(version.TargetReplicas), "replica"))
+	output.addLine("version %d is %s: range %s, %s", version.Version, version.Phase, formatRange(version.Chunk), units.FormatSize(version.Chunk.GetSize()))
 	output.addLine("  url %s", version.Chunk.GetUrl())
+	if version.TargetReplicas > 0 {
+		output.addLine("  target of %s", formatCount(int(version.TargetReplicas), "replica"))
+	}
 	if version.Change != 0 {
 		output.addLine("  added by change %d", version.Change)
 	}

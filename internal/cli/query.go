@@ -59,12 +59,15 @@ snapshot, stale and rows.`,
 
 // newGatewayClient needs no configuration file if gateways are given.
 func newGatewayClient(command *cobra.Command, gateways []string) (*client.Client, error) {
-	if len(gateways) > 0 {
+	if len(gateways) > 0 && !command.Flags().Changed(configFlag) {
 		return client.New(client.Config{Gateways: gateways})
 	}
 	config, err := loadClientConfig(command)
 	if err != nil {
 		return nil, err
+	}
+	if len(gateways) > 0 {
+		config.Gateways = gateways
 	}
 	if len(config.Gateways) == 0 {
 		return nil, errors.New("the client configuration has no gateways: add their URLs to it, or pass --gateway URL")

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -31,7 +32,10 @@ func Main(arguments []string) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "chunksched:", err)
+		// An error can quote text that a worker supplied.
+		for line := range strings.SplitSeq("chunksched: "+err.Error(), "\n") {
+			fmt.Fprintln(os.Stderr, replaceControlCharacters(line))
+		}
 		return 1
 	}
 	return 0
@@ -45,6 +49,7 @@ func newRootCommand() *cobra.Command {
   chunksched dataset create events
   chunksched chunk put events rows.jsonl --range 0:100 --wait
   chunksched query events --from 0 --to 100`,
+		Version:           getVersion(),
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyFlagSources(command.Flags()) },
@@ -66,7 +71,18 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(), newNodeCommand(), newLeaderCommand(), newConfigCommand(),
 		newPauseCommand(), newResumeCommand(), newBackupCommand(), newRestoreCommand(),
 	)
+	addCompletionCommand(root)
 	return root
+}
+
+// addCompletionCommand adds cobra's command, with the examples that it lacks.
+func addCompletionCommand(root *cobra.Command) {
+	root.InitDefaultCompletionCmd()
+	completion, _, _ := root.Find([]string{"completion"})
+	completion.Example = "  chunksched completion bash > ~/.local/share/bash-completion/completions/chunksched"
+	for _, shell := range completion.Commands() {
+		shell.Example = "  " + shell.CommandPath() + " > chunksched." + shell.Name()
+	}
 }
 
 // addSection adds commands under one heading of the root's help.

@@ -98,7 +98,7 @@ func (l *layout) parseRecords(text string, firstLine int) ([]entry, error) {
 
 // isComment does not mistake a value such as "#12" in an ignored first column for a comment.
 func (l *layout) isComment(cells []string) bool {
-	return strings.HasPrefix(cells[0], "#") && (l.columns[0] >= 0 || len(cells) < len(l.columns))
+	return strings.HasPrefix(cells[0], "#") && isSkipped(strings.Join(cells, ",")) && (l.columns[0] >= 0 || len(cells) < len(l.columns))
 }
 
 func (l *layout) parseCells(cells []string) (entry, error) {

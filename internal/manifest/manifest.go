@@ -85,7 +85,12 @@ func parseText(text string) ([]entry, error) {
 	return nil, cmp.Or(headerError, errors.New("found no JSON object, and no CSV header with the columns "+requiredFieldList))
 }
 
-func isSkipped(trimmedLine string) bool { return trimmedLine == "" || trimmedLine[0] == '#' }
+// isSkipped recognizes a blank line or a comment. A record whose first cell is a
+// spreadsheet error, such as #REF! or ####, is neither: skipping it would lose a chunk.
+func isSkipped(trimmedLine string) bool {
+	text, hasMarker := strings.CutPrefix(trimmedLine, "#")
+	return trimmedLine == "" || hasMarker && (!digestPattern.MatchString(text) || strings.ContainsAny(text[:1], " -{0123456789"))
+}
 
 func sortEntries(entries []entry) ([]*pb.ChunkSpec, error) {
 	if len(entries) == 0 {

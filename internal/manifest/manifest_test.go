@@ -78,6 +78,8 @@ func TestReadNamesTheLineAndTheCause(t *testing.T) {
 		"start,end,url,size,sha256,Size\n":       "line 1: the header has two columns named size",
 		"0,x,a,1,HASH\n" + secondRow:             "line 1: found a record before a header",
 		"Title\n\n" + header + "0,1,a,1,abc":     `line 4: sha256 "abc" is not 64 hexadecimal digits`,
+		header + "#REF!,5,a,1,HASH":              `line 2: start "#REF!"`,
+		"#N/A,5,a,1,HASH\n" + secondRow:          "line 1: found a record before a header",
 		header + "5,5,a,1,HASH":                  "line 2: invalid range 5:5",
 		header + "0,1,a,-1,HASH":                 "line 2: size -1 is negative",
 		header + "0,1,,1,HASH":                   "line 2: url is missing or empty",
