@@ -36,6 +36,8 @@ A pooled HTTP/2 transport would send the retry over the connection to the paused
 The handshake timeout is two heartbeat intervals, at least 1 s, and doubles after each round of timeouts: with a fixed one, a node behind a slow link would never connect.
 `Reconnect` is ignored during a handshake, for the same reason.
 
+Unary calls and the revocation poll first had fixed timeouts of 1 s and 2 s. On two cores at a load average of 240 they kept timing out, so both now grow.
+
 ## Verifying S3 uploads
 
 An upload's key is its SHA-256, so wrong bytes under it block that content until someone deletes the object.

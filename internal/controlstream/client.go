@@ -40,6 +40,8 @@ type Client struct {
 	logger    *slog.Logger
 	// heartbeatInterval is the last one that a scheduler sent, in nanoseconds.
 	heartbeatInterval atomic.Int64
+	// callTimeoutCount is the argument of getTimeout for unary calls.
+	callTimeoutCount atomic.Int32
 	// established is the connection of the stream, or nil. Unary calls share it.
 	established atomic.Pointer[connection]
 }
@@ -98,7 +100,8 @@ func (c *Client) dial(ctx context.Context, index int) (*connection, error) {
 
 // GetChunkSources asks each scheduler in turn, starting with the stream's, until
 // one succeeds: a lagging one may not know the version yet. The error has
-// connect.CodeNotFound only if no scheduler gave another one.
+// connect.CodeNotFound only if no scheduler gave another one. The timeout of an
+// attempt grows while attempts time out, so the caller should retry.
 func (c *Client) GetChunkSources(ctx context.Context, version uint64) (*pb.GetChunkSourcesResponse, error) {
 	return callSchedulers(ctx, c, fmt.Sprintf("get the sources of version %d", version),
 		chunkschedv1connect.NodeServiceClient.GetChunkSources, &pb.GetChunkSourcesRequest{Version: version})
@@ -133,12 +136,20 @@ func callSchedulers[Request, Response any](ctx context.Context, c *Client, actio
 	return nil, failure
 }
 
-func callScheduler[Request, Response any](ctx context.Context, c *Client, shared *connection, index int, method unaryMethod[Request, Response], request *Request) (*Response, error) {
-	target, timeout := shared, c.getTimeout(0)
+func callScheduler[Request, Response any](ctx context.Context, c *Client, shared *connection, index int, method unaryMethod[Request, Response], request *Request) (_ *Response, err error) {
+	target, startedAt, timeoutCount := shared, time.Now(), c.callTimeoutCount.Load()
+	timeout := c.getTimeout(int(timeoutCount))
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer func() {
+		// Concurrent calls that time out together count once.
+		if elapsed := time.Since(startedAt); elapsed >= timeout && timeout < maxTimeout {
+			c.callTimeoutCount.CompareAndSwap(timeoutCount, timeoutCount+1)
+		} else if err == nil && elapsed < timeout/4 && timeoutCount > 0 {
+			c.callTimeoutCount.CompareAndSwap(timeoutCount, timeoutCount-1)
+		}
+	}()
 	if shared == nil || shared.index != index {
-		var err error
 		if target, err = c.dial(ctx, index); err != nil {
 			return nil, err
 		}

@@ -24,12 +24,20 @@ import (
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
-const waitTimeout = 30 * time.Second
+const waitTimeout = 2 * time.Minute
 
-var testWelcome = &pb.Welcome{
-	ProtocolVersion: assignment.ProtocolVersion,
-	Settings:        &pb.Settings{Values: map[string]string{"heartbeat_interval": "50ms"}},
+// A test has the short interval only if it waits for a timeout.
+const shortInterval, longInterval = 50 * time.Millisecond, 15 * time.Second
+
+func newWelcome(heartbeatInterval time.Duration) *pb.Welcome {
+	return &pb.Welcome{
+		ProtocolVersion: assignment.ProtocolVersion,
+		Settings:        &pb.Settings{Values: map[string]string{"heartbeat_interval": heartbeatInterval.String()}},
+	}
 }
+
+// slowVersion has sources on every scheduler, after more than minTimeout.
+const slowVersion = 100
 
 // scriptedScheduler hands each stream to the test after it has read the Hello.
 type scriptedScheduler struct {
@@ -46,11 +54,15 @@ type acceptedStream struct {
 	result    chan error
 	// sending keeps the handler from returning while the test uses its stream.
 	sending sync.Mutex
+	ended   bool
 }
 
 func (s *acceptedStream) Send(update *pb.WorkerUpdate) error {
 	s.sending.Lock()
 	defer s.sending.Unlock()
+	if s.ended {
+		return net.ErrClosed
+	}
 	return s.NodeServiceStreamWorkerServerStream.Send(update)
 }
 
@@ -59,7 +71,7 @@ func (s *scriptedScheduler) StreamWorker(ctx context.Context, stream chunkschedv
 		return connect.NewError(connect.CodeInvalidArgument, "expected a Hello")
 	}
 	accepted := &acceptedStream{NodeServiceStreamWorkerServerStream: stream, scheduler: s.name, result: make(chan error, 1)}
-	defer func() { accepted.sending.Lock(); defer accepted.sending.Unlock() }()
+	defer func() { accepted.sending.Lock(); accepted.ended = true; accepted.sending.Unlock() }()
 	s.streams <- accepted
 	select {
 	case err := <-accepted.result:
@@ -70,7 +82,7 @@ func (s *scriptedScheduler) StreamWorker(ctx context.Context, stream chunkschedv
 }
 
 func (s *scriptedScheduler) StreamGateway(ctx context.Context, stream chunkschedv1connect.NodeServiceStreamGatewayServerStream) error {
-	err := stream.Send(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: testWelcome}})
+	err := stream.Send(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: newWelcome(shortInterval)}})
 	if err == nil {
 		<-ctx.Done()
 	}
@@ -78,7 +90,9 @@ func (s *scriptedScheduler) StreamGateway(ctx context.Context, stream chunksched
 }
 
 func (s *scriptedScheduler) GetChunkSources(_ context.Context, request *pb.GetChunkSourcesRequest) (*pb.GetChunkSourcesResponse, error) {
-	if request.Version != s.knownVersion {
+	if request.Version == slowVersion {
+		time.Sleep(minTimeout + 500*time.Millisecond)
+	} else if request.Version != s.knownVersion {
 		return nil, connect.NewError(connect.CodeNotFound, "unknown version")
 	}
 	return &pb.GetChunkSourcesResponse{Url: s.name}, nil
@@ -89,15 +103,23 @@ type recorder[Update any] struct {
 	onConnected func()
 	updates     chan Update
 	errors      chan error
+	// timeouts has the handshake timeouts, which a busy machine can cause at any time.
+	timeouts chan error
 }
 
 func newRecorder[Update any]() *recorder[Update] {
-	return &recorder[Update]{updates: make(chan Update, 4096), errors: make(chan error, 4096)}
+	return &recorder[Update]{updates: make(chan Update, 4096), errors: make(chan error, 4096), timeouts: make(chan error, 4096)}
 }
 
 func (r *recorder[Update]) Connected()             { r.onConnected() }
 func (r *recorder[Update]) Received(update Update) { r.updates <- update }
-func (r *recorder[Update]) Disconnected(err error) { r.errors <- err }
+func (r *recorder[Update]) Disconnected(err error) {
+	if errors.Is(err, errHandshakeTimeout) {
+		r.timeouts <- err
+	} else {
+		r.errors <- err
+	}
+}
 
 func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
 	t.Helper()
@@ -111,17 +133,18 @@ func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
 
 type fixture struct {
 	*recorder[*pb.WorkerUpdate]
-	t          *testing.T
-	cluster    *pkitest.Cluster
-	schedulers []*pki.Credentials
-	addresses  []string
-	streams    chan *acceptedStream
-	stream     *WorkerStream
+	t                 *testing.T
+	cluster           *pkitest.Cluster
+	schedulers        []*pki.Credentials
+	addresses         []string
+	streams           chan *acceptedStream
+	stream            *WorkerStream
+	heartbeatInterval time.Duration
 }
 
 func newFixture(t *testing.T, schedulerCount int) *fixture {
 	t.Parallel()
-	f := &fixture{recorder: newRecorder[*pb.WorkerUpdate](), t: t, cluster: pkitest.New(t), streams: make(chan *acceptedStream, 4096)}
+	f := &fixture{recorder: newRecorder[*pb.WorkerUpdate](), t: t, heartbeatInterval: longInterval, cluster: pkitest.New(t), streams: make(chan *acceptedStream, 4096)}
 	for index := range schedulerCount {
 		scheduler := &scriptedScheduler{name: fmt.Sprint("s", index), streams: f.streams, knownVersion: uint64(index)}
 		server, mux := connect.NewServer(), http.NewServeMux()
@@ -139,6 +162,7 @@ func (f *fixture) newClient() *Client {
 	require.NoError(f.t, credentials.SetSchedulers(f.addresses))
 	client, err := NewClient(credentials, slog.New(slog.DiscardHandler))
 	require.NoError(f.t, err)
+	client.heartbeatInterval.Store(int64(f.heartbeatInterval))
 	return client
 }
 
@@ -163,10 +187,19 @@ func (f *fixture) startWorker() {
 
 func (f *fixture) establishStream() *acceptedStream {
 	f.t.Helper()
-	accepted := receiveValue(f.t, f.streams)
-	require.NoError(f.t, accepted.Send(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: testWelcome}}))
-	require.NotNil(f.t, receiveValue(f.t, f.updates).GetWelcome())
-	return accepted
+	var accepted *acceptedStream
+	for deadline := time.After(waitTimeout); ; {
+		select {
+		case accepted = <-f.streams:
+			// If this handshake has timed out, the node opens another stream.
+			_ = accepted.Send(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: newWelcome(f.heartbeatInterval)}})
+		case update := <-f.updates:
+			require.NotNil(f.t, update.GetWelcome())
+			return accepted
+		case <-deadline:
+			f.t.Fatalf("no stream within %s", waitTimeout)
+		}
+	}
 }
 
 func sendHeartbeat(t *testing.T, stream *acceptedStream, number uint64) {
@@ -175,11 +208,8 @@ func sendHeartbeat(t *testing.T, stream *acceptedStream, number uint64) {
 
 func TestUpdatesArriveInOrderAfterLongSilence(t *testing.T) {
 	f := newFixture(t, 2)
+	f.heartbeatInterval = shortInterval
 	f.startWorker()
-	f.establishStream()
-	// The second connection has the shortest handshake timeout, which the silence exceeds.
-	f.stream.Reconnect()
-	assert.ErrorIs(t, receiveValue(t, f.errors), errReconnectRequested)
 	accepted := f.establishStream()
 	time.Sleep(minTimeout + 200*time.Millisecond)
 	for number := range uint64(1000) {
@@ -207,6 +237,7 @@ func TestFailoverVisitsEveryScheduler(t *testing.T) {
 
 func TestUnresponsiveSchedulersAreSkipped(t *testing.T) {
 	f := newFixture(t, 1)
+	f.heartbeatInterval = shortInterval
 	// A listener that never accepts behaves like a paused process.
 	paused, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -219,8 +250,9 @@ func TestUnresponsiveSchedulersAreSkipped(t *testing.T) {
 
 	receiveValue(t, f.streams) // This stream gets no Welcome.
 	f.stream.Reconnect()
-	assert.ErrorIs(t, receiveValue(t, f.errors), errHandshakeTimeout, "Reconnect must not end a handshake")
+	assert.ErrorIs(t, receiveValue(t, f.timeouts), errHandshakeTimeout)
 	f.establishStream()
+	assert.Empty(t, f.errors, "Reconnect must not end a handshake")
 }
 
 func TestSendNeverBlocksAndKeepsNewestReport(t *testing.T) {
@@ -280,7 +312,7 @@ func TestGatewayStreamLearnsHeartbeatInterval(t *testing.T) {
 	events.onConnected = func() { stream.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{}}}) }
 	runUntilCleanup(t, stream.Run)
 	assert.NotNil(t, receiveValue(t, events.updates).GetWelcome())
-	assert.Equal(t, 50*time.Millisecond, client.getHeartbeatInterval())
+	assert.Equal(t, shortInterval, client.getHeartbeatInterval())
 }
 
 func TestGetChunkSourcesFailsOver(t *testing.T) {
@@ -302,13 +334,26 @@ func TestGetChunkSourcesFailsOver(t *testing.T) {
 	assert.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
 }
 
+func TestGetChunkSourcesAdaptsToSlowScheduler(t *testing.T) {
+	f := newFixture(t, 1)
+	f.heartbeatInterval = shortInterval
+	client := f.newClient()
+	_, err := client.GetChunkSources(t.Context(), slowVersion)
+	for retryCount := 0; err != nil && retryCount < 6; retryCount++ {
+		_, err = client.GetChunkSources(t.Context(), slowVersion)
+	}
+	assert.NoError(t, err)
+}
+
 func TestBackoffAndTimeoutAreBounded(t *testing.T) {
 	assert.Zero(t, getBackoff(0, time.Second))
 	assert.LessOrEqual(t, getBackoff(1, time.Second), time.Second/16)
 	for retryCount := 5; retryCount < 200; retryCount++ {
 		assert.InDelta(t, 750*time.Millisecond, getBackoff(retryCount, time.Second), float64(250*time.Millisecond))
 	}
-	client := newFixture(t, 3).newClient()
+	f := newFixture(t, 3)
+	f.heartbeatInterval = 2 * time.Second
+	client := f.newClient()
 	for timeoutCount, expected := range map[int]time.Duration{0: 4 * time.Second, 2: 4 * time.Second, 3: 8 * time.Second, 1000: maxTimeout} {
 		assert.Equal(t, expected, client.getTimeout(timeoutCount))
 	}

@@ -23,7 +23,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
 )
 
-const waitTimeout = 30 * time.Second
+const waitTimeout = 2 * time.Minute
 
 // startOrigin runs a file origin until stop is called or the test ends.
 func startOrigin(t *testing.T, config origin.Config) (address string, stop func()) {

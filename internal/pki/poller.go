@@ -2,6 +2,7 @@ package pki
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -14,7 +15,9 @@ import (
 const (
 	// namesPerRequest keeps a request below maxIdentityRequestBytes.
 	namesPerRequest = 400
-	pollTimeout     = 2 * time.Second
+	// The first timeout skips a paused scheduler; the second suits an overloaded one.
+	shortPollTimeout = 2 * time.Second
+	longPollTimeout  = 15 * time.Second
 )
 
 // RevocationPoller is the revocation predicate of the file origin, which has no
@@ -70,7 +73,7 @@ func (p *RevocationPoller) Run(ctx context.Context, interval time.Duration, logg
 func (p *RevocationPoller) Refresh(ctx context.Context, names ...string) error {
 	config := p.credentials.ClientTLS(RoleScheduler, "")
 	for page := range slices.Chunk(names, namesPerRequest) {
-		err := callSchedulers(ctx, config, p.credentials.schedulers, pollTimeout, func(ctx context.Context, client identityClient) error {
+		findRevoked := func(ctx context.Context, client identityClient) error {
 			response, err := client.FindRevoked(ctx, &pb.FindRevokedRequest{Names: page})
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
@@ -78,7 +81,11 @@ func (p *RevocationPoller) Refresh(ctx context.Context, names ...string) error {
 				p.revoked[name] = true
 			}
 			return err
-		})
+		}
+		err := callSchedulers(ctx, config, p.credentials.schedulers, shortPollTimeout, findRevoked)
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = callSchedulers(ctx, config, p.credentials.schedulers, longPollTimeout, findRevoked)
+		}
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
 )
 
-const waitTimeout = 30 * time.Second
+const waitTimeout = 2 * time.Minute
 
 // runHandshake connects in memory. It returns the server's view and the errors of both sides.
 func runHandshake(serverConfig, clientConfig *tls.Config) (tls.ConnectionState, error) {
