@@ -48,6 +48,10 @@ func startSeaweedFS(t *testing.T) (origin.S3Config, *minio.Client) {
 	for index, flag := range flags {
 		_, port, _ := net.SplitHostPort(addresses[index])
 		arguments = append(arguments, "-"+flag+"="+port)
+		if service, isGRPC := strings.CutSuffix(flag, ".port.grpc"); isGRPC {
+			// SeaweedFS creates this socket whatever TMPDIR is.
+			t.Cleanup(func() { os.Remove("/tmp/seaweedfs-" + service + "-grpc-" + port + ".sock") })
+		}
 	}
 	logFile, err := os.Create(logPath)
 	require.NoError(t, err)
