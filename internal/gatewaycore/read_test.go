@@ -78,8 +78,8 @@ func (h *readHarness) finish(attempt int, outcome gatewaycore.Outcome) bool {
 	return h.AttemptFinished(attempt, outcome, h.now)
 }
 
-func (h *readHarness) finishLast(outcome gatewaycore.Outcome) bool {
-	return h.finish(len(h.attempts)-1, outcome)
+func (h *readHarness) finishLast(outcome gatewaycore.Outcome) {
+	h.finish(len(h.attempts)-1, outcome)
 }
 
 // reply is the fate of an attempt. A delay of Never is a hung worker.

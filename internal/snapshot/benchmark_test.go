@@ -17,10 +17,24 @@ const fleetChunkCount = 200_000
 func BenchmarkLookup(b *testing.B) {
 	built := applyPages(b, buildSnapshot(b, fleetChunkCount).Pages())
 	random := rand.New(rand.NewPCG(1, 1))
-	for b.Loop() {
-		if built.Lookup("events", random.Int64N(10*fleetChunkCount)) == nil {
-			b.Fatal("Lookup returned nil for a covered key")
+	chunksByRank := random.Perm(fleetChunkCount)
+	zipf := rand.NewZipf(random, 1.001, 1, fleetChunkCount-1)
+	for name, drawRank := range map[string]func() uint64{
+		"cached":  func() uint64 { return random.Uint64N(64) },
+		"zipf":    zipf.Uint64,
+		"uniform": func() uint64 { return random.Uint64N(fleetChunkCount) },
+	} {
+		keys := make([]int64, 1<<20)
+		for index := range keys {
+			keys[index] = int64(10 * chunksByRank[drawRank()])
 		}
+		b.Run(name, func(b *testing.B) {
+			for index := 0; b.Loop(); index++ {
+				if built.Lookup("events", keys[index%len(keys)]) == nil {
+					b.Fatal("Lookup returned nil for a covered key")
+				}
+			}
+		})
 	}
 }
 

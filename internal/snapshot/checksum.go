@@ -18,9 +18,11 @@ const (
 	countersSeed
 )
 
-// Checksum returns the checksum of everything in the snapshot but its number.
+// Checksum returns the checksum of everything in the snapshot but its number and
+// LastVersion. A submission raises that without taking a number, so it can be
+// higher in a snapshot that a scheduler rebuilt from its state.
 func (s *Snapshot) Checksum() uint64 {
-	return s.entrySum + s.config.hash + hashValues(countersSeed, s.historyStart, s.lastVersion)
+	return s.entrySum + s.config.hash + hashValues(countersSeed, s.historyStart)
 }
 
 // hashValues folds the values into hash with the SplitMix64 step.

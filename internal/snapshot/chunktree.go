@@ -15,8 +15,12 @@ type chunkTree struct {
 }
 
 // treeOwner identifies one edit. The edit may modify the nodes that it created,
-// and must copy all others. It has a size so that each has its own address.
-type treeOwner struct{ _ byte }
+// and must copy all others.
+type treeOwner struct {
+	// newestRun is the run that the edit created last. Extending it in place saves
+	// an allocation for each chunk of a full snapshot.
+	newestRun *Chunk
+}
 
 // treeNode is never empty. In a branch, keys[i] is the lowest key under children[i].
 type treeNode struct {

@@ -39,9 +39,14 @@ func (d *Dataset) addCoverage(start, end int64, owner *treeOwner) {
 		end = next.End
 	}
 	if _, previous := d.runs.findFloor(start); previous != nil && previous.End == start {
+		if previous == owner.newestRun {
+			previous.End = end
+			return
+		}
 		start = previous.Start
 	}
-	d.runs.putChunk(start, &Chunk{Start: start, End: end}, owner)
+	owner.newestRun = &Chunk{Start: start, End: end}
+	d.runs.putChunk(start, owner.newestRun, owner)
 }
 
 // removeCoverage removes a range that lies within one run.

@@ -1,0 +1,266 @@
+openapi: 3.1.0
+info:
+  title: chunksched gateway API
+  version: "1"
+  description: >-
+    Each answer is complete and from one snapshot, or an explicit error. A failure after the
+    first byte aborts the response. Unknown and repeated query parameters are refused.
+    gateway-api.md is the full reference.
+servers:
+  - url: http://127.0.0.1:8080
+security: []
+paths:
+  /v1/datasets:
+    get:
+      operationId: listDatasets
+      summary: List the datasets and their visible key ranges
+      parameters:
+        - $ref: "#/components/parameters/MinSnapshot"
+      responses:
+        "200":
+          description: The datasets, by name.
+          headers: &snapshotHeaders
+            Chunksched-Snapshot: {$ref: "#/components/headers/Snapshot"}
+            Chunksched-Stale: {$ref: "#/components/headers/Stale"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DatasetList"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/datasets/{dataset}/chunks:
+    get:
+      operationId: listChunks
+      summary: List the chunks that overlap a key range
+      parameters:
+        - $ref: "#/components/parameters/Dataset"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - $ref: "#/components/parameters/AllowGaps"
+        - $ref: "#/components/parameters/MinSnapshot"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - name: cursor
+          in: query
+          description: The next_cursor of the previous page, from any gateway. It replaces from, to and allow_gaps.
+          schema: {type: string}
+      responses:
+        "200":
+          description: One page, in key order, from the snapshot of the first page.
+          headers: *snapshotHeaders
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ChunkPage"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/datasets/{dataset}/snapshots/{snapshot}/versions/{version}:
+    description: The url of a listed chunk.
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
+      - name: snapshot
+        in: path
+        required: true
+        description: The first snapshot that showed the version. A gateway that is behind it waits briefly.
+        schema: {$ref: "#/components/schemas/Number"}
+      - {name: version, in: path, required: true, schema: {$ref: "#/components/schemas/Number"}}
+      - $ref: "#/components/parameters/MinSnapshot"
+      - {name: Range, in: header, description: One byte range. A list is ignored., schema: {type: string}}
+      - {name: If-Range, in: header, schema: {type: string}}
+      - {name: If-Match, in: header, schema: {type: string}}
+      - {name: If-None-Match, in: header, schema: {type: string}}
+    get:
+      operationId: getVersion
+      summary: Read the immutable bytes of a visible or retained version
+      responses:
+        "200":
+          description: The whole version.
+          headers: &versionHeaders
+            Chunksched-Snapshot: {$ref: "#/components/headers/Snapshot"}
+            Chunksched-Stale: {$ref: "#/components/headers/Stale"}
+            ETag: {description: The version ID in quotes., schema: {type: string}}
+          content:
+            application/octet-stream: {}
+        "206":
+          description: The bytes that Content-Range names.
+          headers: *versionHeaders
+          content:
+            application/octet-stream: {}
+        "304": {description: If-None-Match matches.}
+        default: {$ref: "#/components/responses/Problem"}
+    head:
+      operationId: headVersion
+      summary: Get the size and ETag of a version
+      responses:
+        "200":
+          description: The headers of a GET.
+          headers: *versionHeaders
+        default: {description: "The status of a GET, without a body."}
+  /v1/datasets/{dataset}/rows:
+    get:
+      operationId: getRows
+      summary: Stream the rows with keys in [from, to)
+      parameters: &rangeParameters
+        - $ref: "#/components/parameters/Dataset"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - $ref: "#/components/parameters/AllowGaps"
+        - $ref: "#/components/parameters/MinSnapshot"
+      responses:
+        "200":
+          description: JSON Lines in key order.
+          headers: *snapshotHeaders
+          content:
+            application/x-ndjson: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/datasets/{dataset}/query:
+    post:
+      operationId: runQuery
+      summary: Run a query on the workers' engines
+      description: The query may run on several replicas of a chunk, so it must have no side effects.
+      parameters: *rangeParameters
+      requestBody:
+        description: Passed to each engine unchanged. At most 1 MiB by default.
+        content:
+          "*/*": {}
+      responses:
+        "200":
+          description: The engines' answers, concatenated in key order.
+          headers: *snapshotHeaders
+          content:
+            "*/*": {}
+        default: {$ref: "#/components/responses/Problem"}
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Check that the process runs
+      responses:
+        "200": {description: The process runs.}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Check that the gateway serves queries
+      responses:
+        "200": {description: The gateway has started. It may be stale.}
+        "503": {description: No scheduler has confirmed a current snapshot yet.}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get Prometheus metrics
+      responses:
+        "200": {description: The Prometheus exposition format.}
+components:
+  parameters:
+    Dataset: {name: dataset, in: path, required: true, schema: {type: string}}
+    From:
+      name: from
+      in: query
+      description: The first key. The default is the start of the dataset.
+      schema: {$ref: "#/components/schemas/Key"}
+    To:
+      name: to
+      in: query
+      description: The key after the last. The default is the end of the dataset.
+      schema: {$ref: "#/components/schemas/Key"}
+    AllowGaps:
+      name: allow_gaps
+      in: query
+      description: Skip keys that no visible chunk covers. Implied if from and to are both omitted.
+      schema: {type: boolean, default: false}
+    MinSnapshot:
+      name: min_snapshot
+      in: query
+      description: Wait briefly for this snapshot, then fail with snapshot_behind.
+      schema: {$ref: "#/components/schemas/Number"}
+  headers:
+    Snapshot:
+      description: The snapshot of the answer.
+      schema: {$ref: "#/components/schemas/Number"}
+    Stale:
+      description: Present if the snapshot is not known to have been the newest within grace_window.
+      schema: {type: string, const: "true"}
+  responses:
+    Problem:
+      description: An RFC 9457 problem document. Statuses 429 and 503 carry Retry-After.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+  schemas:
+    Key: {type: integer, format: int64}
+    Number: {type: integer, format: int64, minimum: 0, description: Below 2^53.}
+    KeyRange:
+      type: object
+      description: The half-open range [start, end).
+      required: [start, end]
+      properties:
+        start: {$ref: "#/components/schemas/Key"}
+        end: {$ref: "#/components/schemas/Key"}
+    DatasetList:
+      type: object
+      required: [snapshot, datasets]
+      properties:
+        snapshot: {$ref: "#/components/schemas/Number"}
+        datasets: {type: array, items: {$ref: "#/components/schemas/Dataset"}}
+    Dataset:
+      type: object
+      required: [name, key_field, replicas, chunk_count, size, start, end, ranges]
+      properties:
+        name: {type: string}
+        key_field: {type: string}
+        replicas: {type: integer, description: The replica floor.}
+        chunk_count: {type: integer}
+        size: {type: integer, format: int64, description: Bytes of the visible chunks.}
+        start: {type: [integer, "null"], format: int64}
+        end: {type: [integer, "null"], format: int64}
+        ranges: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/KeyRange"}}
+        ranges_truncated: {type: boolean}
+    ChunkPage:
+      type: object
+      required: [snapshot, chunks]
+      properties:
+        snapshot: {$ref: "#/components/schemas/Number"}
+        chunks: {type: array, items: {$ref: "#/components/schemas/Chunk"}}
+        next_cursor: {type: string, description: Absent on the last page.}
+    Chunk:
+      type: object
+      required: [start, end, version, size, url, replicas]
+      properties:
+        start: {$ref: "#/components/schemas/Key"}
+        end: {$ref: "#/components/schemas/Key"}
+        version: {$ref: "#/components/schemas/Number"}
+        size: {type: integer, format: int64}
+        url: {type: string, format: uri-reference}
+        replicas: {type: array, description: Worker names., items: {type: string}}
+    Problem:
+      type: object
+      required: [type, title, status, code, detail]
+      properties:
+        type: {type: string, const: "about:blank"}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        gap: {$ref: "#/components/schemas/KeyRange"}
+        code:
+          type: string
+          enum:
+            - invalid_parameter
+            - invalid_cursor
+            - invalid_body
+            - query_rejected
+            - unknown_route
+            - unknown_dataset
+            - unknown_version
+            - range_gap
+            - method_not_allowed
+            - version_expired
+            - cursor_expired
+            - precondition_failed
+            - body_too_large
+            - range_not_satisfiable
+            - not_rows
+            - too_many_queries
+            - internal
+            - no_engine
+            - engine_failed
+            - not_ready
+            - snapshot_behind
+            - stale_snapshot
+            - chunk_unavailable
+            - workers_overloaded
+            - query_timeout
+            - http_version_not_supported

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+)
+
+func TestDocumentsListEveryEndpointAndCode(t *testing.T) {
+	reference, err := os.ReadFile("../../docs/gateway-api.md")
+	require.NoError(t, err)
+	for kind, status := range statusByCode {
+		assert.True(t, strings.Contains(string(reference), fmt.Sprintf("| %d | `%s` |", status, kind)), "gateway-api.md lacks %s", kind)
+	}
+
+	encoded, err := os.ReadFile("../../docs/openapi.yaml")
+	require.NoError(t, err)
+	var specification struct {
+		Paths      map[string]map[string]any
+		Components struct {
+			Schemas map[string]struct {
+				Properties map[string]struct{ Enum []code }
+			}
+		}
+	}
+	require.NoError(t, yaml.Unmarshal(encoded, &specification))
+	assert.ElementsMatch(t, slices.Collect(maps.Keys(statusByCode)), specification.Components.Schemas["Problem"].Properties["code"].Enum)
+	for _, route := range listEndpoints() {
+		assert.Contains(t, specification.Paths[route.pattern], strings.ToLower(route.method), route.pattern)
+	}
+}
