@@ -62,8 +62,8 @@ Two wrong guesses. I expected one disk fault to deadlock the rule without repeat
 other nodes must remember the lost position. And my first deadlock check reported two lost disks as a deadlock, because it
 demanded that the new commit extend the lost one.
 
-The randomized test (crashes, empty and old disks, one-way cuts, transfers) passed 400 seeds. With its default 6 seeds it caught
-the missing candidate check but none of the other removals, so the directed tests are the real guard.
+The randomized test (crashes, empty and old disks, one-way cuts, transfers) passed 400 seeds, with 4,486 disk faults and 68,679 acknowledged entries.
+With its default 6 seeds it caught the missing candidate check in one of two runs and none of the other removals, so the directed tests are the real guard.
 
 ## Addresses
 

@@ -125,7 +125,10 @@ func TestClusterFormsOverMutualTLS(t *testing.T) {
 	}
 	for _, node := range c.nodes {
 		<-node.applied
-		require.True(t, node.Load().IsReady())
+	}
+	c.waitUntilReady()
+	for _, member := range c.nodes["a"].Load().ListMembers(t.Context()) {
+		require.Equal(t, c.nodes[member.Name].config.AdvertiseAddress, member.Address)
 	}
 }
 
