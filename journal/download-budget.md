@@ -43,7 +43,7 @@ without any estimate of the link's speed.
 A ledger of receipts with a resolution of cycle / 64, in which a bucket expires with its last byte.
 Ranges are as large as the free budget, and at least B/8 unless they end the chunk.
 
-- A failed or cancelled range is charged in full, because unread bytes may have crossed the network.
+- A failed or cancelled range is charged in full, because unread bytes may have crossed the network. They stay charged for two cycles: with one, the simulator measured up to twice the budget on the wire when they arrived late and the next range early.
   A refused connection or an error status is charged nothing, so a failing download does not slow
   the ones behind it.
 - Downloads take free budget the moment it appears, so uploads to peers would starve. While both

@@ -23,7 +23,8 @@ type bucket struct {
 
 func (l *ledger) getUsed() int64 { return l.outstanding + l.recent }
 
-// settle turns byteCount outstanding bytes into transferred ones.
+// settle turns byteCount outstanding bytes into ones transferred at now. If the
+// last bucket starts after now, they join it, which keeps the buckets in order.
 func (l *ledger) settle(byteCount int64, cycle, now time.Duration) {
 	if byteCount == 0 {
 		return
@@ -31,7 +32,7 @@ func (l *ledger) settle(byteCount int64, cycle, now time.Duration) {
 	l.outstanding -= byteCount
 	l.recent += byteCount
 	if last := len(l.buckets) - 1; last >= 0 && now-l.buckets[last].firstAt <= cycle/bucketsPerCycle {
-		l.buckets[last].lastAt = now
+		l.buckets[last].lastAt = max(l.buckets[last].lastAt, now)
 		l.buckets[last].byteCount += byteCount
 		return
 	}

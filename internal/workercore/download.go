@@ -143,7 +143,8 @@ func (c *Core) FetchFinished(version uint64, result FetchResult, now time.Durati
 	if unread := finished.length - finished.received; result.Rejected {
 		c.budget.downloads.outstanding -= unread
 	} else {
-		c.budget.downloads.settle(unread, c.settings.Cycle, now)
+		// Unread bytes can still be in flight, and arrive up to a round trip from now.
+		c.budget.downloads.settle(unread, c.settings.Cycle, now+c.settings.Cycle)
 	}
 	d.fetch = fetch{}
 	c.fetching = removeDownload(c.fetching, d)

@@ -217,3 +217,14 @@ func TestUploadsAndDownloadsShareBudget(t *testing.T) {
 	assert.Greater(t, uploaded, int64(8*testRate))
 	assert.Greater(t, h.files[1].length, int64(8*testRate))
 }
+
+func TestCancelledRangeStaysChargedWhileItsBytesCanArrive(t *testing.T) {
+	h := startIdleWorker(t)
+	h.assignVersion(1, 10*testRate, reasonChange)
+	h.setState(1, pb.ReplicaState_REPLICA_STATE_CANCELLING)
+	h.assignVersion(2, 10*testRate, reasonChange)
+	h.advanceTime(h.settings.Cycle + 3*h.roundTrip)
+	assert.Zero(t, h.core.downloads[2].getReceived())
+	h.advanceTime(h.settings.Cycle)
+	assert.Positive(t, h.core.downloads[2].getReceived())
+}
