@@ -109,7 +109,7 @@ func (p *Planner) assign(task *task, destination *node, reason pb.Reason) {
 	p.emit(task, state.OpAssign, destination.worker, reason)
 	task.planned, task.waitingReason, task.retryCount = append(task.planned, destination.worker), "", 0
 	destination.setDownload(version, reason, p.now)
-	destination.plannedBytes += version.Size
+	destination.plannedBytes, destination.hasProposals = destination.plannedBytes+version.Size, true
 	if p.isHot(task) {
 		destination.hotLoad += p.getReplicaLoad()
 	}

@@ -27,6 +27,8 @@ type rung struct {
 	// deadline limits the expected finish time, in multiples of the chunk's
 	// transfer time on a typical worker.
 	deadline float64
+	// isIdle accepts no backlog at all, not even the end of a download.
+	isIdle bool
 	// preempts lets the download overtake the worker's repairs.
 	preempts bool
 	// afterWait skips the rung until the demand has waited for emptier workers.
@@ -45,6 +47,7 @@ var ladders = [...][]rung{
 		{fill: anyFill, deadline: unlimited, preempts: true},
 	},
 	smallChange: {
+		{fill: anyFill, deadline: 1, isIdle: true},
 		{fill: anyFill, deadline: 1.05}, {fill: anyFill, deadline: 1.05, preempts: true}, {fill: anyFill, deadline: 2, preempts: true},
 		{fill: anyFill, deadline: 4, preempts: true}, {fill: anyFill, deadline: unlimited, preempts: true},
 	},
@@ -164,6 +167,8 @@ func (p *Planner) searchRung(r *request, current rung) *node {
 	switch {
 	case precedes(repair, r.reason) && r.reason != hot:
 		indexes = []nodeIndex{f.available}
+	case current.isIdle:
+		indexes = indexes[:1]
 	case current.preempts:
 	case current.deadline == unlimited:
 		indexes = indexes[:2]

@@ -118,8 +118,10 @@ func (p *Planner) refreshFleet() {
 	f.slackSeconds = 3 * p.settings.Cycle.Seconds()
 	p.updateReferenceRate()
 	for _, current := range f.stale {
-		current.isStale, current.plannedBytes = false, 0
-		current.pruneDownloads()
+		if current.hasProposals {
+			current.pruneDownloads()
+		}
+		current.isStale, current.hasProposals, current.plannedBytes = false, false, 0
 		f.reindex(current)
 		if p.state.Worker(current.worker.ID) == nil {
 			delete(f.nodes, current.worker)

@@ -40,9 +40,13 @@ type hotspots struct {
 }
 
 type readSample struct {
-	reads      []*pb.VersionReads
-	window     time.Duration
+	rates      []readRate
 	receivedAt time.Duration
+}
+
+type readRate struct {
+	version   uint64
+	perSecond float64
 }
 
 type hotVersion struct {
@@ -64,10 +68,16 @@ func (h *hotspots) track(version *state.Version, now time.Duration) {
 
 // ObserveReads takes a gateway's report of its most read versions.
 func (p *Planner) ObserveReads(report *pb.GatewayReport, now time.Duration) {
-	if window := report.GetHotWindow().AsDuration(); window > 0 {
-		reads := report.GetHotVersions()
-		p.hotspots.samples.Set(report.GetName(), readSample{reads[:min(len(reads), maxReportedVersions)], window, now})
+	window, reads := report.GetHotWindow().AsDuration(), report.GetHotVersions()
+	if window <= 0 {
+		return
 	}
+	previous, _ := p.hotspots.samples.Get(report.GetName())
+	rates := previous.rates[:0]
+	for _, entry := range reads[:min(len(reads), maxReportedVersions)] {
+		rates = append(rates, readRate{entry.GetVersion(), float64(entry.GetReadCount()) / window.Seconds()})
+	}
+	p.hotspots.samples.Set(report.GetName(), readSample{rates, now})
 }
 
 // getReplicaLoad returns the reads per second that one replica should take.
@@ -145,8 +155,8 @@ func (p *Planner) sumReadRates() {
 			silent = append(silent, name)
 			return true
 		}
-		for _, reads := range sample.reads {
-			h.rates[reads.GetVersion()] += float64(reads.GetReadCount()) / sample.window.Seconds()
+		for _, rate := range sample.rates {
+			h.rates[rate.version] += rate.perSecond
 		}
 		return true
 	})

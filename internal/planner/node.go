@@ -36,7 +36,8 @@ type node struct {
 	throughput    throughput
 
 	// downloads holds the ASSIGNED records, and those that the last step proposed.
-	downloads []download
+	downloads    []download
+	hasProposals bool
 	// plannedBytes is assigned by the last step. outgoingBytes is being moved away.
 	plannedBytes, outgoingBytes int64
 	// hotLoad is the reads per second that it gets for hot chunks.
