@@ -94,6 +94,15 @@ func TestLostCopyIsRequiredOnceAndCountsUntilTheEnd(t *testing.T) {
 	assert.Equal(t, Distribution{2, 5, 10, 10, 10}, report.RepairSeconds)
 }
 
+func TestRestoredCopyIsLiveAgain(t *testing.T) {
+	recorder, _ := newTestRecorder(t)
+	recorder.LoseCopies(0, func(uint64) bool { return true }, 10*second)
+	recorder.RestoreCopies(0, func(version uint64) bool { return version == 1 }, 12*second)
+	report := recorder.Finish(0, 20*second)
+	assert.Equal(t, 1, report.ChunksBelowFloor)
+	assert.Equal(t, Distribution{2, 2, 10, 10, 10}, report.RepairSeconds)
+}
+
 func TestFullSnapshotReplacesThePlacement(t *testing.T) {
 	recorder, _ := newTestRecorder(t)
 	recorder.ObserveDelta(&pb.SnapshotDelta{Full: true, MorePages: true, Chunks: []*pb.RoutingChunk{newChunk(1, 0, 1, 4)}}, second)

@@ -81,6 +81,21 @@ func (r *Recorder) LoseCopies(worker int, isLost func(version uint64) bool, now 
 	}
 }
 
+// RestoreCopies undoes LoseCopies for the versions for which isIntact holds, after
+// an old disk has brought them back while they were still listed.
+func (r *Recorder) RestoreCopies(worker int, isIntact func(version uint64) bool, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	p := &r.placement
+	p.advanceTime(now)
+	for _, chunk := range p.workers[worker].listed {
+		if isIntact(chunk.version) {
+			delete(p.lostCopies, replicaKey{chunk, int32(worker)})
+			p.recountLive(chunk)
+		}
+	}
+}
+
 // ListVersions returns the versions that the newest snapshot lists on a worker,
 // in ascending order.
 func (r *Recorder) ListVersions(worker int) []uint64 {

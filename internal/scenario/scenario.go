@@ -115,11 +115,26 @@ const (
 
 // Values of the enumerated keys of an event.
 const (
-	DiskIntact, DiskEmpty, DiskOld                    = "intact", "empty", "old"
-	SelectRandom, SelectHottest, SelectDownloading    = "random", "hottest", "downloading"
-	FromSchedulers, FromGateways, FromOrigin, FromAll = "schedulers", "gateways", "origin", "all"
-	TargetLeader, TargetFollower, TargetAll           = "leader", "follower", "all"
-	RoleWorker, RoleGateway, RoleScheduler            = "worker", "gateway", "scheduler"
+	DiskIntact = "intact"
+	DiskEmpty  = "empty"
+	DiskOld    = "old"
+
+	SelectRandom      = "random"
+	SelectHottest     = "hottest"
+	SelectDownloading = "downloading"
+
+	FromSchedulers = "schedulers"
+	FromGateways   = "gateways"
+	FromOrigin     = "origin"
+	FromAll        = "all"
+
+	TargetLeader   = "leader"
+	TargetFollower = "follower"
+	TargetAll      = "all"
+
+	RoleWorker    = "worker"
+	RoleGateway   = "gateway"
+	RoleScheduler = "scheduler"
 )
 
 // Event is one fault or change. Each field holds the key of the same name.

@@ -76,6 +76,7 @@ func (h *workerHost) replaceDisk(files map[uint64]file) {
 		h.disk.usedBytes += content.size
 	}
 	h.s.checker.reportLostCopies(h)
+	h.s.recorder.RestoreCopies(h.Index, func(version uint64) bool { return files[version].isIntact() }, h.s.now)
 }
 
 func (h *workerHost) emptyDisk() {
