@@ -20,6 +20,7 @@ func (q *query) describe() string {
 type queryLog struct {
 	gateways  map[string]*gatewayState
 	failures  []query
+	unsent    []Event
 	warmupEnd Time
 	// A gateway can serve a snapshot before the history shows it, and a version
 	// before the publisher has received the acknowledgement.

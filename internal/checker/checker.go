@@ -62,6 +62,8 @@ func (c *Checker) Add(event Event) error {
 		return c.addAnswers(event.Answers, now)
 	case event.Query != nil:
 		c.addQuery(query{*event.Query, now})
+	case event.Unsent != nil:
+		c.unsent = append(c.unsent, event)
 	case event.Listing != nil:
 		observations["listings"]++
 		c.addListing(event.Listing, now)
@@ -111,6 +113,7 @@ func (c *Checker) Finish() (*Result, error) {
 	c.checkRemainingAnswers()
 	c.checkGateways()
 	c.classifyFailures()
+	c.classifyUnsent()
 	c.checkAbsences()
 	c.checkBudgets()
 	c.countViolations()

@@ -86,6 +86,7 @@ var violatingHistories = []historyCase{
 		h.addFailure()
 		h["f1"], h["f2"] = newFault(22*second, 1, "g", EffectDown), &Event{Time: 23 * second, Fault: &Fault{ID: 1, Ended: true}}
 	}},
+	{"client queue", ruleUnsentQueries, func(h testHistory) { h["unsent"] = &Event{Time: 9 * second, Unsent: &Unsent{"g", 8 * second, 1}} }},
 	{"overload without a limit", ruleAvoidableFailure, func(h testHistory) { h.addFailure().Query.Overloaded = true }},
 }
 

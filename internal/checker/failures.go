@@ -82,6 +82,22 @@ func (c *Checker) classifyFailures() {
 	}
 }
 
+func (c *Checker) classifyUnsent() {
+	counts := &c.result.Queries
+	for _, event := range c.unsent {
+		unsent := event.Unsent
+		if unsent.Since < c.warmupEnd {
+			continue
+		}
+		counts.Total += unsent.Count
+		counts.Failed += unsent.Count
+		if !c.hasFault(unsent.Gateway, EffectDown, unsent.Since, event.Time) {
+			counts.FailedAvoidable += unsent.Count
+			c.report(ruleUnsentQueries, event.Time, "%d queries waited too long for a connection to %s: it or the machine is overloaded", unsent.Count, unsent.Gateway)
+		}
+	}
+}
+
 // inspectFailure tells whether the gateway was up with a covered snapshot and
 // each chunk had a usable listed copy, and whether for some chunk all of those
 // copies were on workers with a query capacity.

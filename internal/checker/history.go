@@ -41,6 +41,7 @@ type Event struct {
 	Listing    *Listing       `json:"listing,omitempty"`
 	Query      *Query         `json:"query,omitempty"`
 	Answers    *Answers       `json:"answers,omitempty"`
+	Unsent     *Unsent        `json:"unsent,omitempty"`
 	Origin     *OriginRequest `json:"origin,omitempty"`
 	Disk       *DiskScan      `json:"disk,omitempty"`
 	Probe      *Probe         `json:"probe,omitempty"`
@@ -188,6 +189,14 @@ type Answers struct {
 // AnswerWidth is the number of values of one query in Answers: the event's time
 // minus the send time, the duration, the snapshot, From, To minus From, and the object.
 const AnswerWidth = 6
+
+// Unsent counts queries, scheduled since Since, that failed in the client's queue
+// because all its connections to the gateway were waiting for answers.
+type Unsent struct {
+	Gateway string `json:"gateway"`
+	Since   Time   `json:"since"`
+	Count   int64  `json:"count"`
+}
 
 // OriginRequest is a response body of the origin, at the time of its request.
 type OriginRequest struct {

@@ -41,6 +41,7 @@ var (
 	ruleLostChange           = Rule{"P8", "lost_change"}
 	ruleReorderedChange      = Rule{"P8", "reordered_change"}
 	ruleAvoidableFailure     = Rule{"", "avoidable_failure"}
+	ruleUnsentQueries        = Rule{"", "unsent_queries"}
 )
 
 // Promises names the promises in order.

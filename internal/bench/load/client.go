@@ -49,7 +49,8 @@ func (c *gatewayClient) recordQuery(query *checker.Query) {
 	elapsed := c.config.Log.Now() - query.Sent
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	batch := append(c.batches[query.Dataset], int64(query.Sent), int64(elapsed), int64(query.Snapshot), query.From, query.To-query.From, query.Objects[0])
+	batch := c.batches[query.Dataset]
+	batch = append(batch, int64(query.Sent), int64(elapsed), int64(query.Snapshot), query.From, query.To-query.From, query.Objects[0])
 	if c.batches[query.Dataset] = batch; len(batch) == answersPerEvent*checker.AnswerWidth {
 		c.flushBatch(query.Dataset)
 	}

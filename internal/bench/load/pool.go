@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"sync"
+
+	"github.com/fathom-archive/chunksched/internal/checker"
 )
 
 // maxConnections bounds the short queries in flight at one gateway.
@@ -18,8 +20,10 @@ type senderPool struct {
 
 	mutex sync.Mutex
 	// idle is a stack, so that the load stays on few connections.
-	idle        []chan request
-	backlog     []request
+	idle    []chan request
+	backlog []request
+	// unsent counts the dropped queries that are not yet recorded.
+	unsent      *checker.Unsent
 	senderCount int
 	closed      bool
 }
@@ -32,6 +36,7 @@ func newSenderPool(client *gatewayClient, stop <-chan struct{}) *senderPool {
 func (p *senderPool) submit(ctx context.Context, next request) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.dropExpired()
 	switch last := len(p.idle) - 1; {
 	case next.kind == longScan:
 		p.group.Go(func() { p.runSender(ctx, next) })
@@ -62,6 +67,7 @@ func (p *senderPool) runSender(ctx context.Context, next request) {
 func (p *senderPool) refill(inbox chan request) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.dropExpired()
 	switch {
 	case len(p.backlog) > 0:
 		inbox <- p.backlog[0]
@@ -70,6 +76,26 @@ func (p *senderPool) refill(inbox chan request) {
 		close(inbox)
 	default:
 		p.idle = append(p.idle, inbox)
+	}
+}
+
+// dropExpired fails the queries that have waited for half of their timeout. One
+// that is sent later would mostly time out and cost its connection, and that
+// extra work would keep a brief overload from ever ending.
+func (p *senderPool) dropExpired() {
+	config := p.client.config
+	timeout := config.Scenario.Queries.Timeout
+	for len(p.backlog) > 0 && config.Log.GetElapsed()-p.backlog[0].scheduled > timeout/2 {
+		if p.unsent == nil {
+			p.unsent = &checker.Unsent{Gateway: p.client.Name, Since: checker.FromDuration(p.backlog[0].scheduled)}
+		}
+		p.unsent.Count++
+		p.backlog = p.backlog[1:]
+		config.OnLatency(timeout)
+	}
+	if p.unsent != nil && (len(p.backlog) == 0 || p.unsent.Count >= answersPerEvent) {
+		config.Log.Record(checker.Event{Unsent: p.unsent})
+		p.unsent = nil
 	}
 }
 
@@ -82,5 +108,6 @@ func (p *senderPool) close() {
 	}
 	p.mutex.Unlock()
 	p.group.Wait()
+	p.dropExpired()
 	p.client.flushBatches()
 }

@@ -23,8 +23,6 @@ const (
 	scanReceiveBuffer = 64 << 10
 )
 
-var errNotSent = errors.New("timeout while all connections to the gateway were busy")
-
 // sender runs one query at a time.
 type sender struct {
 	connection
@@ -44,12 +42,9 @@ func (s *sender) send(ctx context.Context, next request) {
 	timeout := next.scheduled + queries.Timeout + s.query.Paced.Duration() - s.config.Log.GetElapsed()
 	s.deadline = time.Now().Add(timeout)
 	var err error
-	switch {
-	case timeout <= 0:
-		s.query.Served, err = checker.Served{Gateway: s.Name}, errNotSent
-	case next.kind == rangedRead:
+	if next.kind == rangedRead {
 		err = s.readChunkRange(ctx)
-	default:
+	} else {
 		err = s.readAnswer(ctx, s.buildTarget("rows"), "")
 	}
 	if ctx.Err() != nil {
