@@ -984,8 +984,10 @@ type ListChangesRequest struct {
 	Dataset     string `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	PendingOnly bool   `protobuf:"varint,2,opt,name=pending_only,json=pendingOnly,proto3" json:"pending_only,omitempty"`
 	// Changes are listed newest first, from below this ID if it is not zero.
-	BeforeId      uint64 `protobuf:"varint,3,opt,name=before_id,json=beforeId,proto3" json:"before_id,omitempty"`
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	BeforeId uint64 `protobuf:"varint,3,opt,name=before_id,json=beforeId,proto3" json:"before_id,omitempty"`
+	Limit    uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Selects one page of pending changes in submission order, and ignores before_id.
+	OldestPending bool `protobuf:"varint,5,opt,name=oldest_pending,json=oldestPending,proto3" json:"oldest_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1048,13 @@ func (x *ListChangesRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListChangesRequest) GetOldestPending() bool {
+	if x != nil {
+		return x.OldestPending
+	}
+	return false
 }
 
 type ListChangesResponse struct {
@@ -2756,7 +2765,10 @@ func (x *UpdateSettingsResponse) GetSettings() *Settings {
 }
 
 type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects a checkpoint, which also has the replica records. It is the input of
+	// a dry run, and Restore refuses it.
+	Checkpoint    bool `protobuf:"varint,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2789,6 +2801,13 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *BackupRequest) GetCheckpoint() bool {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return false
 }
 
 type BackupResponse struct {
@@ -2983,12 +3002,13 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11wait_milliseconds\x18\x02 \x01(\rR\x10waitMilliseconds\"B\n" +
 	"\x11GetChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x84\x01\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xab\x01\n" +
 	"\x12ListChangesRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12!\n" +
 	"\fpending_only\x18\x02 \x01(\bR\vpendingOnly\x12\x1b\n" +
 	"\tbefore_id\x18\x03 \x01(\x04R\bbeforeId\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"l\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
+	"\x0eoldest_pending\x18\x05 \x01(\bR\roldestPending\"l\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12$\n" +
 	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeId\"%\n" +
@@ -3112,8 +3132,11 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x15UpdateSettingsRequest\x123\n" +
 	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"M\n" +
 	"\x16UpdateSettingsResponse\x123\n" +
-	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\x0f\n" +
-	"\rBackupRequest\"$\n" +
+	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"/\n" +
+	"\rBackupRequest\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\bR\n" +
+	"checkpoint\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"$\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
