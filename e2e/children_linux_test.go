@@ -50,10 +50,12 @@ func TestNoChildOutlivesItsParent(t *testing.T) {
 				children = append(children, listChildren(parent.Process.Pid)...)
 				parent.stop(t, signal)
 				waitUntil(t, "every child has exited", func() bool {
-					return !slices.ContainsFunc(children, func(pid int) bool {
+					// An ID is dropped once its process is gone, because it can be reused.
+					children = slices.DeleteFunc(children, func(pid int) bool {
 						state, _ := readProcessState(pid)
-						return state != "" && state != "Z"
+						return state == "" || state == "Z"
 					})
+					return len(children) == 0
 				})
 			})
 		}
