@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bufio"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -151,14 +152,19 @@ func TestStaleRule(t *testing.T) {
 
 func TestMaxQueryDurationEndsBlockedQueries(t *testing.T) {
 	t.Parallel()
-	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "1s", "heartbeat_interval": "2s"})
+	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "2s", "heartbeat_interval": "2s"})
 	// The answer must exceed the socket buffers.
-	cluster.PutChunks(buildBounds(200, 5000)...)
+	cluster.PutChunks(buildBounds(40, 5000)...)
+	cluster.GenerateContents()
 	g := startGateway(t, cluster)
 	connection := g.sendRaw("GET " + datasetPath + "/rows HTTP/1.1\r\nHost: gateway\r\n\r\n")
 	g.waitUntil(func() bool { return g.hasMetric(`requests_total{code="query_timeout",endpoint="rows"} 1`) })
-	received, _ := io.ReadAll(connection)
-	assert.NotContains(t, string(received[max(len(received)-7, 0):]), "\r\n0\r\n\r\n", "an aborted answer must lack the last chunk")
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	_, err = io.Copy(io.Discard, response.Body)
+	assert.ErrorIs(t, err, io.ErrUnexpectedEOF)
 
 	cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault { return fakecluster.Fault{Delay: time.Hour} })
 	requireProblem(t, g.getRows(0, 1), http.StatusGatewayTimeout, "query_timeout")

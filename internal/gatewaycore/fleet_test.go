@@ -68,14 +68,17 @@ func TestTailLatencyWithFaultyWorkers(t *testing.T) {
 		"slow":   func(healthy reply) reply { return reply{delay: 10 * healthy.delay} },
 	}
 	for _, sigma := range []float64{0.1, 0.4, 0.8} {
-		healthy := runFleet(t, fleet, sigma, func(healthy reply) reply { return healthy })
-		t.Logf("sigma %.1f, healthy: %s", sigma, healthy)
-		for name, fault := range faults {
-			result := runFleet(t, fleet, sigma, fault)
-			t.Logf("sigma %.1f, %s: %s", sigma, name, result)
-			assert.LessOrEqual(t, result.p99, 2*healthy.p99, "sigma %.1f, %s", sigma, name)
-			assert.LessOrEqual(t, result.extraReadShare, 0.10, "sigma %.1f, %s", sigma, name)
-		}
+		t.Run(fmt.Sprint("sigma=", sigma), func(t *testing.T) {
+			t.Parallel()
+			healthy := runFleet(t, fleet, sigma, func(healthy reply) reply { return healthy })
+			t.Logf("healthy: %s", healthy)
+			for name, fault := range faults {
+				result := runFleet(t, fleet, sigma, fault)
+				t.Logf("%s: %s", name, result)
+				assert.LessOrEqual(t, result.p99, 2*healthy.p99, name)
+				assert.LessOrEqual(t, result.extraReadShare, 0.10, name)
+			}
+		})
 	}
 }
 

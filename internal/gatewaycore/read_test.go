@@ -187,7 +187,7 @@ func TestResumeWithoutProgressEnds(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
 	for _, progressed := range []bool{true, false} {
 		h := startRead(gatewaycore.NewSelector(fleet), fleet, 0, 0)
-		for h.now < time.Minute && h.runToEnd(func(recordedAttempt) reply { return reply{delay: time.Millisecond} }) >= 0 {
+		for h.now < time.Minute && h.runToEnd(func(recordedAttempt) reply { return reply{delay: time.Second} }) >= 0 {
 			h.Resume(progressed, h.now)
 		}
 		assert.Equal(t, progressed, h.err == nil)

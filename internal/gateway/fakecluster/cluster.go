@@ -38,6 +38,9 @@ type Cluster struct {
 	schedulerAddress string
 	current          atomic.Pointer[snapshot.Snapshot]
 
+	// contents caches the bytes of each version.
+	contents sync.Map
+
 	// mutex orders the updates of all streams.
 	mutex   sync.Mutex
 	streams map[chan *pb.GatewayUpdate]bool
@@ -116,6 +119,21 @@ func FormatRows(version uint64, from, to int64) []byte {
 		fmt.Fprintf(&rows, "%-*s\n", RowSize-1, fmt.Sprintf(`{"key":%d,"version":%d}`, key, version))
 	}
 	return rows.Bytes()
+}
+
+func (c *Cluster) getContent(chunk *snapshot.Chunk) []byte {
+	stored, found := c.contents.Load(chunk.Version)
+	if !found {
+		stored, _ = c.contents.LoadOrStore(chunk.Version, FormatRows(chunk.Version, chunk.Start, chunk.End))
+	}
+	return stored.([]byte)
+}
+
+// GenerateContents generates the bytes of all versions now, instead of at their first read.
+func (c *Cluster) GenerateContents() {
+	for chunk := range c.Snapshot().Versions() {
+		c.getContent(chunk)
+	}
 }
 
 // FormatAnswer returns the correct answer of a rows query in the newest snapshot.

@@ -39,7 +39,6 @@ type Worker struct {
 
 	cluster     *Cluster
 	chooseFault atomic.Pointer[func(version uint64) Fault]
-	contents    sync.Map
 }
 
 func (c *Cluster) startWorker(name string) *Worker {
@@ -89,11 +88,7 @@ func (w *Worker) serveRead(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (w *Worker) serveChunk(writer http.ResponseWriter, request *http.Request, chunk *snapshot.Chunk, body []byte) {
-	stored, found := w.contents.Load(chunk.Version)
-	if !found {
-		stored, _ = w.contents.LoadOrStore(chunk.Version, FormatRows(chunk.Version, chunk.Start, chunk.End))
-	}
-	content, parameters := stored.([]byte), request.URL.Query()
+	content, parameters := w.cluster.getContent(chunk), request.URL.Query()
 	getParameter := func(name string) int64 {
 		value, _ := strconv.ParseInt(parameters.Get(name), 10, 64)
 		return value
