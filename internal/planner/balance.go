@@ -13,9 +13,10 @@ const (
 	underfilledRatio = 0.9
 	// Balance moves fill a worker up to filledRatio.
 	filledRatio = 0.95
-	// Up to placementRatio a worker takes downloads; above shedRatio it sheds replicas.
-	placementRatio = 1.06
-	shedRatio      = 1.085
+	// Up to placementRatio a worker takes downloads. Above shedRatio it sheds replicas
+	// to idle workers, which keeps room between the two for the next burst of repairs.
+	placementRatio = 1.09
+	shedRatio      = 1.075
 )
 
 const (

@@ -9,6 +9,9 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
+// maxSequenceGap is more reports than can be lost while a gateway counts as in contact.
+const maxSequenceGap = 1 << 20
+
 // gatewayTable holds the gateways in contact. Barriers replicate their names, so
 // that a new leader knows whom a change must reach before it counts as served.
 type gatewayTable struct {
@@ -34,7 +37,8 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 		tracker, l.gateways.isChanged = &gatewayTracker{}, true
 		l.gateways.byName.Set(report.GetName(), tracker)
 	}
-	if !found || report.GetSequence() < tracker.sequence {
+	// A process starts at a random sequence, so a jump either way is a restart.
+	if !found || report.GetSequence()-tracker.sequence > maxSequenceGap {
 		tracker.firstHeardAt = now
 	}
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
