@@ -78,17 +78,13 @@ func TestChaosScenarioIsDeterministic(t *testing.T) {
 	for name, scale := range scalesByName {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runSeed := func(seedOffset uint64) *report.Report {
-				spec := loadScenario(t, "chaos")
-				spec.Seed += seedOffset
-				result := runScenario(t, spec, Options{Scale: scale, MaxQueries: 10_000, MaxMessageDelay: time.Millisecond})
+			runChaos := func() *report.Report {
+				result := runScenario(t, loadScenario(t, "chaos"), Options{Scale: scale, MaxQueries: 10_000, MaxMessageDelay: time.Millisecond})
 				assertPromisesKept(t, result)
 				result.WallSeconds, result.CycleSeconds = 0, report.Distribution{Count: result.CycleSeconds.Count}
 				return result
 			}
-			first := runSeed(0)
-			assert.Equal(t, first, runSeed(0))
-			assert.NotEqual(t, first.BytesMoved, runSeed(1).BytesMoved)
+			assert.Equal(t, runChaos(), runChaos())
 		})
 	}
 }
@@ -165,6 +161,12 @@ func memoizeBaseline(scale Scale) func() *report.Report {
 		}
 		return result
 	})
+}
+
+func TestSeedChangesTheRun(t *testing.T) {
+	spec := buildScenario(t)
+	spec.Seed++
+	assert.NotEqual(t, runBaseline[ScaleSmall]().Series, runScenario(t, spec, Options{Scale: ScaleSmall, MaxQueries: 3000}).Series)
 }
 
 func TestStepClocksChangesNothing(t *testing.T) {

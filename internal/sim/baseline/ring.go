@@ -1,0 +1,76 @@
+package baseline
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// pointsPerMember keeps the deviation of a member's share of the ring below that
+// of the number of chunks that hash into the share.
+const pointsPerMember = 256
+
+// Member is what the ring knows of a worker.
+type Member struct {
+	Name, Operator string
+	Capacity       int64
+}
+
+// ring is a consistent-hash ring. Every member has the same number of points, and
+// the distance to a point is divided by the member's capacity. Shares are thus
+// proportional to capacities, and no member's points depend on the other members.
+type ring struct {
+	members []Member
+	// points is sorted by position.
+	points      []point
+	maxCapacity float64
+}
+
+type point struct {
+	position    uint64
+	memberIndex int
+}
+
+func hashPair(name string, number uint64) uint64 {
+	var buffer [64]byte
+	return xxhash.Sum64(append(binary.LittleEndian.AppendUint64(buffer[:0], number), name...))
+}
+
+func newRing(members []Member) *ring {
+	r := &ring{members: members, points: make([]point, 0, pointsPerMember*len(members))}
+	for index, member := range members {
+		r.maxCapacity = max(r.maxCapacity, float64(member.Capacity))
+		for number := range uint64(pointsPerMember) {
+			r.points = append(r.points, point{hashPair(member.Name, number), index})
+		}
+	}
+	slices.SortFunc(r.points, func(a, b point) int { return cmp.Compare(a.position, b.position) })
+	return r
+}
+
+// findFirstPoint returns the index of the first point at or after position, which
+// may be len(r.points).
+func (r *ring) findFirstPoint(position uint64) int {
+	index, _ := slices.BinarySearchFunc(r.points, position, func(p point, target uint64) int { return cmp.Compare(p.position, target) })
+	return index
+}
+
+// findMember returns the index of the eligible member with the least weighted
+// distance from position, among maxPoints points from firstPoint, or -1.
+func (r *ring) findMember(position uint64, firstPoint, maxPoints int, isEligible func(memberIndex int) bool) int {
+	nearest, nearestDistance := -1, math.Inf(1)
+	for offset := range min(maxPoints, len(r.points)) {
+		current := r.points[(firstPoint+offset)%len(r.points)]
+		distance := float64(current.position - position)
+		if distance/r.maxCapacity >= nearestDistance {
+			break
+		}
+		if weighted := distance / float64(r.members[current.memberIndex].Capacity); weighted < nearestDistance && isEligible(current.memberIndex) {
+			nearest, nearestDistance = current.memberIndex, weighted
+		}
+	}
+	return nearest
+}
