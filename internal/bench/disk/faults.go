@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 )
 
@@ -38,7 +39,15 @@ func Copy(directory string) (string, error) {
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		return path, nil
 	}
-	return path, os.CopyFS(path, os.DirFS(directory))
+	return path, os.CopyFS(path, withoutSockets{os.DirFS(directory)})
+}
+
+// withoutSockets hides the Unix sockets of a file system, which cannot be copied.
+type withoutSockets struct{ fs.FS }
+
+func (f withoutSockets) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(f.FS, name)
+	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return entry.Type() == fs.ModeSocket }), err
 }
 
 // Replace moves a copy into the position of directory. No copy leaves it empty.
