@@ -49,7 +49,7 @@ type Planner struct {
 
 	ideal *Ideal
 	// members holds the worker of each member of the ideal's ring.
-	members                      []*state.Worker
+	members                     []*state.Worker
 	isRingStale, isCatalogStale bool
 
 	nodes map[*state.Worker]*node

@@ -9,13 +9,13 @@ import (
 
 // Short names of the reasons; see pb.Reason.
 const (
-	noReason   = pb.Reason_REASON_UNSPECIFIED
-	lastCopy   = pb.Reason_REASON_LAST_COPY
-	repair     = pb.Reason_REASON_REPAIR
+	noReason     = pb.Reason_REASON_UNSPECIFIED
+	lastCopy     = pb.Reason_REASON_LAST_COPY
+	repair       = pb.Reason_REASON_REPAIR
 	normalChange = pb.Reason_REASON_CHANGE
-	drain      = pb.Reason_REASON_DRAIN
-	bulkChange = pb.Reason_REASON_BULK_CHANGE
-	balance    = pb.Reason_REASON_BALANCE
+	drain        = pb.Reason_REASON_DRAIN
+	bulkChange   = pb.Reason_REASON_BULK_CHANGE
+	balance      = pb.Reason_REASON_BALANCE
 )
 
 var reasonsByUrgency = []pb.Reason{lastCopy, normalChange, repair, drain, bulkChange, balance}
@@ -167,8 +167,7 @@ func (p *Planner) updateDownloads(version *state.Version, holders []*state.Worke
 		}
 	}
 	for _, worker := range holders {
-		switch replicaState := p.getState(version, worker); {
-		case replicaState == state.Gone, replicaState == state.Retired && version.Phase == state.Pending:
+		if replicaState := p.getState(version, worker); replicaState == state.Gone || replicaState == state.Retired && version.Phase == state.Pending {
 			p.requestDownload(version, p.getNode(worker), p.addDownload(&c, worker))
 		}
 	}
