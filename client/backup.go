@@ -17,12 +17,22 @@ const restoreMessageBytes = 512 << 10
 // Backup writes the catalog, identities and settings to destination. After an
 // error, what was written is not a usable backup.
 func (c *Client) Backup(ctx context.Context, destination io.Writer) error {
+	return c.downloadState(ctx, &pb.BackupRequest{}, destination)
+}
+
+// DownloadCheckpoint is Backup with the replica records, as the input of a dry
+// run. Restore refuses it.
+func (c *Client) DownloadCheckpoint(ctx context.Context, destination io.Writer) error {
+	return c.downloadState(ctx, &pb.BackupRequest{Checkpoint: true}, destination)
+}
+
+func (c *Client) downloadState(ctx context.Context, request *pb.BackupRequest, destination io.Writer) error {
 	return c.retryScheduler(ctx, func(scheduler schedulerService, timeout time.Duration) error {
 		attemptContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		firstMessageTimer := time.AfterFunc(timeout, cancel)
 		defer firstMessageTimer.Stop()
-		stream, err := scheduler.Backup(attemptContext, &pb.BackupRequest{})
+		stream, err := scheduler.Backup(attemptContext, request)
 		if err != nil {
 			return err
 		}

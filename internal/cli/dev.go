@@ -196,6 +196,7 @@ func printDevGuide(command *cobra.Command, cluster *localcluster.Cluster, direct
 		output.addLine("  curl '%s/v1/datasets/events/rows?from=0&to=100'", urls[0])
 	}
 	output.addLine("  chunksched status")
+	output.addLine("  chunksched dashboard    # prints a URL to open in a browser")
 	output.addLine("")
 	output.addLine("Ctrl-C stops the cluster and keeps its data.")
 	return output.flush()

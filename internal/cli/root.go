@@ -69,6 +69,7 @@ func newRootCommand() *cobra.Command {
 	addSection(root, "Deploy", newInitCommand(), newTokenCommand(), newSchedulerCommand(), newWorkerCommand(), newGatewayCommand(), newOriginCommand())
 	addSection(root, "Operate",
 		newStatusCommand(), newNodeCommand(), newLeaderCommand(), newConfigCommand(),
+		newDashboardCommand(), newPlanCommand(),
 		newPauseCommand(), newResumeCommand(), newBackupCommand(), newRestoreCommand(),
 	)
 	addCompletionCommand(root)

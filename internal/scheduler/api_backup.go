@@ -32,14 +32,18 @@ func (w backupWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (s apiService) Backup(ctx context.Context, _ *pb.BackupRequest, stream chunkschedv1connect.SchedulerServiceBackupServerStream) error {
+func (s apiService) Backup(ctx context.Context, request *pb.BackupRequest, stream chunkschedv1connect.SchedulerServiceBackupServerStream) error {
 	if err := s.node.Barrier(ctx); err != nil {
 		return err
 	}
 	checkpoint := s.beginCheckpoint()
 	defer checkpoint.Release()
 	writer := bufio.NewWriterSize(backupWriter{stream}, backupMessageBytes)
-	if err := checkpoint.view.EncodeBackup(writer, &s.mutex); err != nil {
+	encode := checkpoint.view.EncodeBackup
+	if request.GetCheckpoint() {
+		encode = checkpoint.view.Encode
+	}
+	if err := encode(writer, &s.mutex); err != nil {
 		return err
 	}
 	return writer.Flush()

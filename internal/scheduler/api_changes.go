@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -164,8 +165,35 @@ func (s apiService) ListChanges(ctx context.Context, request *pb.ListChangesRequ
 		}
 	}
 	return readLinearizable(ctx, s.server, func(now time.Duration) (*pb.ListChangesResponse, error) {
+		if request.GetOldestPending() {
+			return s.listOldestChanges(request, getCaller(ctx).CanPublish, now)
+		}
 		return s.core.ListChanges(request, getCaller(ctx).CanPublish, now)
 	})
+}
+
+// listOldestChanges requires the mutex.
+func (s *server) listOldestChanges(request *pb.ListChangesRequest, isAllowed func(dataset string) bool, now time.Duration) (*pb.ListChangesResponse, error) {
+	const maxLimit = 100
+	if dataset := request.GetDataset(); dataset != "" {
+		if _, err := s.machine.State().RequireDataset(dataset); err != nil {
+			return nil, err
+		}
+	}
+	response := &pb.ListChangesResponse{}
+	for change := range s.machine.State().PendingChanges() {
+		if dataset := change.Dataset.Name; !isAllowed(dataset) || cmp.Or(request.GetDataset(), dataset) != dataset {
+			continue
+		}
+		status, err := s.core.GetChange(change.ID, now)
+		if err != nil {
+			return nil, err
+		}
+		if response.Changes = append(response.Changes, status); len(response.Changes) == int(min(cmp.Or(request.GetLimit(), maxLimit), maxLimit)) {
+			break
+		}
+	}
+	return response, nil
 }
 
 func (s apiService) CancelChange(ctx context.Context, request *pb.CancelChangeRequest) (*pb.CancelChangeResponse, error) {

@@ -8,8 +8,10 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectinprocess"
 
 	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/dashboard"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -45,6 +47,9 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	s.credentials.MountIdentityService(services)
 	services.Handle("/"+api.SchedulerServiceName+"/",
 		require(httpserver.LimitStalls(stallTimeout, newConnectHandler(apiServer)), pki.RoleAdmin, pki.RolePublisher, pki.RoleScheduler))
+	// The dashboard's calls pass the same authorization and routing as the client's own.
+	localAPI := api.NewSchedulerServiceClient(connect.NewClient(connectinprocess.New(apiServer)))
+	services.Handle(dashboard.PathPrefix, require(httpserver.LimitStalls(stallTimeout, dashboard.NewHandler(localAPI)), pki.RoleAdmin))
 	services.Handle("/"+api.PeerServiceName+"/", require(newConnectHandler(peerServer), pki.RoleScheduler))
 	services.Handle("/"+api.NodeServiceName+"/", require(httpserver.LimitStalls(stallTimeout, nodeHandler), pki.RoleWorker))
 	services.Handle(api.NodeServiceStreamWorkerProcedure, require(exposeController(nodeHandler), pki.RoleWorker))

@@ -17,6 +17,8 @@ type metrics struct {
 	skippedOperations prometheus.Counter
 	lostBatches       prometheus.Counter
 	fullSnapshots     prometheus.Counter
+	failedChanges     prometheus.Counter
+	lostEvents        prometheus.Counter
 }
 
 func newMetrics(s *server) *metrics {
@@ -37,6 +39,8 @@ func newMetrics(s *server) *metrics {
 		skippedOperations: newCounter("skipped_operations_total", "Planned operations whose preconditions did not hold when they were applied."),
 		lostBatches:       newCounter("lost_report_batches_total", "Batches of reports that did not reach a leader."),
 		fullSnapshots:     newCounter("full_snapshots_total", "Full snapshots sent to gateways."),
+		failedChanges:     newCounter("failed_changes_total", "Changes that failed while this scheduler was the leader."),
+		lostEvents:        newCounter("lost_log_records_total", "Log records of commits that were discarded because the log's reader was too slow."),
 	}
 }
 

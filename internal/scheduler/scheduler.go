@@ -76,6 +76,7 @@ type server struct {
 	node        *consensus.Node
 	router      leaderRouter
 	metrics     *metrics
+	events      chan event
 
 	// settings and isInitialized follow the committed state.
 	settings      atomic.Pointer[settings.Settings]
@@ -112,6 +113,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s.logger.Info("scheduler started", "address", listener.Addr().String())
 	s.tasks.Go(func() { s.runTimers(ctx) })
 	s.tasks.Go(func() { s.watchLeader(ctx) })
+	s.tasks.Go(func() { s.writeEvents(ctx) })
 	s.tasks.Go(func() { s.credentials.RunRenewal(ctx, s.logger) })
 	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
 	group.Go(func() error {
@@ -153,6 +155,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		logger:       cmp.Or(config.Logger, slog.Default()),
 		credentials:  credentials,
 		origins:      origins,
+		events:       make(chan event, maxQueuedEvents),
 		pageSlots:    semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxPageSlots))),
 		probeSlots:   semaphore.NewWeighted(maxConcurrentProbes),
 		scanSlots:    semaphore.NewWeighted(1),

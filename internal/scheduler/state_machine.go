@@ -33,6 +33,9 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 		commit = m.machine.Apply(term, command)
 		m.core.Committed(commit, now)
 		m.notifyProgress()
+		if m.leadership != nil {
+			m.logCommit(commit)
+		}
 		if command.GetCycle() != nil && m.leadership != nil {
 			m.metrics.cycleSeconds.Observe((m.planDuration + time.Since(m.startTime) - now).Seconds())
 		}

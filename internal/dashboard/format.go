@@ -1,0 +1,65 @@
+package dashboard
+
+import (
+	"fmt"
+	"html/template"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/fathom-archive/chunksched/internal/units"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+var templateFunctions = template.FuncMap{
+	"size":     units.FormatSize,
+	"count":    formatCount,
+	"percent":  formatPercent,
+	"ratio":    getRatio[int64],
+	"join":     strings.Join,
+	"rate":     func(bytesPerSecond float64) string { return units.FormatSize(int64(bytesPerSecond*3600)) + "/h" },
+	"duration": formatSeconds,
+	"state":    func(value pb.ReplicaState) string { return formatEnum(value, "REPLICA_STATE_") },
+	"liveness": func(value pb.Liveness) string { return formatEnum(value, "LIVENESS_") },
+	"reason":   func(value pb.Reason) string { return formatEnum(value, "REASON_") },
+	"isBulk":   func(change *pb.Change) bool { return change.GetPriority() == pb.ChangePriority_CHANGE_PRIORITY_BULK },
+}
+
+func formatCount(value any) (string, error) {
+	switch count := value.(type) {
+	case int:
+		return humanize.Comma(int64(count)), nil
+	case int64:
+		return humanize.Comma(count), nil
+	case uint32:
+		return humanize.Comma(int64(count)), nil
+	case uint64:
+		return humanize.Comma(int64(count)), nil
+	}
+	return "", fmt.Errorf("cannot format a %T as a count", value)
+}
+
+func formatPercent(ratio float64) string { return fmt.Sprintf("%.0f%%", 100*ratio) }
+
+func formatSeconds(seconds float64) string {
+	duration := time.Duration(seconds * float64(time.Second))
+	if duration < time.Minute {
+		return duration.Round(100 * time.Millisecond).String()
+	}
+	return duration.Round(time.Second).String()
+}
+
+// formatEnum returns the words of a value's name, or "" for the unspecified value.
+func formatEnum(value fmt.Stringer, prefix string) string {
+	name := strings.TrimPrefix(strings.TrimPrefix(value.String(), prefix), "UNSPECIFIED")
+	return strings.ToLower(strings.ReplaceAll(name, "_", " "))
+}
+
+// getRatio returns zero if total is zero.
+func getRatio[Number int | int64 | float64](part, total Number) float64 {
+	if total == 0 {
+		return 0
+	}
+	return float64(part) / float64(total)
+}

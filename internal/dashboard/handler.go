@@ -1,0 +1,113 @@
+// Package dashboard renders a read-only view of the cluster as HTML, without
+// scripts, and relays it to a browser that has no client certificate.
+package dashboard
+
+import (
+	"bytes"
+	"context"
+	"embed"
+	"errors"
+	"html/template"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// PathPrefix is where a scheduler serves the dashboard. Its links are relative, so
+// a proxy can serve it under another prefix.
+const PathPrefix = "/dashboard/"
+
+const (
+	contentSecurityPolicy = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
+	// pageTimeout limits the API calls of one page.
+	pageTimeout = 15 * time.Second
+)
+
+// Source is the part of the scheduler API that the dashboard uses. It has no
+// method that modifies the cluster.
+type Source interface {
+	GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
+	ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error)
+	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
+	ListDatasets(context.Context, *pb.ListDatasetsRequest) (*pb.ListDatasetsResponse, error)
+	ExplainChunk(context.Context, *pb.ExplainChunkRequest) (*pb.ExplainChunkResponse, error)
+}
+
+//go:embed assets
+var assets embed.FS
+
+var templates = template.Must(template.New("").Funcs(templateFunctions).ParseFS(assets, "assets/*.html"))
+
+// page is the argument of every template.
+type page struct {
+	// Name selects the template.
+	Name string
+	// Content is nil if the page could not be loaded. A page with a form can have
+	// both Content and Error.
+	Content any
+	Error   string
+}
+
+// NewHandler serves the paths below PathPrefix. The caller authenticates requests.
+func NewHandler(source Source) http.Handler {
+	mux := http.NewServeMux()
+	addPage := func(pattern, name string, load func(Source, *http.Request) (any, error)) {
+		mux.HandleFunc("GET "+PathPrefix+pattern, func(writer http.ResponseWriter, request *http.Request) {
+			ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
+			defer cancel()
+			content, err := load(source, request.WithContext(ctx))
+			writePage(writer, name, content, err)
+		})
+	}
+	addPage("{$}", "overview", loadOverview)
+	addPage("workers", "workers", loadWorkers)
+	addPage("chunk", "chunk", loadChunk)
+	mux.HandleFunc("GET "+PathPrefix+"style.css", serveStyleSheet)
+	return addSecurityHeaders(mux)
+}
+
+func serveStyleSheet(writer http.ResponseWriter, request *http.Request) {
+	http.ServeFileFS(writer, request, assets, "assets/style.css")
+}
+
+func addSecurityHeaders(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("X-Content-Type-Options", "nosniff")
+		// The proxy's URLs contain its secret.
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("Cache-Control", "no-store")
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func writePage(writer http.ResponseWriter, name string, content any, failure error) {
+	current, status := page{Name: name, Content: content}, http.StatusOK
+	if failure != nil {
+		current.Error, status = failure.Error(), http.StatusServiceUnavailable
+		if refusal, ok := errors.AsType[*connect.Error](failure); ok {
+			current.Error = refusal.Message()
+		}
+		switch connect.CodeOf(failure) {
+		case connect.CodeInvalidArgument:
+			status = http.StatusBadRequest
+		case connect.CodeNotFound:
+			status = http.StatusNotFound
+		case connect.CodePermissionDenied:
+			status = http.StatusForbidden
+		}
+	}
+	// The buffer keeps a failed template from sending half a page.
+	var body bytes.Buffer
+	if err := templates.ExecuteTemplate(&body, "layout.html", current); err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+	writer.WriteHeader(status)
+	_, _ = body.WriteTo(writer) // The client is gone.
+}

@@ -1,0 +1,125 @@
+package dashboard
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Limits on the rows of the overview's tables.
+const (
+	maxChangeRows  = 10
+	maxSummaryRows = 6
+)
+
+type overviewPage struct {
+	Status *pb.GetStatusResponse
+	// Changes holds the oldest pending changes.
+	Changes    []*pb.Change
+	Conditions []conditionCount
+	Grid       fleetGrid
+	Histogram  fillHistogram
+	Budget     budgetSummary
+	// Laggards holds the LaggardCount lagging nodes that are furthest behind, or the first of them.
+	Laggards     []laggard
+	LaggardCount int
+}
+
+type conditionCount struct {
+	Name  string
+	Count int
+}
+
+type laggard struct {
+	Name     string
+	IsWorker bool
+	Applied  uint64
+	// Behind is the number of commits that it has not applied.
+	Behind uint64
+}
+
+// budgetSummary sums download budgets over the alive workers, in bytes per second.
+type budgetSummary struct {
+	Total, InUse     float64
+	Use              float64
+	DownloadingCount int
+	// Slowest holds the downloading workers whose observed rate is the lowest share of their budget.
+	Slowest []worker
+}
+
+func loadOverview(source Source, request *http.Request) (any, error) {
+	ctx := request.Context()
+	nodes, err := source.ListNodes(ctx, &pb.ListNodesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	changes, err := source.ListChanges(ctx, &pb.ListChangesRequest{OldestPending: true, Limit: maxChangeRows})
+	if err != nil {
+		return nil, err
+	}
+	status, err := source.GetStatus(ctx, &pb.GetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	workers := describeWorkers(nodes.GetWorkers())
+	laggards := listLaggards(workers, nodes.GetGateways(), status.GetSnapshot())
+	return &overviewPage{
+		Status: status, Changes: changes.GetChanges(), Conditions: countConditions(workers),
+		Grid: buildGrid(workers), Histogram: buildHistogram(workers), Budget: summarizeBudget(workers),
+		Laggards: truncateRows(laggards, maxSummaryRows), LaggardCount: len(laggards),
+	}, nil
+}
+
+func countConditions(workers []worker) []conditionCount {
+	counts := make([]conditionCount, len(conditions))
+	for index, name := range conditions {
+		counts[index].Name = name
+	}
+	for _, current := range workers {
+		counts[slices.Index(conditions, current.Condition)].Count++
+	}
+	return counts
+}
+
+func listLaggards(workers []worker, gateways []*pb.GatewayInfo, snapshot uint64) []laggard {
+	var laggards []laggard
+	addLaggard := func(name string, isWorker bool, applied uint64) {
+		laggards = append(laggards, laggard{name, isWorker, applied, snapshot - min(applied, snapshot)})
+	}
+	for _, current := range workers {
+		if current.GetLagging() && current.Condition != conditionDead {
+			addLaggard(current.GetName(), true, current.GetApplied())
+		}
+	}
+	for _, gateway := range gateways {
+		if gateway.GetLagging() {
+			addLaggard(gateway.GetName(), false, gateway.GetApplied())
+		}
+	}
+	slices.SortStableFunc(laggards, func(a, b laggard) int { return cmp.Compare(a.Applied, b.Applied) })
+	return laggards
+}
+
+func summarizeBudget(workers []worker) budgetSummary {
+	var summary budgetSummary
+	for _, current := range workers {
+		if !current.isAlive() {
+			continue
+		}
+		summary.Total += current.GetSpec().GetDownloadBudget()
+		if !current.IsDownloading() {
+			continue
+		}
+		summary.InUse += current.GetSpec().GetDownloadBudget()
+		summary.DownloadingCount++
+		// The leader has no rate for a worker until it has downloaded for several cycles.
+		if current.GetDownloadRate() > 0 {
+			summary.Slowest = append(summary.Slowest, current)
+		}
+	}
+	slices.SortStableFunc(summary.Slowest, func(a, b worker) int { return cmp.Compare(a.BudgetUse, b.BudgetUse) })
+	summary.Use, summary.Slowest = getRatio(summary.InUse, summary.Total), truncateRows(summary.Slowest, maxSummaryRows)
+	return summary
+}

@@ -1,0 +1,125 @@
+package dashboard
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+	// maxPageBytes covers the overview of several hundred thousand workers.
+	maxPageBytes = 64 << 20
+)
+
+// pageNames maps the paths that the proxy relays to their templates. It relays
+// nothing else, because its certificate would authorize the whole API.
+var pageNames = map[string]string{"": "overview", "workers": "workers", "chunk": "chunk"}
+
+// Proxy relays the dashboard from any scheduler to a browser, with the caller's
+// certificate. A random path prefix authenticates the browser: unlike a cookie,
+// it is not sent to the other ports of the host.
+type Proxy struct {
+	secret     string
+	schedulers []string
+	client     *http.Client
+	// preferred is the index of the scheduler that answered last.
+	preferred atomic.Int64
+}
+
+// NewProxy returns a proxy with a new secret. schedulers are host:port addresses.
+func NewProxy(schedulers []string, tlsConfig *tls.Config) (*Proxy, error) {
+	if len(schedulers) == 0 {
+		return nil, errors.New("the client configuration names no scheduler")
+	}
+	transport := &http.Transport{
+		Proxy:           http.ProxyFromEnvironment,
+		TLSClientConfig: tlsConfig.Clone(), TLSHandshakeTimeout: connectTimeout, IdleConnTimeout: time.Minute,
+		// Pings end the wait for a paused scheduler before the page's timeout.
+		ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
+	}
+	return &Proxy{secret: rand.Text(), schedulers: slices.Clone(schedulers), client: &http.Client{Transport: transport, Timeout: pageTimeout + connectTimeout}}, nil
+}
+
+// Path returns the path of the overview. Whoever knows it can read the dashboard.
+func (p *Proxy) Path() string { return "/" + p.secret + "/" }
+
+// Handler returns the server side of the proxy.
+func (p *Proxy) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{secret}/{path...}", p.relayPage)
+	return addSecurityHeaders(mux)
+}
+
+func (p *Proxy) relayPage(writer http.ResponseWriter, request *http.Request) {
+	if subtle.ConstantTimeCompare([]byte(request.PathValue("secret")), []byte(p.secret)) != 1 {
+		http.Error(writer, "open the URL that the running 'chunksched dashboard' printed", http.StatusForbidden)
+		return
+	}
+	path := request.PathValue("path")
+	name, isPage := pageNames[path]
+	if path == "style.css" {
+		// The error page needs it while no scheduler answers.
+		serveStyleSheet(writer, request)
+		return
+	} else if !isPage {
+		http.NotFound(writer, request)
+		return
+	}
+	status, body, err := p.fetchPage(request.Context(), path, request.URL.RawQuery)
+	if err != nil {
+		writePage(writer, name, nil, err)
+		return
+	}
+	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+	writer.WriteHeader(status)
+	_, _ = writer.Write(body) // The client is gone.
+}
+
+// fetchPage tries each scheduler once.
+func (p *Proxy) fetchPage(ctx context.Context, path, query string) (status int, body []byte, err error) {
+	var failures []error
+	first := int(p.preferred.Load())
+	for offset := range p.schedulers {
+		index := (first + offset) % len(p.schedulers)
+		location := url.URL{Scheme: "https", Host: p.schedulers[index], Path: PathPrefix + path, RawQuery: query}
+		if status, body, err = p.fetchURL(ctx, location.String()); err == nil {
+			p.preferred.Store(int64(index))
+			return status, body, nil
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", p.schedulers[index], err))
+	}
+	return 0, nil, fmt.Errorf("no scheduler serves the dashboard:\n%w", errors.Join(failures...))
+}
+
+func (p *Proxy) fetchURL(ctx context.Context, location string) (int, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	response, err := p.client.Do(request)
+	if err != nil {
+		return 0, nil, errors.Unwrap(err) // The *url.Error would repeat the address.
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxPageBytes))
+	switch {
+	case err != nil:
+		return 0, nil, err
+	case !strings.HasPrefix(response.Header.Get("Content-Type"), "text/html"):
+		return 0, nil, fmt.Errorf("%s: %.300s", response.Status, strings.TrimSpace(string(body)))
+	case response.StatusCode >= http.StatusInternalServerError:
+		return 0, nil, fmt.Errorf("%s: it cannot reach a leader", response.Status)
+	}
+	return response.StatusCode, body, nil
+}

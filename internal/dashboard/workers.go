@@ -1,0 +1,118 @@
+package dashboard
+
+import (
+	"cmp"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxWorkerRows limits the table of the workers page.
+const maxWorkerRows = 500
+
+// The conditions of a worker, which are also CSS classes. The first that applies counts.
+const (
+	conditionDead        = "dead"
+	conditionSuspect     = "suspect"
+	conditionUnreachable = "unreachable"
+	conditionStarting    = "starting"
+	conditionLagging     = "lagging"
+	conditionDraining    = "draining"
+	conditionHealthy     = "healthy"
+)
+
+var conditions = []string{conditionHealthy, conditionDraining, conditionLagging, conditionStarting, conditionUnreachable, conditionSuspect, conditionDead}
+
+// worker is a pb.WorkerInfo with derived values.
+type worker struct {
+	*pb.WorkerInfo
+	Condition string
+	Fill      float64
+	// BudgetUse is the last observed download rate over the budget. It is zero
+	// unless the worker has a download.
+	BudgetUse float64
+}
+
+func describeWorkers(infos []*pb.WorkerInfo) []worker {
+	workers := make([]worker, len(infos))
+	for index, info := range infos {
+		workers[index] = worker{WorkerInfo: info, Condition: getCondition(info), Fill: getRatio(info.GetUsedBytes(), info.GetSpec().GetCapacity())}
+		if workers[index].IsDownloading() {
+			workers[index].BudgetUse = getRatio(info.GetDownloadRate(), info.GetSpec().GetDownloadBudget())
+		}
+	}
+	return workers
+}
+
+func (w worker) isAlive() bool { return w.GetStatus().GetLiveness() == pb.Liveness_LIVENESS_ALIVE }
+
+// IsDownloading reports whether the worker is alive and has a download.
+func (w worker) IsDownloading() bool { return w.isAlive() && w.GetDownloadCount() > 0 }
+
+func getCondition(info *pb.WorkerInfo) string {
+	switch status := info.GetStatus(); {
+	case status.GetLiveness() == pb.Liveness_LIVENESS_DEAD:
+		return conditionDead
+	case status.GetLiveness() == pb.Liveness_LIVENESS_SUSPECT:
+		return conditionSuspect
+	case !status.GetReachable() && status.GetProbeError() != "":
+		return conditionUnreachable
+	case !status.GetReachable() || !status.GetReconciled():
+		return conditionStarting
+	case info.GetLagging():
+		return conditionLagging
+	case status.GetDraining():
+		return conditionDraining
+	}
+	return conditionHealthy
+}
+
+var workerOrders = map[string]func(a, b worker) int{
+	"name":      func(a, b worker) int { return cmp.Compare(a.GetName(), b.GetName()) },
+	"operator":  func(a, b worker) int { return cmp.Compare(a.GetOperator(), b.GetOperator()) },
+	"fill":      func(a, b worker) int { return cmp.Compare(b.Fill, a.Fill) },
+	"downloads": func(a, b worker) int { return cmp.Compare(b.GetDownloadCount(), a.GetDownloadCount()) },
+	"applied":   func(a, b worker) int { return cmp.Compare(a.GetApplied(), b.GetApplied()) },
+}
+
+type workersPage struct {
+	// Name selects one worker. Search selects a part of a name or operator.
+	Name, Search, Condition, Order string
+	Conditions, Orders             []string
+	MatchCount                     int
+	Workers                        []worker
+}
+
+func loadWorkers(source Source, request *http.Request) (any, error) {
+	query := request.URL.Query()
+	content := &workersPage{
+		Name: query.Get("name"), Search: strings.TrimSpace(query.Get("search")), Condition: query.Get("condition"), Order: cmp.Or(query.Get("order"), "name"),
+		Conditions: conditions, Orders: slices.Sorted(maps.Keys(workerOrders)),
+	}
+	if workerOrders[content.Order] == nil {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid order %.100q: expected one of %s", content.Order, strings.Join(content.Orders, ", "))
+	}
+	if content.Condition != "" && !slices.Contains(conditions, content.Condition) {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid condition %.100q: expected one of %s", content.Condition, strings.Join(conditions, ", "))
+	}
+	nodes, err := source.ListNodes(request.Context(), &pb.ListNodesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	matches := slices.DeleteFunc(describeWorkers(nodes.GetWorkers()), func(candidate worker) bool { return !content.isMatch(candidate) })
+	slices.SortStableFunc(matches, workerOrders[content.Order])
+	content.MatchCount, content.Workers = len(matches), truncateRows(matches, maxWorkerRows)
+	return content, nil
+}
+
+func (p *workersPage) isMatch(candidate worker) bool {
+	return (p.Name == "" || p.Name == candidate.GetName()) && (p.Condition == "" || p.Condition == candidate.Condition) &&
+		strings.Contains(strings.ToLower(candidate.GetName()+"\n"+candidate.GetOperator()), strings.ToLower(p.Search))
+}
+
+func truncateRows[Row any](rows []Row, limit int) []Row { return rows[:min(len(rows), limit)] }

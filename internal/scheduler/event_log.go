@@ -1,0 +1,72 @@
+package scheduler
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+
+	"github.com/fathom-archive/chunksched/internal/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxQueuedEvents holds the registration of a whole fleet.
+const maxQueuedEvents = 8192
+
+// event is a log record that waits for writeEvents, so that a blocked standard
+// error cannot delay the state machine.
+type event struct {
+	level      slog.Level
+	message    string
+	attributes []any
+}
+
+// logCommit queues what an operator would look for after an incident. Only the
+// leader calls it, so each event is logged once, and a replayed log logs nothing.
+func (s *server) logCommit(commit *schedulercore.Commit) {
+	if commit.Err != nil {
+		return
+	}
+	addEvent := func(level slog.Level, message string, attributes ...any) {
+		select {
+		case s.events <- event{level, message, append(attributes, "snapshot", s.machine.State().Number())}:
+		default:
+			s.metrics.lostEvents.Inc()
+		}
+	}
+	switch command := commit.Command.GetCommand().(type) {
+	case *pb.Command_UpdateSettings:
+		addEvent(slog.LevelInfo, "settings changed", "values", command.UpdateSettings.GetValues())
+	case *pb.Command_RevokeNode:
+		addEvent(slog.LevelWarn, "node revoked", "node", command.RevokeNode.GetName())
+	}
+	for _, delta := range commit.Assignments {
+		if worker := delta.Worker; delta.StatusChanged && s.machine.State().Worker(worker.ID) != nil {
+			level := slog.LevelInfo
+			if worker.Liveness != state.Alive || worker.ProbeError != "" {
+				level = slog.LevelWarn
+			}
+			addEvent(level, "worker status changed", "worker", worker.Name, "operator", worker.Operator,
+				"liveness", strings.ToLower(strings.TrimPrefix(worker.Liveness.String(), "LIVENESS_")),
+				"connected", worker.IsConnected(), "draining", worker.Draining, "probe_error", worker.ProbeError)
+		}
+	}
+	for _, change := range commit.Changes {
+		if change.State == pb.ChangeState_CHANGE_STATE_FAILED {
+			status, _ := s.machine.State().GetChange(change.ID)
+			s.metrics.failedChanges.Inc()
+			addEvent(slog.LevelWarn, "change failed", "change", change.ID, "dataset", change.Dataset.Name, "error", status.GetError())
+		}
+	}
+}
+
+func (s *server) writeEvents(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case next := <-s.events:
+			s.logger.Log(ctx, next.level, next.message, next.attributes...)
+		}
+	}
+}
