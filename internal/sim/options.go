@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/sim/baseline"
 	"github.com/fathom-archive/chunksched/internal/state"
 	"github.com/fathom-archive/chunksched/internal/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -25,6 +26,8 @@ const DefaultPlanner = "incremental"
 
 var planners = map[string]PlannerFactory{
 	DefaultPlanner: nil,
+	"hash-ring":    baseline.HashRing.NewPlanner,
+	"hash-steps":   baseline.HashSteps.NewPlanner,
 }
 
 // ListPlanners returns the names that FindPlanner accepts, sorted.

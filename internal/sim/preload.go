@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/scenario"
+	"github.com/fathom-archive/chunksched/internal/sim/baseline"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -30,10 +31,14 @@ type preloader struct {
 	slots     []*workerHost
 	workerIDs []uint32
 	batches   []preloadBatch
+	// ideal replaces the balanced placement if the planner is a baseline.
+	ideal *baseline.Ideal
 }
 
 type preloadBatch struct {
-	change *pb.Change
+	change  *pb.Change
+	dataset scenario.Dataset
+	chunks  []scenario.Chunk
 	// holders has the workers of each added chunk, one floor after another.
 	holders []*workerHost
 }
@@ -53,6 +58,12 @@ func (s *simulation) preloadCluster() error {
 			if err := p.submitBatch(dataset, chunks); err != nil {
 				return err
 			}
+		}
+	}
+	p.computeIdeal()
+	for index := range p.batches {
+		if err := p.placeBatch(&p.batches[index]); err != nil {
+			return err
 		}
 	}
 	if err := p.registerWorkers(); err != nil {
@@ -101,11 +112,37 @@ func (p *preloader) submitBatch(dataset scenario.Dataset, chunks []scenario.Chun
 		return submission.Err
 	}
 	p.s.checker.addVersions(submission.Change.FirstVersion, chunks)
-	holders := make([]*workerHost, 0, len(chunks)*dataset.Replicas)
-	for index, chunk := range chunks {
-		version := submission.Change.FirstVersion + uint64(index)
-		for range dataset.Replicas {
-			host := p.chooseWorker(chunk.Size, holders[index*dataset.Replicas:])
+	p.batches = append(p.batches, preloadBatch{change: submission.Change, dataset: dataset, chunks: chunks})
+	return nil
+}
+
+// computeIdeal spares a baseline planner from starting with a move of every replica.
+func (p *preloader) computeIdeal() {
+	if p.s.options.NewPlanner == nil {
+		return
+	}
+	if planner, isBaseline := p.s.options.NewPlanner(p.state, 0).(*baseline.Planner); isBaseline {
+		var members []baseline.Member
+		for _, host := range p.s.workers {
+			members = append(members, baseline.Member{Name: host.Name, Operator: host.Operator, Capacity: host.Class.Capacity})
+		}
+		p.ideal = planner.ComputeIdeal(members)
+	}
+}
+
+// placeBatch chooses the holders, and writes their files.
+func (p *preloader) placeBatch(batch *preloadBatch) error {
+	dataset := batch.dataset
+	holders := make([]*workerHost, 0, len(batch.chunks)*dataset.Replicas)
+	for index, chunk := range batch.chunks {
+		version := batch.change.FirstVersion + uint64(index)
+		for replicaIndex := range dataset.Replicas {
+			var host *workerHost
+			if p.ideal == nil {
+				host = p.chooseWorker(chunk.Size, holders[index*dataset.Replicas:])
+			} else if indexes := p.ideal.FindHolders(p.state.Version(version)); replicaIndex < len(indexes) {
+				host = p.s.workers[indexes[replicaIndex]]
+			}
 			if host == nil {
 				return fmt.Errorf("the initial chunks do not fit: fewer than %d operators have room for chunk %d:%d of dataset %q",
 					dataset.Replicas, chunk.Start, chunk.End, dataset.Name)
@@ -115,7 +152,7 @@ func (p *preloader) submitBatch(dataset scenario.Dataset, chunks []scenario.Chun
 			holders = append(holders, host)
 		}
 	}
-	p.batches = append(p.batches, preloadBatch{submission.Change, holders})
+	batch.holders = holders
 	return nil
 }
 

@@ -39,7 +39,7 @@ func (p *Planner) ExplainChange(change *state.Change) (readyCount int, reason st
 
 // ExplainVersion names an ideal holder that lacks the version, or returns "".
 func (p *Planner) ExplainVersion(version *state.Version) string {
-	if p.ideal == nil || !version.IsLive() {
+	if !version.IsLive() {
 		return ""
 	}
 	for _, memberIndex := range p.ideal.FindHolders(version) {

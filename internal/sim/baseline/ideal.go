@@ -20,10 +20,11 @@ type Ideal struct {
 
 // slot is one live version. Versions with the same dataset and first key have one
 // position and share their holders, so that a correction moves no other chunk.
+// The oldest of them is the one whose size is charged.
 type slot struct {
-	position uint64
-	size     int64
-	version  *state.Version
+	position, versionID uint64
+	size                int64
+	floor               int
 	// The slot's holders are Ideal.holders[holdersStart:holdersEnd].
 	holdersStart, holdersEnd int32
 }
@@ -33,19 +34,13 @@ func hashVersion(version *state.Version) uint64 {
 }
 
 func computeIdeal(current *state.State, r *ring, loadFactor float64) *Ideal {
-	ideal := &Ideal{ring: r}
+	var slots []slot
 	for version := range current.Versions() {
 		if version.IsLive() {
-			ideal.slots = append(ideal.slots, slot{position: hashVersion(version), size: version.Size, version: version})
+			slots = append(slots, slot{position: hashVersion(version), versionID: version.ID, size: version.Size, floor: version.Floor()})
 		}
 	}
-	// The largest version of a position is first, and is the one that is charged.
-	slices.SortFunc(ideal.slots, func(a, b slot) int {
-		if a.position != b.position {
-			return cmp.Compare(a.position, b.position)
-		}
-		return cmp.Or(cmp.Compare(b.size, a.size), cmp.Compare(a.version.ID, b.version.ID))
-	})
+	ideal := &Ideal{ring: r, slots: sortByPosition(slots, func(s *slot) uint64 { return s.position })}
 	ideal.placeSlots(ideal.computeMaxFill(loadFactor))
 	return ideal
 }
@@ -60,7 +55,7 @@ func (ideal *Ideal) computeMaxFill(loadFactor float64) float64 {
 	var totalBytes, totalCapacity int64
 	for index, current := range ideal.slots {
 		if !ideal.isDuplicate(index) {
-			totalBytes += current.size * int64(current.version.Floor())
+			totalBytes += current.size * int64(current.floor)
 		}
 	}
 	for _, member := range ideal.ring.members {
@@ -94,7 +89,7 @@ func (ideal *Ideal) placeSlots(maxFill float64) {
 					!slices.ContainsFunc(ideal.holders[current.holdersStart:], sharesOperator)
 			})
 		}
-		for range current.version.Floor() {
+		for range current.floor {
 			holder := findHolder(maxFill)
 			if holder < 0 {
 				holder = findHolder(math.Inf(1))
@@ -109,22 +104,14 @@ func (ideal *Ideal) placeSlots(maxFill float64) {
 	}
 }
 
-// findSlot returns the charged slot at the version's position, or nil.
-func (ideal *Ideal) findSlot(version *state.Version) *slot {
-	index, exists := slices.BinarySearchFunc(ideal.slots, hashVersion(version), func(s slot, target uint64) int { return cmp.Compare(s.position, target) })
-	if !exists {
-		return nil
-	}
-	return &ideal.slots[index]
-}
-
 func (ideal *Ideal) getHolders(s *slot) []int { return ideal.holders[s.holdersStart:s.holdersEnd] }
 
 // FindHolders returns the indexes of the members that should hold a live version.
 // They are fewer than its floor if too few operators have room.
 func (ideal *Ideal) FindHolders(version *state.Version) []int {
-	if found := ideal.findSlot(version); found != nil {
-		return ideal.getHolders(found)
+	index, exists := slices.BinarySearchFunc(ideal.slots, hashVersion(version), func(s slot, target uint64) int { return cmp.Compare(s.position, target) })
+	if !exists {
+		return nil
 	}
-	return nil
+	return ideal.getHolders(&ideal.slots[index])
 }

@@ -73,7 +73,7 @@ type replicaKey struct {
 
 // NewPlanner is a value for schedulercore.Config.NewPlanner. It returns a *Planner.
 func (c Config) NewPlanner(current *state.State, _ time.Duration) schedulercore.Planner {
-	p := &Planner{config: c, state: current, isRingStale: true, nodes: map[*state.Worker]*node{}, isDirty: map[*state.Version]bool{}}
+	p := &Planner{config: c, state: current, ideal: &Ideal{}, isRingStale: true, nodes: map[*state.Worker]*node{}, isDirty: map[*state.Version]bool{}}
 	for version := range current.Versions() {
 		for _, replica := range version.Replicas {
 			if replica.State == state.Assigned {
@@ -141,8 +141,9 @@ func (p *Planner) markDirty(version *state.Version) {
 	}
 }
 
-// recomputeIdeal also marks every version that differs from the new ideal.
+// recomputeIdeal also marks every version whose ideal holders have changed.
 func (p *Planner) recomputeIdeal() {
+	previous, previousMembers := p.ideal, p.members
 	if p.isRingStale {
 		var members []Member
 		p.members = nil
@@ -153,25 +154,22 @@ func (p *Planner) recomputeIdeal() {
 		}
 		p.ideal = p.ComputeIdeal(members)
 	} else {
-		p.ideal = computeIdeal(p.state, p.ideal.ring, p.config.LoadFactor)
+		p.ideal = computeIdeal(p.state, previous.ring, p.config.LoadFactor)
 	}
 	p.isRingStale, p.isCatalogStale = false, false
-	for _, current := range p.waitingNodes {
-		clear(current.waiting[:])
-	}
+
+	isSameWorker := func(previousIndex, index int) bool { return previousMembers[previousIndex] == p.members[index] }
+	previousSlots := previous.slots
 	for index := range p.ideal.slots {
-		if current := &p.ideal.slots[index]; !p.matchesIdeal(current) {
-			p.markDirty(current.version)
+		current := &p.ideal.slots[index]
+		for len(previousSlots) > 0 && previousSlots[0].position < current.position {
+			previousSlots = previousSlots[1:]
+		}
+		if len(previousSlots) == 0 || previousSlots[0].position != current.position ||
+			!slices.EqualFunc(previous.getHolders(&previousSlots[0]), p.ideal.getHolders(current), isSameWorker) {
+			p.markDirty(p.state.Version(current.versionID))
 		}
 	}
-}
-
-func (p *Planner) matchesIdeal(s *slot) bool {
-	holders := p.ideal.getHolders(s)
-	return len(s.version.Replicas) == len(holders) && !slices.ContainsFunc(holders, func(memberIndex int) bool {
-		replica := s.version.FindReplica(p.members[memberIndex])
-		return replica == nil || replica.State != state.Listed
-	})
 }
 
 // startChanges starts every change at once. A correction that keeps the first key

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -47,8 +48,33 @@ func newRing(members []Member) *ring {
 			r.points = append(r.points, point{hashPair(member.Name, number), index})
 		}
 	}
-	slices.SortFunc(r.points, func(a, b point) int { return cmp.Compare(a.position, b.position) })
+	r.points = sortByPosition(r.points, func(p *point) uint64 { return p.position })
 	return r
+}
+
+// sortByPosition returns a stably sorted copy of items. It is a bucket sort, which
+// takes linear time because positions are uniform.
+func sortByPosition[T any](items []T, getPosition func(*T) uint64) []T {
+	bucketBits := bits.Len(uint(len(items) / 2))
+	bucketStarts := make([]int32, 1<<bucketBits+1)
+	for index := range items {
+		bucketStarts[getPosition(&items[index])>>(64-bucketBits)+1]++
+	}
+	for bucket := range 1 << bucketBits {
+		bucketStarts[bucket+1] += bucketStarts[bucket]
+	}
+	sorted := make([]T, len(items))
+	for index := range items {
+		next := &bucketStarts[getPosition(&items[index])>>(64-bucketBits)]
+		sorted[*next] = items[index]
+		*next++
+	}
+	for end := range sorted {
+		for index := end; index > 0 && getPosition(&sorted[index]) < getPosition(&sorted[index-1]); index-- {
+			sorted[index], sorted[index-1] = sorted[index-1], sorted[index]
+		}
+	}
+	return sorted
 }
 
 // findFirstPoint returns the index of the first point at or after position, which
