@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/state"
 	"github.com/fathom-archive/chunksched/internal/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -22,29 +21,9 @@ func editCommands(edit func(command *pb.Command)) Options {
 	}}
 }
 
-// TestChecksCanFail breaks the system in one way for each promise.
+// TestChecksCanFail breaks the system in one way for each promise that
+// mutation_test.go does not cover.
 func TestChecksCanFail(t *testing.T) {
-	skipRetention := editCommands(func(command *pb.Command) {
-		if cycle := command.GetCycle(); cycle != nil {
-			cycle.ExpiredNumber = cycle.Base
-			for id := range uint32(16) {
-				for version := range uint64(48) {
-					// The preload registers all workers in commit 3.
-					cycle.Operations = append(cycle.Operations, &pb.Operation{Kind: state.OpDrop, Worker: id + 1, Version: version + 1, Incarnation: 3})
-				}
-			}
-		}
-	})
-	confirmEarly := Options{InterceptMessage: func(_ string, message proto.Message) proto.Message {
-		if report, isReport := message.(*pb.WorkerReport); isReport {
-			report = proto.CloneOf(report)
-			for _, progress := range report.Progress {
-				report.Complete = append(report.Complete, progress.Version)
-			}
-			return report
-		}
-		return message
-	}}
 	inventNumber := Options{InterceptMessage: func(_ string, message proto.Message) proto.Message {
 		if update, isUpdate := message.(*pb.WorkerUpdate); isUpdate && update.GetAssignment().GetNumber() > 100 {
 			update = proto.CloneOf(update)
@@ -67,11 +46,6 @@ func TestChecksCanFail(t *testing.T) {
 		return message
 	}}
 	doubleBudget := Options{ConfigureWorker: func(_ string, config *workercore.Config) { config.Spec.DownloadBudget *= 2 }}
-	overstateCapacity := Options{ConfigureWorker: func(name string, config *workercore.Config) {
-		if name == "worker-1" {
-			config.Spec.Capacity *= 100
-		}
-	}}
 	// A repeated request is changed so that it no longer matches its receipt.
 	submittedKeys := map[string]bool{}
 	forgetReceipts := editCommands(func(command *pb.Command) {
@@ -83,8 +57,7 @@ func TestChecksCanFail(t *testing.T) {
 		}
 	})
 	for promise, options := range map[string]Options{
-		"P1": skipRetention, "P3": confirmEarly, "P4": inventNumber, "P5": doubleBudget, "P6": hideLag,
-		"P7": overstateCapacity, "P8": forgetReceipts, "P9": doubleBudget,
+		"P4": inventNumber, "P6": hideLag, "P8": forgetReceipts, "P9": doubleBudget,
 	} {
 		t.Run(promise, func(t *testing.T) {
 			t.Parallel()
