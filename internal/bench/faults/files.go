@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/bench/disk"
@@ -24,6 +26,15 @@ func (i *Injector) replaceDisk(event scenario.Event, target *member, copyPath st
 	}
 	i.Recorder.LoseCopies(target.workerIndex, func(version uint64) bool { return isLost[version] }, crashedAt)
 	return nil
+}
+
+// buildScrubArguments scales the scrub with the scenario's time, if it has any
+// corruption to find. As in the simulator, a pass reads at the download budget.
+func (i *Injector) buildScrubArguments(class *scenario.WorkerClass) []string {
+	if !slices.ContainsFunc(i.Scenario.Events, func(event scenario.Event) bool { return event.Action == scenario.CorruptReplicas }) {
+		return nil
+	}
+	return []string{"--scrub-rate", fmt.Sprintf("%.0fB/h", class.DownloadBudget*3600), "--scrub-interval", i.Scenario.Settings.GraceWindow.String()}
 }
 
 // corruptReplicas flips a byte in listed replicas of live workers.

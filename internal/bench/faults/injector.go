@@ -4,11 +4,14 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/bench/disk"
@@ -102,6 +105,7 @@ func (i *Injector) startWorkers(workers []scenario.Worker) error {
 		specs[index] = localcluster.NodeSpec{
 			Role: localcluster.RoleWorker, Name: worker.Name, Operator: worker.Operator,
 			Capacity: class.Capacity, DownloadBudget: class.DownloadBudget, QueryCapacity: class.QueryCapacity,
+			Arguments: i.buildScrubArguments(class),
 		}
 		i.Recorder.AddWorker(worker, i.Log.GetElapsed())
 		i.Log.Record(checker.Event{Worker: &checker.Worker{
@@ -144,28 +148,36 @@ func (i *Injector) Apply(ctx context.Context, event scenario.Event) error {
 }
 
 // applyToTargets takes the directory copies of an old-disk event, by node name.
+// It acts on all targets at once: in turn, the first could recover before the last fails.
 func (i *Injector) applyToTargets(event scenario.Event, targets []*member, copies map[string]string) error {
 	i.narrateEvent(event, targets)
+	var group errgroup.Group
 	for _, target := range targets {
-		var err error
-		switch event.Action {
-		case scenario.CrashWorkers, scenario.CrashGateways, scenario.CrashSchedulers:
-			err = i.crashNode(event, target, copies[target.Name])
-		case scenario.PauseWorkers, scenario.PauseSchedulers:
-			err = i.pauseNode(event, target)
-		case scenario.DrainWorkers:
-			i.drainWorker(event, target)
-		case scenario.FillDisks:
-			err = i.fillDisk(event, target)
-		case scenario.LagWorkers, scenario.SlowWorkers, scenario.PartitionWorkers,
-			scenario.LagGateways, scenario.PartitionGateways, scenario.PartitionSchedulers:
-			i.degradeLinks(event, target)
-		default:
-			err = fmt.Errorf("action %s is not a fault that bench can inject", event.Action)
-		}
-		if err != nil {
-			return fmt.Errorf("%s on %s: %w", event.Action, target.Name, err)
-		}
+		group.Go(func() error {
+			if err := i.applyToTarget(event, target, copies[target.Name]); err != nil {
+				return fmt.Errorf("%s on %s: %w", event.Action, target.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (i *Injector) applyToTarget(event scenario.Event, target *member, copyPath string) error {
+	switch event.Action {
+	case scenario.CrashWorkers, scenario.CrashGateways, scenario.CrashSchedulers:
+		return i.crashNode(event, target, copyPath)
+	case scenario.PauseWorkers, scenario.PauseSchedulers:
+		return i.pauseNode(event, target)
+	case scenario.FillDisks:
+		return i.fillDisk(event, target)
+	case scenario.DrainWorkers:
+		i.drainWorker(event, target)
+	case scenario.LagWorkers, scenario.SlowWorkers, scenario.PartitionWorkers,
+		scenario.LagGateways, scenario.PartitionGateways, scenario.PartitionSchedulers:
+		i.degradeLinks(event, target)
+	default:
+		return errors.New("bench cannot inject this action")
 	}
 	return nil
 }
