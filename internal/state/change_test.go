@@ -124,3 +124,20 @@ func TestLargeChangeIsStagedInBoundedEntries(t *testing.T) {
 	require.NoError(t, err)
 	assert.EqualValues(t, 10_000, status.GetAddedCount())
 }
+
+func TestReplacedRangeWaitsForAPendingDeletionInsideIt(t *testing.T) {
+	f := statetest.New(t, nil)
+	workers := f.AddWorkers(3, 100)
+	f.AddVisible(10, 20, 10, workers...)
+	deletion, err := f.Submit(&pb.ChangeRequest{Replace: []*pb.KeyRange{{Start: 10, End: 20}}})
+	require.NoError(t, err)
+	status, err := f.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 10)}, Replace: []*pb.KeyRange{{Start: 0, End: 20}}})
+	require.NoError(t, err)
+	replacement := f.PendingChange(status.GetId())
+	f.Start(replacement)
+	f.Place(replacement.Adds[0], workers...)
+
+	assert.False(t, f.TryPublish(replacement), "its snapshot would still show keys 10:20")
+	assert.True(t, f.TryPublish(f.PendingChange(deletion.GetId())))
+	assert.True(t, f.TryPublish(replacement))
+}

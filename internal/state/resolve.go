@@ -58,7 +58,7 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 	for _, version := range change.Adds {
 		change.AddedBytes += version.Size
 	}
-	change.dependencies = findDependencies(change, matched)
+	change.dependencies = findDependencies(change, matched, request.GetReplace())
 	return change, nil
 }
 
@@ -176,9 +176,9 @@ func checkExpectedVersions(matched []*Version, expected []uint64) error {
 }
 
 // findDependencies returns the pending changes that add a matched version, or
-// that vacate keys which the change fills. Every other earlier change that
-// overlaps it is a dependency of one of those.
-func findDependencies(change *Change, matched []*Version) []*Change {
+// that vacate keys which the change fills or replaces. Every other earlier change
+// that overlaps it is a dependency of one of those.
+func findDependencies(change *Change, matched []*Version, replace []*pb.KeyRange) []*Change {
 	var dependencies []*Change
 	for _, version := range matched {
 		if version.Phase == Pending {
@@ -186,7 +186,10 @@ func findDependencies(change *Change, matched []*Version) []*Change {
 		}
 	}
 	for other := range iterateValues(change.Dataset.vacating.Scan) {
-		if overlapsAny(other.Removes, change.Adds) {
+		isVacated := func(keys *pb.KeyRange) bool {
+			return len(FindOverlapping(other.Removes, keys.GetStart(), keys.GetEnd())) > 0
+		}
+		if overlapsAny(other.Removes, change.Adds) || slices.ContainsFunc(replace, isVacated) {
 			dependencies = append(dependencies, other)
 		}
 	}
