@@ -45,7 +45,10 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	if report.GetBarrierRequested() && !l.isGatewayLagging(tracker, now) {
 		l.extraBarrierAt = min(l.extraBarrierAt, now+getBatchDelay(l.settings)/4)
 	}
-	l.recordComplaints(report.GetName(), report.GetUnreachableWorkers(), now)
+	// A restore reassigns the IDs of the workers that joined after the backup.
+	if state.GetEpoch(report.GetApplied()) == state.GetEpoch(l.state.Number()) {
+		l.recordComplaints(report.GetName(), report.GetUnreachableWorkers(), now)
+	}
 	l.planner.ObserveReads(report, now)
 }
 
@@ -65,7 +68,7 @@ func (l *leader) expireSilentGateways(now time.Duration) {
 // isGatewayLagging gives no verdict while the gateway may be changing schedulers.
 func (l *leader) isGatewayLagging(tracker *gatewayTracker, now time.Duration) bool {
 	limit := now - l.settings.SilenceTimeout()
-	return tracker.firstHeardAt <= limit && (now >= l.graceUntil || tracker.heardAt > limit) && tracker.applied < l.core.commitTimes.getNumberAt(limit)
+	return tracker.firstHeardAt <= limit && (now >= l.graceUntil || tracker.heardAt > limit) && tracker.applied < l.core.commitTimes.GetNumberAt(limit)
 }
 
 // getServedNumber returns the lowest number among the gateways that are not lagging.

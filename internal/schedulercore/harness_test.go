@@ -38,6 +38,7 @@ type scriptedWorker struct {
 	session, incarnation, sequence, applied uint64
 	isSilent, isFrozen, isUnreachable       bool
 	isUnregistered                          bool
+	unknown                                 []*pb.UnknownCopy
 }
 
 const gatewayStream = 1000
@@ -134,7 +135,7 @@ func (h *harness) sendReports() {
 			worker.sequence++
 			h.core.ReceiveWorkerReport(schedulercore.StreamID(i), &pb.WorkerReport{
 				Session: worker.session, Incarnation: worker.incarnation, Sequence: worker.sequence, Applied: worker.applied,
-				Spec: &pb.WorkerSpec{Address: worker.name + ":1", Capacity: 1000, DownloadBudget: 100},
+				Unknown: worker.unknown, Spec: &pb.WorkerSpec{Address: worker.name + ":1", Capacity: 1000, DownloadBudget: 100},
 			}, h.now)
 		}
 	}

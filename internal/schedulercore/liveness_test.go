@@ -1,6 +1,7 @@
 package schedulercore_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -112,4 +113,37 @@ func TestFailoverDoesNotRestartRepairDelay(t *testing.T) {
 	h.runFor(23 * time.Second)
 	assert.Equal(t, state.Dead, h.getRecord(0).Liveness)
 	assert.EqualValues(t, 3, h.getStatus().GetAliveWorkers())
+}
+
+// complainAbout reports the worker as unreachable from the only gateway, for a duration.
+func (h *harness) complainAbout(index int, applied uint64, duration time.Duration) {
+	for range duration / time.Second {
+		report := &pb.GatewayReport{Name: "gateway", Applied: applied, UnreachableWorkers: []uint32{h.getRecord(index).ID}}
+		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
+		h.runFor(time.Second)
+	}
+}
+
+func TestComplaintOfAGatewayInAnotherEpochIsIgnored(t *testing.T) {
+	h := newHarness(t, 4)
+	h.complainAbout(0, 1<<40, 20*time.Second)
+	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)
+}
+
+func TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits(t *testing.T) {
+	h := newHarness(t, 4)
+	// The change issues version 1, and ends without a replica.
+	chunk := &pb.ChunkSpec{End: 1, Url: "http://origin.test/1", Size: 1, Sha256: strings.Repeat("0", 64)}
+	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events"}}})
+	h.apply(state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+	h.apply(&pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: 1}}})
+	h.complainAbout(0, 0, 130*time.Second)
+	require.Equal(t, state.Dead, h.getRecord(0).Liveness)
+
+	number := h.machine.State().Number()
+	h.workers[0].unknown = []*pb.UnknownCopy{{Version: 1, Size: 1}}
+	h.complainAbout(0, 0, 10*time.Second)
+	assert.Equal(t, number, h.machine.State().Number())
+	h.runFor(10 * time.Second)
+	assert.Len(t, h.getRecord(0).Versions, 1, "the copy is recorded once the worker is reachable")
 }

@@ -133,11 +133,14 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 		}
 		return nil
 	}
+	// A worker that reports and is unreachable stays dead, and the planner would
+	// forget each of its copies as soon as it was recorded.
+	isDead := l.workers.byName[worker.Name].liveness == state.Dead
 	// Unknown copies come first, because a removal makes the report too old for them.
 	for _, unknown := range report.GetUnknown() {
 		if id := unknown.GetVersion(); id > l.state.LastVersion() && l.state.IsRestoring() {
 			l.foreignNumber = max(l.foreignNumber, id)
-		} else if id != 0 && id <= l.state.LastVersion() && applied >= worker.LastRemoval && findReplica(id) == nil {
+		} else if !isDead && id != 0 && id <= l.state.LastVersion() && applied >= worker.LastRemoval && findReplica(id) == nil {
 			add(state.OpRecordUnknown, id, unknown.GetSize())
 		}
 	}
@@ -152,7 +155,7 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 		}
 	}
 	matchesRecords := len(report.GetUnknown())+len(report.GetAbsent()) == 0 && !report.GetTruncated() && applied >= worker.LastRemoval
-	if !worker.Reconciled && matchesRecords && l.workers.byName[worker.Name].liveness != state.Dead {
+	if !worker.Reconciled && matchesRecords && !isDead {
 		add(state.OpReconcileWorker, 0, 0)
 	}
 	if report.GetLeaving() && !worker.Draining {
