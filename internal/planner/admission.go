@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -100,10 +101,22 @@ func (p *Planner) startChange(current *changeTask) {
 func (p *Planner) findStartObstacle(current *changeTask) string {
 	a, change := &p.admission, current.change
 	if p.hasUnstartedDependency(change) {
+		// It cannot use disk space now, so it must not keep others from it.
+		current.noRoomSince = 0
+		a.clearStarved(current)
 		return fmt.Sprintf("waiting for change %d, which overlaps it", change.FindPendingDependency().ID)
 	}
 	if len(change.Adds) == 0 {
 		return ""
+	}
+	if p.now < current.restartAt && p.fleet.capacity <= current.misfitCapacity && current.waitingReason != "" {
+		return current.waitingReason
+	}
+	if len(change.Adds) > 1 && !p.canSpreadOverOperators(change) {
+		current.noRoomSince = 0
+		a.clearStarved(current)
+		return cmp.Or(p.explainMisfit(change), fmt.Sprintf("no capacity: %d copies of %s do not fit on distinct operators",
+			change.Dataset.Replicas, units.FormatSize(change.AddedBytes)))
 	}
 	if a.starved != nil && a.starved.outranks(current) {
 		return fmt.Sprintf("waiting for disk space, which change %d gets first", a.starved.change.ID)
@@ -165,6 +178,22 @@ func (p *Planner) countOperators(index nodeIndex, change *state.Change, matches 
 	return len(operators)
 }
 
+// canSpreadOverOperators is false if the change would not fit even if only the listed
+// replicas remained, because an operator can take at most one copy of it.
+func (p *Planner) canSpreadOverOperators(change *state.Change) bool {
+	missingBytes, takenBytes := getFootprint(change), map[string]int64{}
+	p.fleet.members.Scan(func(item indexItem) bool {
+		worker := item.node.worker
+		room := max(worker.Spec.GetCapacity()-worker.Usage.Bytes[state.Listed], 0)
+		taken := min(room, change.AddedBytes-takenBytes[worker.Operator])
+		takenBytes[worker.Operator] += taken
+		missingBytes -= taken
+		p.visitsLeft--
+		return missingBytes > 0
+	})
+	return missingBytes <= 0
+}
+
 // explainMisfit returns why the change would not fit even if only the listed
 // replicas remained, or "". Such a change reserves nothing and blocks nothing.
 func (p *Planner) explainMisfit(change *state.Change) string {
@@ -219,11 +248,11 @@ func (p *Planner) resolveStarvation(current *changeTask) {
 		return
 	}
 	if reason := p.explainMisfit(current.change); reason != "" {
-		p.suspendChange(current, reason, p.settings.HeartbeatInterval)
+		p.suspendMisfit(current, reason)
 		return
 	}
 	if waited > p.settings.RepairDelay+3*p.state.Retention() {
-		p.suspendChange(current, "no capacity: the free disk space is too fragmented for its chunks", 3*p.state.Retention())
+		p.suspendMisfit(current, "no capacity: the free disk space is too fragmented for its chunks")
 		return
 	}
 	if a.setStarved(current); a.starved != current {
@@ -231,16 +260,32 @@ func (p *Planner) resolveStarvation(current *changeTask) {
 	}
 	// Younger changes that cannot finish by themselves give up what they hold.
 	for _, other := range a.started.Values() {
-		if current.outranks(other) && other.proposedIn != p.stepCount && (other.noRoomSince != 0 || other.change.FindPendingDependency() != nil) {
-			p.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID), p.settings.HeartbeatInterval)
+		if other.isStarted && current.outranks(other) && other.proposedIn != p.stepCount && (other.noRoomSince != 0 || other.change.FindPendingDependency() != nil) {
+			p.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID))
 		}
 	}
 }
 
-func (p *Planner) suspendChange(current *changeTask, reason string, delay time.Duration) {
+// suspendMisfit keeps the change suspended until its copies have been dropped and
+// repairs have had their turn. An earlier start would adopt the copies again.
+func (p *Planner) suspendMisfit(current *changeTask, reason string) {
+	const maxDoublings = 3
+	current.restartAt, current.misfitCapacity = p.now+3*p.state.Retention()<<min(current.misfitCount, maxDoublings), p.fleet.capacity
+	current.misfitCount++
+	p.suspendChange(current, reason)
+}
+
+// suspendChange also suspends the changes that wait for it. They cannot finish
+// before it does, and could hold the very space that it needs.
+func (p *Planner) suspendChange(current *changeTask, reason string) {
 	p.proposeOnChange(current, state.OpSuspendChange, "")
 	p.setStarted(current, false)
 	p.admission.clearStarved(current)
 	current.noRoomSince = 0
-	p.postponeChange(current, reason, max(delay, 2*p.settings.Cycle))
+	p.postponeChange(current, reason, max(p.settings.HeartbeatInterval, 2*p.settings.Cycle))
+	for _, change := range current.change.Dependents {
+		if dependent := p.admission.changes[change]; dependent != nil && dependent.isStarted {
+			p.suspendChange(dependent, fmt.Sprintf("waiting for change %d, which overlaps it", current.change.ID))
+		}
+	}
 }

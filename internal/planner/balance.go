@@ -171,7 +171,8 @@ func (p *Planner) canMove(version *state.Version, source, destination *node) boo
 func (p *Planner) setMoveSource(task *task, source *node) {
 	if previous := task.moveSource; previous != nil {
 		previous.outgoingBytes -= task.version.Size
-		p.fleet.markStale(previous)
+		// The balancer runs later in this step, and must not see the chunk subtracted twice.
+		p.fleet.reindex(previous)
 	}
 	if task.moveSource = source; source != nil {
 		source.outgoingBytes += task.version.Size

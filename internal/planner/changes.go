@@ -32,6 +32,11 @@ type changeTask struct {
 	readySince time.Duration
 	// noRoomSince is when it first lacked disk space that it could get, or zero.
 	noRoomSince time.Duration
+	// After misfitCount suspensions for lack of room, it does not start again before
+	// restartAt, unless the fleet's capacity exceeds misfitCapacity.
+	misfitCount    int
+	restartAt      time.Duration
+	misfitCapacity int64
 	// proposedIn is the last step with an operation on the change.
 	proposedIn uint64
 }

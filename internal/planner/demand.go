@@ -21,7 +21,7 @@ var servingOrder = []pb.Reason{lastCopy, smallChange, repair, largeChange, drain
 // element is obsolete unless its task's queuedAs names this queue.
 type demandQueue struct {
 	tasks []*task
-	// servedAt is when a demand was last served, or the queue was last empty.
+	// servedAt is when a demand last got a destination, or the queue was last empty.
 	servedAt time.Duration
 }
 
@@ -60,7 +60,7 @@ func (p *Planner) serveQueue(reason pb.Reason) {
 			blocked = append(blocked, task)
 		}
 	}
-	if len(blocked) == 0 || index > len(blocked) {
+	if len(blocked) == 0 {
 		queue.servedAt = p.now
 	}
 	index -= len(blocked)
@@ -100,6 +100,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason) bool {
 			return false
 		}
 		p.assign(task, destination, reason)
+		p.queues[reason].servedAt = p.now
 		c.incoming = append(c.incoming, destination.worker)
 	}
 }
