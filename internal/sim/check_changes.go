@@ -32,8 +32,8 @@ type changeTracker struct {
 	changesByKey map[string]*trackedChange
 	// unresolved holds the change that adds each object that is not yet resolved.
 	unresolved map[uint64]*trackedChange
-	// versions is indexed by version ID.
-	versions []submittedVersion
+	// versions is indexed by the epoch of a version ID, and then by its low bits.
+	versions [][]submittedVersion
 	// unserved holds the resolved changes that a gateway does not serve yet, in
 	// commit order. The first servingCount gateways serve the first of them.
 	unserved     []*trackedChange
@@ -55,16 +55,24 @@ func (t *changeTracker) trackChange(change *scenario.Change) *trackedChange {
 
 // getVersion returns the zero value for an ID that no submission was given.
 func (t *changeTracker) getVersion(id uint64) submittedVersion {
-	if id >= uint64(len(t.versions)) {
-		return submittedVersion{}
+	if epoch, index := splitVersionID(id); epoch < len(t.versions) && index < len(t.versions[epoch]) {
+		return t.versions[epoch][index]
 	}
-	return t.versions[id]
+	return submittedVersion{}
+}
+
+func splitVersionID(id uint64) (epoch, index int) { return int(state.GetEpoch(id)), int(uint32(id)) }
+
+func extendSlice[T any](items []T, length int) []T {
+	return append(items, make([]T, max(0, length-len(items)))...)
 }
 
 func (t *changeTracker) addVersions(firstID uint64, chunks []scenario.Chunk) {
-	t.versions = append(t.versions, make([]submittedVersion, max(0, int(firstID)+len(chunks)-len(t.versions)))...)
+	epoch, first := splitVersionID(firstID)
+	t.versions = extendSlice(t.versions, epoch+1)
+	t.versions[epoch] = extendSlice(t.versions[epoch], first+len(chunks))
 	for index, chunk := range chunks {
-		t.versions[int(firstID)+index] = submittedVersion{size: chunk.Size, object: uint32(chunk.Object)}
+		t.versions[epoch][first+index] = submittedVersion{size: chunk.Size, object: uint32(chunk.Object)}
 	}
 }
 
@@ -90,9 +98,11 @@ func (c *checker) checkVisibility(previous *snapshot.Snapshot, delta *pb.Snapsho
 		wasVisible := isVisible(previous.Version(chunk.Version))
 		switch {
 		case chunk.ReplacedAt == 0 && !wasVisible:
-			c.checkFloor(chunk, c.s.scenario.Datasets[c.s.scenario.FindDataset(chunk.Dataset)].Replicas)
-			touched = c.checkNewVersion(previous, chunk, touched)
-		case chunk.ReplacedAt != 0 && wasVisible:
+			c.checkFloor(chunk, c.newestState.Dataset(chunk.Dataset).Replicas)
+			if chunk.Dataset != c.gappedDataset {
+				touched = c.checkNewVersion(previous, chunk, touched)
+			}
+		case chunk.ReplacedAt != 0 && wasVisible && chunk.Dataset != c.gappedDataset:
 			// No change of a scenario leaves a gap.
 			if start, end, hasGap := c.newest.FindGap(chunk.Dataset, chunk.Start, chunk.End); hasGap {
 				c.addViolation("P2", "snapshot %d hides version %d and shows no version of keys %d:%d", delta.Number, chunk.Version, start, end)

@@ -17,8 +17,9 @@ type workerAudit struct {
 	// records holds the versions that the published assignments charge to the worker.
 	records       map[uint64]struct{}
 	recordedBytes int64
-	// unlistedAt holds the time of the commit that last unlisted each version.
-	unlistedAt map[uint64]time.Duration
+	// retainedUntil holds, for each unlisted version, the latest end of a query on a
+	// snapshot that lists it.
+	retainedUntil map[uint64]time.Duration
 	// lostCopies holds the complete copies that an injected fault destroyed.
 	lostCopies map[uint64]lostCopy
 
@@ -41,7 +42,7 @@ type wireRecord struct {
 }
 
 func newWorkerAudit() workerAudit {
-	return workerAudit{records: map[uint64]struct{}{}, unlistedAt: map[uint64]time.Duration{}, lostCopies: map[uint64]lostCopy{}}
+	return workerAudit{records: map[uint64]struct{}{}, retainedUntil: map[uint64]time.Duration{}, lostCopies: map[uint64]lostCopy{}}
 }
 
 // isHeld reports whether a record stands for a complete copy that is still served.
@@ -119,7 +120,7 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 			audit.lostCopies[version] = lostCopy{isKnown: true}
 		}
 	}
-	if assignment.Status.GetDraining() && len(audit.records) == 0 && !host.hasLeft {
+	if assignment.Status.GetDraining() && assignment.Status.GetReconciled() && len(audit.records) == 0 && !host.hasLeft {
 		host.leave()
 	}
 }
@@ -128,9 +129,8 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 func (c *checker) checkDeletion(host *workerHost, version uint64) {
 	if chunk := c.newest.Version(version); isVisible(chunk) && slices.ContainsFunc(chunk.Replicas, func(id uint32) bool { return c.workersByID[id] == host }) {
 		c.addViolation("P1", "%s deleted version %d, which the newest snapshot %d lists on it", host.Name, version, c.newest.Number())
-	} else if unlistedAt, wasListed := host.audit.unlistedAt[version]; wasListed && c.s.now-unlistedAt < c.s.settings.Retention() {
-		c.addViolation("P1", "%s deleted version %d only %s after the last snapshot that lists it; the retention is %s",
-			host.Name, version, c.s.now-unlistedAt, c.s.settings.Retention())
+	} else if remaining := host.audit.retainedUntil[version] - c.s.now; remaining > 0 {
+		c.addViolation("P1", "%s deleted version %d %s before the retention of the last snapshot that lists it ends", host.Name, version, remaining)
 	}
 }
 
@@ -153,7 +153,7 @@ func (c *checker) checkListings(previous *snapshot.Snapshot, delta *pb.SnapshotD
 		before, after := listVisibleReplicas(previous, version), listVisibleReplicas(c.newest, version)
 		for _, id := range before {
 			if !slices.Contains(after, id) {
-				c.workersByID[id].audit.unlistedAt[version] = c.s.now
+				c.workersByID[id].audit.retainedUntil[version] = c.retainedUntil
 			}
 		}
 		for _, id := range after {
@@ -165,7 +165,7 @@ func (c *checker) checkListings(previous *snapshot.Snapshot, delta *pb.SnapshotD
 }
 
 func (c *checker) checkListing(host *workerHost, version uint64) {
-	delete(host.audit.unlistedAt, version)
+	delete(host.audit.retainedUntil, version)
 	if !c.canCountCopy(host, version) {
 		c.addViolation("P1", "snapshot %d lists version %d on %s, which has no complete copy", c.newest.Number(), version, host.Name)
 	}
@@ -204,13 +204,13 @@ func (c *checker) checkFloor(chunk *pb.RoutingChunk, floor int) {
 
 // measureRetiredBytes also forgets the unlistings that no deletion can violate.
 func (c *checker) measureRetiredBytes(host *workerHost) (retiredBytes int64) {
-	for version, unlistedAt := range host.audit.unlistedAt {
+	for version, retainedUntil := range host.audit.retainedUntil {
 		content, exists := host.disk.files[version]
 		if content.state != filePartial {
 			retiredBytes += content.size
 		}
-		if !exists && c.s.now-unlistedAt >= c.s.settings.Retention() {
-			delete(host.audit.unlistedAt, version)
+		if !exists && c.s.now >= retainedUntil {
+			delete(host.audit.retainedUntil, version)
 		}
 	}
 	return retiredBytes

@@ -22,19 +22,26 @@ type checker struct {
 	newestState *state.State
 	newest      *snapshot.Snapshot
 	// publications is indexed by commit number.
-	publications []publication
-	// firstRetained is the lowest number whose publication may have its snapshot.
-	firstRetained uint64
+	publications map[uint64]*publication
+	// retained holds the publications that have their snapshot, oldest first.
+	retained []*publication
+	// retainedUntil is the latest end of a query on any superseded snapshot, by
+	// that snapshot's own settings.
+	retainedUntil time.Duration
 	workersByID   map[uint32]*workerHost
+	// gappedDataset names a dataset whose changes the publisher does not make.
+	gappedDataset string
 
 	changeTracker
 }
 
 type publication struct {
-	// supersededAt is when the next commit was published, or never.
-	supersededAt time.Duration
+	// coveredUntil is one grace window after the next commit, or never.
+	coveredUntil time.Duration
 	checksum     uint64
 	hasChange    bool
+	// isRestoring means that its replica lists are incomplete.
+	isRestoring bool
 	// delta and snapshot are kept for the grace window, for lagging gateways.
 	delta    *pb.SnapshotDelta
 	snapshot *snapshot.Snapshot
@@ -44,7 +51,7 @@ func newChecker(s *simulation) *checker {
 	empty := snapshot.Empty()
 	return &checker{
 		s: s, newestState: state.New(), newest: empty, workersByID: map[uint32]*workerHost{},
-		publications:  []publication{{supersededAt: never, checksum: empty.Checksum()}},
+		publications:  map[uint64]*publication{0: {coveredUntil: never, checksum: empty.Checksum()}},
 		changeTracker: newChangeTracker(),
 	}
 }
@@ -61,6 +68,12 @@ func (c *checker) addViolation(promise, format string, arguments ...any) {
 // checkCommit is called once for each log entry, after its first application to source.
 func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, source replica) {
 	c.newestState = source.state
+	if commit.SettingsChanged || entry.backup != nil {
+		c.s.settings = source.state.Settings()
+	}
+	if entry.backup != nil {
+		c.observeRestore(source)
+	}
 	c.checkSubmissions(entry.command.GetSubmitChanges(), commit.Submissions)
 	delta := commit.Delta
 	if delta == nil {
@@ -86,12 +99,14 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 }
 
 func (c *checker) addPublication(delta *pb.SnapshotDelta, published *snapshot.Snapshot) {
-	c.publications[c.newest.Number()].supersededAt = c.s.now
-	c.publications = append(c.publications, make([]publication, int(published.Number())+1-len(c.publications))...)
-	c.publications[published.Number()] = publication{supersededAt: never, checksum: published.Checksum(), delta: delta, snapshot: published}
-	c.newest = published
-	for ; !c.isCovered(c.firstRetained); c.firstRetained++ {
-		c.publications[c.firstRetained].delta, c.publications[c.firstRetained].snapshot = nil, nil
+	if former := c.newest.Settings(); c.newest.Number() > 0 {
+		c.publications[c.newest.Number()].coveredUntil = c.s.now + former.GraceWindow
+		c.retainedUntil = max(c.retainedUntil, c.s.now+former.Retention())
+	}
+	added := &publication{coveredUntil: never, checksum: published.Checksum(), isRestoring: c.newestState.IsRestoring(), delta: delta, snapshot: published}
+	c.publications[published.Number()], c.retained, c.newest = added, append(c.retained, added), published
+	for ; c.retained[0].coveredUntil < c.s.now; c.retained = c.retained[1:] {
+		c.retained[0].delta, c.retained[0].snapshot = nil, nil
 	}
 }
 
@@ -104,20 +119,20 @@ func (c *checker) observeDelta(delta *pb.SnapshotDelta) {
 
 // isCovered reports whether the snapshot was the newest within the grace window.
 func (c *checker) isCovered(number uint64) bool {
-	return number >= uint64(len(c.publications)) || c.publications[number].supersededAt >= c.s.now-c.s.settings.GraceWindow
+	known := c.publications[number]
+	return known == nil || known.coveredUntil >= c.s.now
 }
 
 // hasChange reports whether a change became visible in the commit.
 func (c *checker) hasChange(number uint64) bool {
-	return number < uint64(len(c.publications)) && c.publications[number].hasChange
+	known := c.publications[number]
+	return known != nil && known.hasChange
 }
 
 // applyDelta is Snapshot.Apply, which it skips when the result is already known.
 func (c *checker) applyDelta(base *snapshot.Snapshot, delta *pb.SnapshotDelta) (*snapshot.Snapshot, error) {
-	if delta.Number < uint64(len(c.publications)) && base.Number() == delta.Base && !base.IsPartial() {
-		if known := &c.publications[delta.Number]; known.delta == delta {
-			return known.snapshot, nil
-		}
+	if known := c.publications[delta.Number]; known != nil && known.delta == delta && base.Number() == delta.Base && !base.IsPartial() {
+		return known.snapshot, nil
 	}
 	return base.Apply(delta)
 }
@@ -141,7 +156,7 @@ func (c *checker) checkServedSnapshot(gateway *gatewayHost, served *snapshot.Sna
 	if number < gateway.servedNumber {
 		c.addViolation("P2", "%s serves snapshot %d after snapshot %d", gateway.name, number, gateway.servedNumber)
 	}
-	if served != c.newest && (number > c.newest.Number() || served.Checksum() != c.publications[number].checksum) {
+	if known := c.publications[number]; known == nil || known.isRestoring || served.Checksum() != known.checksum {
 		c.addViolation("P4", "%s serves a snapshot %d that was never published", gateway.name, number)
 	}
 }

@@ -72,8 +72,12 @@ func (h *workerHost) replaceDisk(files map[uint64]file) {
 		}
 	}
 	h.disk.files, h.disk.usedBytes, h.disk.undoLog = files, 0, nil
-	for _, content := range files {
+	for version, content := range files {
 		h.disk.usedBytes += content.size
+		if content.state == fileComplete && content.isCorrupt {
+			// An inventory reads no chunk, so only a later read finds the damage.
+			h.s.checker.recordLostCopy(h, version, false)
+		}
 	}
 	h.s.checker.reportLostCopies(h)
 	h.s.recorder.RestoreCopies(h.Index, func(version uint64) bool { return files[version].isIntact() }, h.s.now)

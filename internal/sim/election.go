@@ -147,7 +147,11 @@ func (l *replicatedLog) startScheduler(host *schedulerHost) {
 func (l *replicatedLog) restoreReplica(entryCount int) replica {
 	restored := l.decodeState(l.base)
 	for _, entry := range l.entries[:entryCount] {
-		restored.Apply(entry.term, entry.command)
+		if entry.backup != nil {
+			restored = l.decodeBackup(entry.backup, restored)
+		} else {
+			restored.Apply(entry.term, entry.command)
+		}
 	}
 	if entryCount > 0 {
 		restored = l.decodeState(l.encodeState(restored))

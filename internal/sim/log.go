@@ -16,6 +16,8 @@ type logEntry struct {
 	term        uint64
 	command     *pb.Command
 	committedAt time.Duration
+	// backup makes the entry a restore, which has no command.
+	backup []byte
 	// answer is called if the entry commits in the term of its proposal.
 	answer func(commit *schedulercore.Commit)
 	// wallTime is the time that the leader took to plan a Cycle.
@@ -84,13 +86,16 @@ func (l *replicatedLog) commit(entry *logEntry) {
 	entry.committedAt = l.s.now
 	l.committedCount++
 	startedAt := time.Now()
-	commit := leader.machine.Apply(entry.term, entry.command)
+	commit := leader.applyEntry(entry)
 	leader.handleCommit(commit)
 	if entry.wallTime > 0 {
 		l.s.recorder.ObserveCycle(entry.wallTime + time.Since(startedAt))
 	}
 	entry.outcome = leader.getOutcome()
 	l.s.checker.checkCommit(entry, commit, leader.replica)
+	if afterCommit := l.s.options.AfterCommit; afterCommit != nil {
+		l.s.abort(afterCommit(commit))
+	}
 	if entry.answer != nil {
 		entry.answer(commit)
 	}
@@ -130,7 +135,7 @@ func (l *replicatedLog) replicateEntries() {
 func (p *schedulerProcess) applyEntries(committedCount int) {
 	for p.appliedCount < committedCount {
 		entry := p.s.log.entries[p.appliedCount]
-		commit := p.machine.Apply(entry.term, entry.command)
+		commit := p.applyEntry(entry)
 		p.s.checker.checkReplica(p.name, entry, p.replica)
 		p.handleCommit(commit)
 	}

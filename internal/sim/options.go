@@ -70,6 +70,9 @@ type Options struct {
 	Progress func(elapsed, total time.Duration)
 	// AfterStep is called after every event. An error ends the run.
 	AfterStep func(cluster Inspector) error
+	// AfterCommit is called after the first application of each log entry. An error
+	// ends the run.
+	AfterCommit func(commit *schedulercore.Commit) error
 	// InterceptCommand returns the command that enters the log in place of a
 	// proposed one. It must not modify its argument.
 	InterceptCommand func(command *pb.Command) *pb.Command

@@ -93,7 +93,7 @@ func (p *publisher) sendCall(call *apiCall) {
 	}
 	s.runAfter(s.settings.HeartbeatInterval+4*s.drawLatency()+fsyncTime, func() { p.sendCall(call) })
 	leader := s.log.leader
-	if leader == nil || leader.state.ClusterID() == "" {
+	if leader == nil || leader.state.ClusterID() == "" || leader.state.IsRestoring() {
 		return
 	}
 	var commits []*schedulercore.Commit

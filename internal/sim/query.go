@@ -24,6 +24,8 @@ type query struct {
 	chunkIndex    int
 	read          *gatewaycore.Read
 	readStartedAt time.Duration
+	// resumedAt is the last resumption of any read after a broken answer.
+	resumedAt time.Duration
 	// isOverloaded means that the replicas have no capacity for this read.
 	isOverloaded bool
 	attempts     []*attempt
@@ -68,9 +70,10 @@ func (m *loadModel) startQuery(isLong bool) {
 		return
 	}
 	view := gateway.gateway.View()
+	maxDuration := view.Snapshot.Settings().MaxQueryDuration
 	q := &query{
 		s: s, gateway: gateway, snapshot: view.Snapshot, startedAt: s.now, timerAt: never,
-		deadline: s.now + min(s.scenario.Queries.Timeout, s.settings.MaxQueryDuration),
+		deadline: s.now + min(s.scenario.Queries.Timeout, maxDuration),
 		isLong:   isLong, isStale: view.IsStale(gateway.readClock()), isCovered: s.checker.isCovered(view.Snapshot.Number()),
 	}
 	if !q.isStale && !q.isCovered {
@@ -79,7 +82,7 @@ func (m *loadModel) startQuery(isLong bool) {
 	from, to := first.Start, first.Start+1
 	if isLong {
 		from, to = s.catalog.GetScanRange(first)
-		q.deadline = s.now + s.settings.MaxQueryDuration
+		q.deadline = s.now + maxDuration
 	}
 	// A client asks only for keys that the gateway has, so a query ends at an
 	// append that is not visible yet. checkVisibility excludes any other gap.
@@ -154,6 +157,7 @@ func (q *query) finishChunk(winner *attempt) {
 	switch {
 	case !q.isRunning():
 	case winner.process.hasCrashed || !winner.host.isServing():
+		q.resumedAt = q.s.now
 		q.read.Resume(true, q.gateway.readClock())
 		q.armTimer()
 	case q.chunkIndex+1 == len(q.chunks):
@@ -173,20 +177,24 @@ func (q *query) StartAttempt(number int, worker *snapshot.Worker, _ gatewaycore.
 func (q *query) CancelAttempt(number int) { q.attempts[number].cancel() }
 
 // FailRead classifies the failure by the state of the listed workers.
-func (q *query) FailRead(error) {
+func (q *query) FailRead(cause error) {
 	s, chunk := q.s, q.chunks[q.chunkIndex]
 	outcome := report.QueryFailedUnavoidable
 	for _, id := range chunk.Replicas {
-		host := s.checker.workersByID[id]
+		host := s.workersByName[q.snapshot.Worker(id).Name]
 		_, isLost := host.audit.lostCopies[chunk.Version]
 		if !q.isCovered || isLost || host.process == nil || host.unreachableUntil > q.readStartedAt {
 			continue
 		}
-		if !host.disk.files[chunk.Version].isIntact() {
+		// A paced query notices its deadline only at its next read.
+		if !host.disk.files[chunk.Version].isIntact() && s.now <= q.deadline {
 			s.checker.addViolation("P6", "a query on snapshot %d did not find version %d on %s after %s", q.snapshot.Number(), chunk.Version, host.Name, s.now-q.startedAt)
 		}
 		if !q.isOverloaded && s.load.getLoad(host).acceptance == 1 {
 			outcome = report.QueryFailedAvoidable
+			if s.checkAvoidableFailure != nil {
+				s.abort(s.checkAvoidableFailure(q, host, cause))
+			}
 		} else if outcome != report.QueryFailedAvoidable {
 			outcome = report.QueryFailedOverload
 		}

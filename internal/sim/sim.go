@@ -58,6 +58,8 @@ type simulation struct {
 	publisher *publisher
 	checker   *checker
 	load      *loadModel
+	// checkAvoidableFailure, if set, sees each healthy listed replica of a failed read.
+	checkAvoidableFailure func(failed *query, healthy *workerHost, cause error) error
 }
 
 var errFinished = errors.New("the simulation has finished")

@@ -148,6 +148,10 @@ func (p *workerProcess) Verify(request workercore.VerifyRequest) {
 	p.runAfter(fsyncTime, func() {
 		host, chunk := p.host, request.Order.Chunk
 		content := host.disk.files[request.Version]
+		if object, _ := findObject(chunk.Url); chunk.Size == 0 {
+			// An empty chunk has no range, so nothing has created its file.
+			content = file{object: object, state: filePartial}
+		}
 		fault, message := workercore.FaultNone, ""
 		switch {
 		case p.s.now < host.diskFullUntil:
