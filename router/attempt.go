@@ -47,7 +47,7 @@ func (r *Reader) buildRequest(ctx context.Context, worker *Worker) *http.Request
 	target := &r.target
 	request := newWorkerRequest(ctx, worker, workerapi.GetVersionPath(r.chunk.Version)+target.suffix)
 	if r.query.stale {
-		request.Header.Set(workerapi.RefuseReplacedHeader, "true")
+		request.Header.Set(workerapi.RefuseReplacedHeader, r.query.describeStaleness().String())
 	}
 	if target.suffix == "" {
 		request.Header.Set("Range", "bytes="+strconv.FormatInt(target.from+r.offset, 10)+"-"+strconv.FormatInt(target.to-1, 10))

@@ -48,8 +48,14 @@ func (q *Query) Snapshot() *Snapshot { return q.snapshot }
 
 // IsStale reports whether, at Pin, the router could not tell that the snapshot
 // had been the newest within the grace window. Reads of a stale query fail with
-// ErrReplaced if the worker knows the version to be replaced.
+// ErrReplaced if the worker knows that it had not, and that the version is replaced.
 func (q *Query) IsStale() bool { return q.stale }
+
+func (q *Query) describeStaleness() workerapi.StaleQuery {
+	settings := q.snapshot.Settings()
+	startedAt := q.deadline - settings.MaxQueryDuration
+	return workerapi.NewStaleQuery(q.snapshot.Number(), settings, q.router.getTime()-startedAt)
+}
 
 // Deadline returns the time of Pin plus max_query_duration. Reads then fail with ErrQueryTimeout.
 func (q *Query) Deadline() time.Time { return q.router.startedAt.Add(q.deadline) }

@@ -21,8 +21,8 @@ import (
 // concurrently, and all but WaitPeerBudget must not block.
 type Config struct {
 	Store *chunkstore.Store
-	// IsReplaced reports whether the worker knows version to be replaced.
-	IsReplaced func(version uint64) bool
+	// IsRefused reports whether a stale query must not read version.
+	IsRefused func(version uint64, query workerapi.StaleQuery) bool
 	// OnCorrupt is called, possibly several times, for a copy found corrupt.
 	OnCorrupt func(version uint64, err error)
 	// IsPeer reports whether the caller is another worker, whose reads are
@@ -110,8 +110,14 @@ func (s *Server) serveVersion(response *response) (uint64, error) {
 		return 0, err
 	}
 	s.counters.requests.Add(1)
-	if request.Header.Get(workerapi.RefuseReplacedHeader) == "true" && s.config.IsReplaced != nil && s.config.IsReplaced(version) {
-		return version, newStatusError(workerapi.StatusReplaced, "version %d has been replaced", version)
+	if value := request.Header.Get(workerapi.RefuseReplacedHeader); value != "" && s.config.IsRefused != nil {
+		query, err := workerapi.ParseStaleQuery(value)
+		if err != nil {
+			return version, newStatusError(http.StatusBadRequest, "%v", err)
+		}
+		if s.config.IsRefused(version, query) {
+			return version, newStatusError(workerapi.StatusReplaced, "version %d has been replaced", version)
+		}
 	}
 	response.isPeer = s.config.IsPeer != nil && s.config.IsPeer(request)
 	if s.queryLimiter != nil && !response.isPeer {

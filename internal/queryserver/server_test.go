@@ -130,7 +130,7 @@ func TestRowsAreIdenticalForAnyLineEnds(t *testing.T) {
 }
 
 func TestErrorStatuses(t *testing.T) {
-	f := newFixture(t, queryserver.Config{IsReplaced: func(version uint64) bool { return version != 1 }}, generateRows(0, 2), "PAR1")
+	f := newFixture(t, queryserver.Config{IsRefused: func(version uint64, query workerapi.StaleQuery) bool { return version != query.Snapshot }}, generateRows(0, 2), "PAR1")
 	for path, expected := range map[string]int{
 		"3":                           workerapi.StatusNotHeld,
 		"2":                           http.StatusOK,
@@ -145,8 +145,9 @@ func TestErrorStatuses(t *testing.T) {
 	}
 	assert.Equal(t, workerapi.StatusNoEngine, f.sendRequest(http.MethodPost, "1/query?from=0&to=1", "").Code)
 	for path, expected := range map[string]int{"1": http.StatusOK, "2": workerapi.StatusReplaced, "3": workerapi.StatusReplaced} {
-		assert.Equal(t, expected, f.sendRequest(http.MethodGet, path, "", workerapi.RefuseReplacedHeader, "true").Code, path)
+		assert.Equal(t, expected, f.sendRequest(http.MethodGet, path, "", workerapi.RefuseReplacedHeader, workerapi.StaleQuery{Snapshot: 1}.String()).Code, path)
 	}
+	assert.Equal(t, http.StatusBadRequest, f.sendRequest(http.MethodGet, "1", "", workerapi.RefuseReplacedHeader, "true").Code)
 }
 
 func TestCorruptionFailsOrAbortsResponse(t *testing.T) {
@@ -243,7 +244,7 @@ func TestEngineProxy(t *testing.T) {
 	assert.Equal(t, http.StatusBadRequest, response.Code)
 	assert.Contains(t, response.Body.String(), "syntax error")
 	assert.Equal(t, http.StatusBadGateway, f.sendRequest(http.MethodPost, path, "gone").Code)
-	assert.PanicsWithValue(t, http.ErrAbortHandler, func() { f.sendRequest(http.MethodPost, path, "truncated") })
+	assert.Equal(t, http.StatusBadGateway, f.sendRequest(http.MethodPost, path, "truncated").Code)
 	assert.Contains(t, f.sendRequest(http.MethodPost, path, strings.Repeat("x", queryserver.MaxQuerySize+1)).Body.String(), "limit of 4 MiB")
 	f.damageByte(t, "2", 0)
 	assert.Equal(t, workerapi.StatusCorrupt, f.sendRequest(http.MethodPost, "2/query?from=0&to=1", "count").Code)

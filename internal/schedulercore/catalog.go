@@ -103,7 +103,7 @@ func (c *Core) explainReplica(version *state.Version, replica *state.Replica, no
 	case state.Confirmed:
 		return "waiting for the change to become visible"
 	case state.Retired:
-		switch remaining := c.state.Retention() - c.commitTimes.getAgeAbove(replica.Since-1, now); {
+		switch remaining := c.state.Retention() - c.commitTimes.GetAgeAbove(replica.Since-1, now); {
 		case remaining > 0:
 			return fmt.Sprintf("retained for another %s", remaining.Round(time.Second))
 		case c.state.Settings().PauseDeletions:

@@ -19,6 +19,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -82,7 +83,7 @@ type Core struct {
 
 	// commitTimes holds when this process applied each number, and barrierTimes
 	// when a heartbeat first announced it.
-	commitTimes, barrierTimes timeline
+	commitTimes, barrierTimes timeline.Timeline
 	// suspectedAt holds when this process applied the verdict on each suspect
 	// worker, so that a failover does not restart repair_delay.
 	suspectedAt map[*state.Worker]time.Duration
@@ -111,8 +112,8 @@ func New(config Config, machine *Machine, output Output, now time.Duration) *Cor
 // restarts every retention, and restarts the leader's term state if there is one.
 func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 	c.machine, c.state = machine, machine.state
-	c.commitTimes, c.barrierTimes, c.suspectedAt = timeline{}, timeline{}, map[*state.Worker]time.Duration{}
-	c.commitTimes.record(c.state.Number(), now)
+	c.commitTimes, c.barrierTimes, c.suspectedAt = timeline.Timeline{}, timeline.Timeline{}, map[*state.Worker]time.Duration{}
+	c.commitTimes.Record(c.state.Number(), now)
 	c.closeStreams(func(string) error { return state.Errorf(state.Unavailable, "the scheduler's state was replaced") })
 	if c.leader != nil {
 		c.BecomeLeader(c.leader.term, now)
@@ -122,8 +123,8 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 // Committed handles a command that the machine has just applied.
 func (c *Core) Committed(commit *Commit, now time.Duration) {
 	if commit.Delta != nil {
-		c.commitTimes.record(c.state.Number(), now)
-		c.commitTimes.trim(now - c.state.Retention())
+		c.commitTimes.Record(c.state.Number(), now)
+		c.commitTimes.Trim(now - c.state.Retention())
 		if commit.SettingsChanged {
 			c.closeStreams(c.checkRevocation)
 		}
@@ -133,8 +134,8 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 	}
 	if barrier := commit.Command.GetBarrier(); barrier != nil && commit.Err == nil {
 		if barrier.GetPeriodic() {
-			c.barrierTimes.record(c.state.Number(), now)
-			c.barrierTimes.trim(now - c.state.Settings().SilenceTimeout())
+			c.barrierTimes.Record(c.state.Number(), now)
+			c.barrierTimes.Trim(now - c.state.Settings().SilenceTimeout())
 			c.pushWorkerHeartbeats(barrier)
 		}
 		c.pushGatewayHeartbeats(barrier)

@@ -112,7 +112,7 @@ func advanceDeadline(deadline, period, now time.Duration) time.Duration {
 
 func (l *leader) runCycle(now time.Duration) {
 	l.cycleCount++
-	step := &planner.Step{Now: now, ExpiredNumber: l.core.commitTimes.getNumberAt(now - l.state.Retention())}
+	step := &planner.Step{Now: now, ExpiredNumber: l.core.commitTimes.GetNumberAt(now - l.state.Retention())}
 	if l.state.IsRestoring() && l.foreignNumber > l.state.Number() {
 		// An earlier restore of the same backup has used this epoch.
 		step.Add(&pb.Operation{Kind: state.OpRaiseEpoch, Applied: l.foreignNumber})
@@ -210,7 +210,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	source.receivedAt, source.hasWorkers = now, source.hasWorkers || len(batch.GetWorkers()) > 0
 
 	// A worker without a delta learns a number from the next heartbeat.
-	expectedNumber := min(l.core.commitTimes.getNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.getNumberAt(now-2*l.settings.HeartbeatInterval))
+	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
 	for _, report := range batch.GetWorkers() {
 		l.observeNumber(report.GetApplied())
 		l.receiveWorkerReport(report, expectedNumber, now)

@@ -30,7 +30,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 	status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
 	l.countNodes(status, now)
 	if status.GetAliveWorkers()+status.GetSuspectWorkers() > 0 {
-		status.WatermarkAgeSeconds = c.commitTimes.getAgeAbove(c.state.Watermark(), now).Seconds()
+		status.WatermarkAgeSeconds = c.commitTimes.GetAgeAbove(c.state.Watermark(), now).Seconds()
 	}
 	for dataset := range c.state.Datasets() {
 		status.VisibleChunks += dataset.VisibleChunks

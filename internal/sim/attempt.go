@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/workerapi"
 )
 
 // attempt is one request of a query to one worker.
@@ -56,7 +57,7 @@ func (a *attempt) receive(any) {
 		a.answer(gatewaycore.Overloaded, 0)
 		return
 	}
-	if q.isStale && a.process.worker.IsReplaced(a.version) {
+	if q.isStale && a.process.worker.IsRefused(a.version, workerapi.NewStaleQuery(q.snapshot.Number(), q.snapshot.Settings(), q.s.now-q.startedAt), a.process.readClock()) {
 		a.answer(gatewaycore.Rejected, 0)
 		return
 	}

@@ -106,7 +106,14 @@ func (s *State) applyInitialize(command *pb.Initialize) error {
 func (s *State) applyBarrier(barrier *pb.Barrier) {
 	s.watermark = max(s.watermark, min(barrier.GetWatermark(), s.number))
 	if barrier.GetGateways() != nil {
-		s.gateways = slices.Sorted(slices.Values(barrier.GetGateways().GetNames()))
+		gateways := slices.Sorted(slices.Values(barrier.GetGateways().GetNames()))
+		// A new number starts the grace window of a lost gateway's snapshot, even in
+		// a quiet cluster. At its end, workers refuse that gateway replaced versions.
+		s.transaction.numbered = slices.ContainsFunc(s.gateways, func(name string) bool {
+			_, isInContact := slices.BinarySearch(gateways, name)
+			return !isInContact
+		})
+		s.gateways = gateways
 	}
 }
 

@@ -151,3 +151,12 @@ func TestLoweredRetentionKeepsItsOldValueForOnePeriod(t *testing.T) {
 	f.RunCycle(&pb.Operation{Kind: state.OpEndRetentionHold})
 	assert.Equal(t, 11*time.Minute, f.Retention())
 }
+
+func TestOnlyABarrierThatLosesAGatewayTakesANumber(t *testing.T) {
+	f := statetest.New(t, nil)
+	setGateways := func(names ...string) *pb.SnapshotDelta {
+		return f.MustRun(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{Gateways: &pb.NameList{Names: names}}}}).Delta
+	}
+	assert.Nil(t, setGateways("b", "a"))
+	assert.NotNil(t, setGateways("a", "c"))
+}

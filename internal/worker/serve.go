@@ -7,6 +7,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/queryserver"
+	"github.com/fathom-archive/chunksched/internal/workerapi"
 )
 
 // budgetPollsPerCycle is how often an upload that has no budget asks again.
@@ -21,7 +22,7 @@ func (w *worker) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (w *worker) replaceQueryServer(uploadLimit float64) error {
 	server, err := queryserver.New(queryserver.Config{
 		Store: w.store, UploadLimit: uploadLimit, QueryCapacity: w.config.QueryCapacity, EngineURL: w.config.EngineURL,
-		IsReplaced: w.isReplaced, OnCorrupt: w.reportCorruption, IsPeer: isPeer, WaitPeerBudget: w.waitPeerBudget,
+		IsRefused: w.isRefused, OnCorrupt: w.reportCorruption, IsPeer: isPeer, WaitPeerBudget: w.waitPeerBudget,
 		GetMaxQueryDuration: func() time.Duration { return w.settings.Load().MaxQueryDuration },
 	})
 	if err == nil {
@@ -35,10 +36,10 @@ func isPeer(request *http.Request) bool {
 	return identity.Role == pki.RoleWorker
 }
 
-func (w *worker) isReplaced(version uint64) bool {
+func (w *worker) isRefused(version uint64, query workerapi.StaleQuery) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.core.IsReplaced(version)
+	return w.core.IsRefused(version, query, time.Since(w.startedAt))
 }
 
 // waitPeerBudget charges the bytes as sent, because the query server writes and

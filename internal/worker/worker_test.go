@@ -87,7 +87,7 @@ func TestCorruptCopyIsReportedAndReplaced(t *testing.T) {
 func TestStaleGatewayIsRefusedReplacedVersion(t *testing.T) {
 	w, data := startWithReplica(t)
 	request := w.newRequest(1)
-	request.Header.Set(workerapi.RefuseReplacedHeader, "true")
+	request.Header.Set(workerapi.RefuseReplacedHeader, workerapi.StaleQuery{}.String())
 	status, _ := sendRequest(w.gateway, request)
 	require.Equal(t, http.StatusOK, status)
 	w.scheduler.setEntry(w.name, &pb.AssignmentEntry{Version: 1, State: pb.ReplicaState_REPLICA_STATE_RETIRED, Replaced: true})

@@ -13,8 +13,12 @@
 package workerapi
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/settings"
 )
 
 // Paths and query parameters.
@@ -29,9 +33,36 @@ const (
 	SkipParameter = "skip"
 )
 
-// RefuseReplacedHeader with the value "true" makes the worker answer
-// StatusReplaced for a version that it knows to be replaced. A stale gateway sends it.
+// RefuseReplacedHeader carries the StaleQuery of a stale gateway's read.
 const RefuseReplacedHeader = "Chunksched-Refuse-Replaced"
+
+// StaleQuery makes a worker answer StatusReplaced for a version that it knows to
+// be replaced, if it also knows that the query's snapshot was outside the grace
+// window: it had applied a number above Snapshot at least Horizon ago.
+type StaleQuery struct {
+	Snapshot uint64
+	Horizon  time.Duration
+}
+
+// NewStaleQuery describes a query that started queryAge ago. One cycle of the
+// horizon allows for the request's transit.
+func NewStaleQuery(snapshot uint64, current settings.Settings, queryAge time.Duration) StaleQuery {
+	return StaleQuery{snapshot, queryAge + current.GraceWindow + current.Cycle}
+}
+
+const staleQueryFormat = "snapshot=%d horizon-ns=%d"
+
+// String returns the value of RefuseReplacedHeader.
+func (q StaleQuery) String() string { return fmt.Sprintf(staleQueryFormat, q.Snapshot, q.Horizon) }
+
+// ParseStaleQuery is the inverse of String.
+func ParseStaleQuery(value string) (StaleQuery, error) {
+	var query StaleQuery
+	if _, err := fmt.Sscanf(value, staleQueryFormat, &query.Snapshot, &query.Horizon); err != nil {
+		return StaleQuery{}, fmt.Errorf("invalid %s header %.100q: %w", RefuseReplacedHeader, value, err)
+	}
+	return query, nil
+}
 
 // Error statuses. The caller tries another replica after any status but
 // StatusReplaced, StatusNotRows and 400.

@@ -53,7 +53,7 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	hadAssignment := c.session.incarnation != 0
 	c.session.incarnation, c.session.checksum = message.Incarnation, message.Checksum
 	c.session.status = cmp.Or(message.Status, first.Status, c.session.status)
-	c.setApplied(message.Number)
+	c.setApplied(message.Number, now)
 	if message.Full {
 		c.removeOtherEntries(entries, hadAssignment)
 	}

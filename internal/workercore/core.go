@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -66,8 +67,11 @@ type Core struct {
 	clusterID string
 	// highestNumber never decreases, even across sessions.
 	highestNumber uint64
-	stream        streamState
-	session       sessionState
+	// sampleAt is when appliedTimes next takes a sample of highestNumber.
+	sampleAt     time.Duration
+	appliedTimes timeline.Timeline
+	stream       streamState
+	session      sessionState
 	// registerAt ends the pause after an Unregistered.
 	registerAt time.Duration
 	// evictionCount is the number of Unregistered updates in quick succession.

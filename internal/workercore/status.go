@@ -3,8 +3,10 @@ package workercore
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -50,8 +52,10 @@ func (c *Core) GetStatus() Status {
 // GetSettings returns the newest settings that the worker has received.
 func (c *Core) GetSettings() settings.Settings { return c.settings }
 
-// IsReplaced reports whether the worker knows that a version it holds is replaced.
-func (c *Core) IsReplaced(version uint64) bool { return c.replicas[version].replaced }
+// IsRefused reports whether a stale query must not read a version; see workerapi.StaleQuery.
+func (c *Core) IsRefused(version uint64, query workerapi.StaleQuery, now time.Duration) bool {
+	return c.replicas[version].replaced && c.appliedTimes.GetNumberAt(now-query.Horizon) > query.Snapshot
+}
 
 // GetRevokedNodes returns the revoked names of the last assignment that had them.
 // known is false before the first.

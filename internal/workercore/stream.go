@@ -115,7 +115,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	c.stream.inContact, c.stream.timeoutCount = true, 0
 	c.extendContact(now)
 	if c.stream.synchronized && c.stream.firstPage == nil && heartbeat.Number > c.session.applied {
-		c.setApplied(heartbeat.Number)
+		c.setApplied(heartbeat.Number, now)
 	}
 	if heartbeat.ReportNow {
 		c.sendReport(now)
@@ -130,11 +130,17 @@ func (c *Core) checkEpoch(number uint64) error {
 	return nil
 }
 
-func (c *Core) setApplied(number uint64) {
+func (c *Core) setApplied(number uint64, now time.Duration) {
 	if number>>epochShift > c.highestNumber>>epochShift {
 		c.output.SaveCluster(c.clusterID, number>>epochShift)
 	}
 	c.session.applied, c.highestNumber = number, number
+	if now >= c.sampleAt {
+		const samplesPerGraceWindow = 32
+		c.sampleAt = now + c.settings.GraceWindow/samplesPerGraceWindow
+		c.appliedTimes.Record(number, now)
+		c.appliedTimes.Trim(now - c.settings.Retention())
+	}
 }
 
 // getContactTimeout doubles after each stream that timed out, so that a link

@@ -80,7 +80,7 @@ func (w *Worker) serveRead(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, "injected fault", fault.Status)
 	case chunk == nil:
 		http.Error(writer, "not held", workerapi.StatusNotHeld)
-	case isReplaced && request.Header.Get(workerapi.RefuseReplacedHeader) == "true":
+	case isReplaced && request.Header.Get(workerapi.RefuseReplacedHeader) != "":
 		http.Error(writer, "replaced", workerapi.StatusReplaced)
 	default:
 		w.serveChunk(&faultyWriter{writer, request, fault}, request, chunk, body)

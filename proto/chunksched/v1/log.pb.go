@@ -455,7 +455,8 @@ func (x *Initialize) GetSettings() *Settings {
 	return nil
 }
 
-// Barrier proves that a leader is in office. It takes no number.
+// Barrier proves that a leader is in office. It takes a number only if it
+// removes a gateway from the list.
 type Barrier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest batch of each scheduler that the leader had received.
