@@ -126,20 +126,30 @@ func TestScrubFindsDamageBehindOpenFiles(t *testing.T) {
 	})
 }
 
-func TestGetVerifiedPath(t *testing.T) {
+func TestVerifyFindsDamageThatLeavesNoTraceInTheInode(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	putCopy(t, store, 1, generateRows(20_000))
-	path := store.getPath(chunksDirectory, 1)
-	require.NoError(t, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)))
 	pin, err := store.Pin(1)
 	require.NoError(t, err)
 	defer pin.Release()
-	actual, err := pin.GetVerifiedPath(t.Context())
-	require.NoError(t, err)
-	assert.Equal(t, path, actual)
-	flipBit(t, path, 19_000)
-	_, err = pin.GetVerifiedPath(t.Context())
-	assert.ErrorIs(t, err, ErrCorrupt)
+	require.NoError(t, os.Chtimes(pin.Path(), time.Unix(1, 0), time.Unix(1, 0)))
+	require.NoError(t, pin.Verify(t.Context()))
+	flipBit(t, pin.Path(), 19_000)
+	require.NoError(t, os.Chtimes(pin.Path(), time.Unix(1, 0), time.Unix(1, 0)))
+	assert.ErrorIs(t, pin.Verify(t.Context()), ErrCorrupt)
+}
+
+// BenchmarkVerify measures one pass over a file in the page cache.
+func BenchmarkVerify(b *testing.B) {
+	store, data := openStore(b, b.TempDir()), generateRows(100_000_000)
+	putCopy(b, store, 1, data)
+	pin, err := store.Pin(1)
+	require.NoError(b, err)
+	defer pin.Release()
+	b.SetBytes(int64(len(data)))
+	for b.Loop() {
+		require.NoError(b, pin.Verify(b.Context()))
+	}
 }
 
 // FuzzDecodeMetadata adds valid checksums, to reach the code behind them.

@@ -6,9 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/fathom-archive/chunksched/internal/rows"
 )
@@ -36,10 +35,10 @@ type entry struct {
 	// fileMutex serializes opening and deleting the files.
 	fileMutex sync.Mutex
 
-	// verifyMutex guards the result of the last whole-file verification.
-	verifyMutex  sync.Mutex
-	verifiedInfo fs.FileInfo
-	verifiedAt   time.Time
+	// verifyMutex serializes the passes of Pin.Verify, which are numbered from 1.
+	verifyMutex        sync.Mutex
+	startedPassCount   atomic.Uint64
+	lastSuccessfulPass uint64
 }
 
 // Pin keeps a copy from being deleted, and reads it. A read returns only bytes

@@ -4,35 +4,31 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
-// verificationLifetime is how long GetVerifiedPath trusts an unmodified file.
-const verificationLifetime = time.Minute
+// Path returns the absolute path of the copy, for a program that reads it without
+// the block checksums. Its output is trustworthy only after a later Verify.
+func (p *Pin) Path() string { return p.store.getPath(chunksDirectory, p.entry.Version) }
 
-// GetVerifiedPath returns the absolute path of the copy, for a program that reads
-// it without the block checksums. It verifies the whole file first, unless it
-// did so in the last minute and the file has not been modified or replaced since.
-func (p *Pin) GetVerifiedPath(ctx context.Context) (string, error) {
-	entry, path := p.entry, p.store.getPath(chunksDirectory, p.entry.Version)
+// Verify checks the whole file in a pass that starts after the call does, so it
+// covers every earlier read of Path. Concurrent calls share a pass.
+func (p *Pin) Verify(ctx context.Context) error {
+	entry := p.entry
+	earlierPassCount := entry.startedPassCount.Load()
 	entry.verifyMutex.Lock()
 	defer entry.verifyMutex.Unlock()
-	info, err := os.Stat(path)
-	if err != nil {
-		return "", p.store.recordCorruption(entry, classifyReadError(entry.Version, err))
+	if entry.lastSuccessfulPass > earlierPassCount {
+		return nil
 	}
-	if last := entry.verifiedInfo; last != nil && time.Since(entry.verifiedAt) < verificationLifetime &&
-		os.SameFile(last, info) && last.Size() == info.Size() && last.ModTime().Equal(info.ModTime()) {
-		return path, nil
-	}
+	pass := entry.startedPassCount.Add(1)
 	if err := p.store.verifyCopy(entry, func([]byte) error { return ctx.Err() }); err != nil {
-		return "", err
+		return err
 	}
-	entry.verifiedInfo, entry.verifiedAt = info, time.Now()
-	return path, nil
+	entry.lastSuccessfulPass = pass
+	return nil
 }
 
 // verifyCopy reads a whole copy. It opens both files anew, because a cached

@@ -2,6 +2,7 @@ package queryserver
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -69,18 +70,20 @@ func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, versi
 	}
 	ctx, cancel := response.newContext()
 	defer cancel()
-	path, err := pin.GetVerifiedPath(ctx)
-	if err != nil {
-		return err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.engine.buildURL(path, version, from, to), bytes.NewReader(body))
+	output := newVerifiedWriter(response, func() error { return pin.Verify(ctx) })
+	return output.finish(s.engine.runQuery(ctx, s.engine.buildURL(pin.Path(), version, from, to), body, response, output))
+}
+
+// runQuery copies the body of the engine's answer to output.
+func (e *engine) runQuery(ctx context.Context, target string, body []byte, response *response, output io.Writer) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	for _, name := range []string{"Content-Type", "Accept"} {
 		request.Header[name] = response.request.Header[name]
 	}
-	answer, err := s.engine.transport.RoundTrip(request)
+	answer, err := e.transport.RoundTrip(request)
 	if err != nil {
 		return newStatusError(http.StatusBadGateway, "call the engine: %v", err)
 	}
@@ -89,8 +92,10 @@ func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, versi
 		return convertEngineError(answer)
 	}
 	response.writer.Header()["Content-Type"] = answer.Header["Content-Type"]
-	_, err = io.Copy(response, answer.Body)
-	return err
+	if _, err := io.Copy(output, answer.Body); err != nil {
+		return newStatusError(http.StatusBadGateway, "read the engine's answer: %v", err)
+	}
+	return nil
 }
 
 func readQuery(response *response) ([]byte, error) {
