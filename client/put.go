@@ -47,8 +47,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if err != nil {
 		return nil, err
 	}
-	upload, err := callScheduler(ctx, c, schedulerService.CreateUpload,
-		&pb.CreateUploadRequest{Dataset: dataset, Size: chunk.Size, Sha256: chunk.Sha256})
+	upload, err := c.createUpload(ctx, dataset, chunk)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -21,19 +23,74 @@ const (
 	maxOriginErrorSize = 512
 )
 
+// createUpload returns the first generation whose object is missing or correct.
+// An origin may have stored other bytes than it was sent, and a version may name
+// that object, so it is neither reused nor replaced.
+func (c *Client) createUpload(ctx context.Context, dataset string, chunk *pb.ChunkSpec) (*pb.CreateUploadResponse, error) {
+	for generation := uint32(0); ; {
+		upload, err := callScheduler(ctx, c, schedulerService.CreateUpload,
+			&pb.CreateUploadRequest{Dataset: dataset, Size: chunk.Size, Sha256: chunk.Sha256, Generation: generation})
+		if err != nil || upload.ExistingUrl == "" {
+			return upload, err
+		}
+		var digest string
+		err = c.retryOrigin(ctx, upload.ExistingUrl, func(ctx context.Context, recordProgress func()) (err error) {
+			digest, err = c.hashObject(ctx, upload.ExistingUrl, recordProgress)
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("verify the existing object %s: %w", upload.Url, err)
+		}
+		if digest == chunk.Sha256 {
+			return upload, nil
+		}
+		generation = max(generation, upload.Generation) + 1
+	}
+}
+
+func (c *Client) hashObject(ctx context.Context, objectURL string, recordProgress func()) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, objectURL, nil)
+	if err != nil {
+		return "", err
+	}
+	request.Header.Set("Accept-Encoding", "identity")
+	response, err := c.sendToOrigin(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	hash := sha256.New()
+	if _, err := io.Copy(hash, &observedReader{ctx: ctx, source: response.Body, onRead: func(int64) { recordProgress() }}); err != nil {
+		return "", transientError{error: err}
+	}
+	return hex.EncodeToString(hash.Sum(nil)), nil
+}
+
+// retryOrigin retries a transfer, and cancels an attempt that stops calling recordProgress.
+func (c *Client) retryOrigin(ctx context.Context, target string, attempt func(ctx context.Context, recordProgress func()) error) error {
+	parsed, err := url.Parse(target)
+	if err != nil {
+		return errors.New("the scheduler returned an invalid origin URL")
+	}
+	// Listing the host twice gives a second attempt to a transfer that failed after
+	// more than Config.RetryTimeout.
+	return c.retry(ctx, []string{parsed.Host, parsed.Host}, new(atomic.Int64), func(_ int, timeout time.Duration) error {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		stallTimeout := uploadStallFactor * timeout
+		stallTimer := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("no progress for %s", stallTimeout)) })
+		defer stallTimer.Stop()
+		return attempt(ctx, func() { stallTimer.Reset(stallTimeout) })
+	})
+}
+
 func (c *Client) uploadObject(ctx context.Context, dataset string, chunk *pb.ChunkSpec, upload *pb.CreateUploadResponse,
 	content io.ReaderAt, onProgress func(int64),
 ) error {
 	etags := make([]string, len(upload.Parts))
 	for index, part := range upload.Parts {
-		partURL, err := url.Parse(part.PutUrl)
-		if err != nil {
-			return errors.New("the scheduler returned an invalid upload URL")
-		}
-		// Listing the host twice gives a second attempt to a part that failed after
-		// more than Config.RetryTimeout.
-		err = c.retry(ctx, []string{partURL.Host, partURL.Host}, new(atomic.Int64), func(_ int, timeout time.Duration) (err error) {
-			etags[index], err = c.uploadPart(ctx, part, content, uploadStallFactor*timeout, onProgress)
+		err := c.retryOrigin(ctx, part.PutUrl, func(ctx context.Context, recordProgress func()) (err error) {
+			etags[index], err = c.uploadPart(ctx, part, content, recordProgress, onProgress)
 			return err
 		})
 		if err != nil {
@@ -44,21 +101,16 @@ func (c *Client) uploadObject(ctx context.Context, dataset string, chunk *pb.Chu
 		return nil
 	}
 	_, err := callScheduler(ctx, c, schedulerService.CompleteUpload,
-		&pb.CompleteUploadRequest{Dataset: dataset, Sha256: chunk.Sha256, UploadId: upload.UploadId, Etags: etags})
+		&pb.CompleteUploadRequest{Dataset: dataset, Sha256: chunk.Sha256, UploadId: upload.UploadId, Etags: etags, Generation: upload.Generation})
 	return err
 }
 
 // uploadPart makes one attempt, and returns the ETag of the response.
-func (c *Client) uploadPart(ctx context.Context, part *pb.UploadPart, content io.ReaderAt, stallTimeout time.Duration, onProgress func(int64)) (string, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stallTimer := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("no progress for %s", stallTimeout)) })
-	defer stallTimer.Stop()
-
+func (c *Client) uploadPart(ctx context.Context, part *pb.UploadPart, content io.ReaderAt, recordProgress func(), onProgress func(int64)) (string, error) {
 	var body io.Reader = http.NoBody // Another empty body would be sent chunked, which S3 refuses.
 	if part.Size > 0 {
 		body = &observedReader{ctx: ctx, source: io.NewSectionReader(content, part.Offset, part.Size), onRead: func(readBytes int64) {
-			stallTimer.Reset(stallTimeout)
+			recordProgress()
 			if onProgress != nil {
 				onProgress(part.Offset + readBytes)
 			}
@@ -72,19 +124,29 @@ func (c *Client) uploadPart(ctx context.Context, part *pb.UploadPart, content io
 	for name, value := range part.Headers {
 		request.Header.Set(name, value)
 	}
+	response, err := c.sendToOrigin(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	return response.Header.Get("ETag"), nil
+}
+
+// sendToOrigin returns only a successful response.
+func (c *Client) sendToOrigin(request *http.Request) (*http.Response, error) {
 	response, err := c.originHTTP.Do(request)
 	if err != nil {
 		// The *url.Error around the cause would print the URL's signature.
-		return "", transientError{error: errors.Unwrap(err)}
+		return nil, transientError{error: errors.Unwrap(err)}
+	}
+	if response.StatusCode/100 == 2 {
+		return response, nil
 	}
 	defer response.Body.Close()
-	if response.StatusCode/100 == 2 {
-		return response.Header.Get("ETag"), nil
-	}
 	detail, _ := io.ReadAll(io.LimitReader(response.Body, maxOriginErrorSize))
 	err = fmt.Errorf("the origin answered %s: %q", response.Status, bytes.TrimSpace(detail))
 	if isTransientStatus(response.StatusCode) {
 		err = transientError{error: err}
 	}
-	return "", err
+	return nil, err
 }

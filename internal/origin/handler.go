@@ -21,6 +21,7 @@ import (
 //
 //	GET, HEAD /{path}            a file, with Range
 //	PUT /{dataset}/{sha256}      201 if stored, 200 if it was stored before
+//	PUT /{dataset}/{sha256}-{n}  the same, for generation n
 const fileOriginHeader = "Chunksched-Origin"
 
 type objectHandler struct {
@@ -81,8 +82,8 @@ func (h *objectHandler) serveGet(writer http.ResponseWriter, request *http.Reque
 }
 
 func (h *objectHandler) servePut(writer http.ResponseWriter, request *http.Request, key string) {
-	dataset, digest, _ := strings.Cut(key, "/")
-	if expectedKey, err := getUploadKey(dataset, digest); err != nil || key != expectedKey {
+	dataset, digest, ok := parseUploadKey(key)
+	if !ok {
 		http.Error(writer, fmt.Sprintf("invalid path %q: expected /DATASET/SHA256, in lower-case hexadecimal", key), http.StatusBadRequest)
 		return
 	}
@@ -97,7 +98,7 @@ func (h *objectHandler) servePut(writer http.ResponseWriter, request *http.Reque
 		http.Error(writer, fmt.Sprintf("size %d is above the limit of %d bytes", request.ContentLength, MaxObjectSize), http.StatusRequestEntityTooLarge)
 		return
 	}
-	created, err := h.store.put(dataset, digest, request.Body)
+	created, err := h.store.put(key, digest, request.Body)
 	if err != nil {
 		h.writeStoreError(writer, key, err)
 		return

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -92,15 +93,35 @@ func (l location) String() string {
 	return l.scheme + "://" + l.host + (&url.URL{Path: "/" + l.key}).EscapedPath()
 }
 
-// getUploadKey returns the content-addressed key of an upload, below an origin's prefix.
-func getUploadKey(dataset, digest string) (string, error) {
+// maxGeneration bounds the uploads of one content to an origin that damages each.
+const maxGeneration = 15
+
+// getUploadKey returns the content-addressed key of an upload, below an origin's
+// prefix: DATASET/SHA256, and DATASET/SHA256-GENERATION after a wrong object.
+func getUploadKey(dataset, digest string, generation uint32) (string, error) {
 	if err := pki.ValidateName("dataset", dataset); err != nil {
 		return "", err
 	}
 	if decoded, err := hex.DecodeString(digest); err != nil || len(decoded) != sha256.Size {
 		return "", fmt.Errorf("invalid sha256 %.80q: expected 64 hexadecimal digits", digest)
 	}
-	return dataset + "/" + strings.ToLower(digest), nil
+	key := dataset + "/" + strings.ToLower(digest)
+	switch {
+	case generation > maxGeneration:
+		return "", fmt.Errorf("generation %d of %s is above the limit of %d: find out why the origin stores wrong objects, and delete them", generation, key, maxGeneration)
+	case generation > 0:
+		key += "-" + strconv.Itoa(int(generation))
+	}
+	return key, nil
+}
+
+// parseUploadKey accepts exactly the results of getUploadKey.
+func parseUploadKey(key string) (dataset, digest string, ok bool) {
+	dataset, name, _ := strings.Cut(key, "/")
+	digest, generationText, _ := strings.Cut(name, "-")
+	generation, _ := strconv.ParseUint(generationText, 10, 32) // The comparison refuses an invalid one.
+	expected, err := getUploadKey(dataset, digest, uint32(generation))
+	return dataset, digest, err == nil && key == expected
 }
 
 // redactURL removes the parts of a URL that can be secret, for messages.

@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
@@ -131,8 +132,8 @@ func (b *s3Backend) createUpload(ctx context.Context, object location, size int6
 		return b.createMultipartUpload(ctx, object, size)
 	}
 	// The signature covers the checksum, so a service that verifies it stores no
-	// other bytes under this key. The last segment of the key is the SHA-256.
-	digest, err := hex.DecodeString(path.Base(object.key))
+	// other bytes under this key. The last segment of the key starts with the SHA-256.
+	digest, err := hex.DecodeString(path.Base(object.key)[:2*sha256.Size])
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -144,7 +145,41 @@ func TestS3(t *testing.T) {
 			response := uploadPart(t, client.HTTP, part, []byte("modified"))
 			assert.Contains(t, []int{http.StatusBadRequest, http.StatusForbidden}, response.status, response.body)
 		}
+		_, err = readObject(t, set, upload.Url, newRange(0, 8, 8))
+		assert.Equal(t, origin.KindObject, origin.GetKind(err), "a refused upload must store nothing: %v", err)
 	})
+
+	for _, size := range []int64{2000, 6 << 20} {
+		t.Run("wrong object of "+strconv.FormatInt(size, 10)+" bytes", func(t *testing.T) {
+			content := generateContent(size)
+			request, wrong := newUploadRequest("blocks", content), make([]byte, size)
+			key := "chunks/blocks/" + request.Sha256
+			for name, object := range map[string][]byte{key: wrong, key + "-1": wrong[1:]} {
+				_, err := s3.PutObject(t.Context(), "archive", name, bytes.NewReader(object), int64(len(object)), minio.PutObjectOptions{})
+				require.NoError(t, err)
+			}
+			first, err := set.CreateUpload(t.Context(), request)
+			require.NoError(t, err)
+			require.Empty(t, first.Parts, "an existing object must not be replaced")
+
+			request.Generation = 1
+			upload, err := set.CreateUpload(t.Context(), request)
+			require.NoError(t, err)
+			require.EqualValues(t, 2, upload.Generation, "generation 1 has the wrong size")
+			completion := &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: request.Sha256, UploadId: upload.UploadId, Generation: upload.Generation}
+			for _, part := range upload.Parts {
+				completion.Etags = append(completion.Etags, uploadPart(t, client.HTTP, part, content).header.Get("ETag"))
+			}
+			if upload.UploadId != "" {
+				_, err = set.CompleteUpload(t.Context(), completion)
+				require.NoError(t, err)
+			}
+			received, err := readObject(t, set, upload.Url, newRange(0, size, size))
+			require.NoError(t, err)
+			assert.Equal(t, request.Sha256, getDigest(received))
+			assert.Equal(t, getDigest(wrong), getDigest([]byte(sendRequest(t, client.HTTP, http.MethodGet, first.ExistingUrl, nil).body)))
+		})
+	}
 
 	t.Run("unknown upload", func(t *testing.T) {
 		_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest([]byte("x")), UploadId: "none", Etags: []string{"a"}})

@@ -66,8 +66,12 @@ func TestFileOriginInCluster(t *testing.T) {
 	assert.Empty(t, repeated.Parts)
 	wrongSize := newUploadRequest("blocks", content)
 	wrongSize.Size++
+	next, err := set.CreateUpload(t.Context(), wrongSize)
+	require.NoError(t, err)
+	assert.Equal(t, upload.Url+"-1", next.Parts[0].PutUrl, "an object of another size is neither reused nor replaced")
+	wrongSize.Generation = 16
 	_, err = set.CreateUpload(t.Context(), wrongSize)
-	assert.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+	assert.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 
 	smallURL := "https://" + address + "/blocks/" + getDigest([]byte("x"))
 	otherURL := strings.Replace(smallURL, "blocks", "logs", 1)

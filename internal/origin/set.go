@@ -18,6 +18,9 @@ const MaxObjectSize int64 = 1 << 40
 // errReadOnly is the result of an upload to a plain HTTP origin.
 var errReadOnly = errors.New("the origin is read-only")
 
+// errWrongSize means that the object of an upload exists with another size.
+var errWrongSize = errors.New("the object exists with another size")
+
 // backend is one kind of origin. Every location is inside its prefix.
 type backend interface {
 	resolve(ctx context.Context, object location) (string, error)
@@ -126,7 +129,16 @@ func (s *Set) ResolveURL(ctx context.Context, chunkURL string) (string, error) {
 // CreateUpload implements the RPC. The caller checks that the dataset exists and
 // that the client may change it.
 func (s *Set) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
-	key, err := getUploadKey(request.Dataset, request.Sha256)
+	for generation := request.Generation; ; generation++ {
+		response, err := s.createGeneration(ctx, request, generation)
+		if !errors.Is(err, errWrongSize) {
+			return response, err
+		}
+	}
+}
+
+func (s *Set) createGeneration(ctx context.Context, request *pb.CreateUploadRequest, generation uint32) (*pb.CreateUploadResponse, error) {
+	key, err := getUploadKey(request.Dataset, request.Sha256, generation)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
@@ -136,12 +148,18 @@ func (s *Set) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest)
 	for _, origin := range s.origins {
 		object := origin.prefix.join(key)
 		response, err := origin.backend.createUpload(ctx, object, request.Size)
-		if errors.Is(err, errReadOnly) {
+		if err == nil && len(response.Parts) == 0 {
+			response.ExistingUrl, err = origin.backend.resolve(ctx, object)
+		}
+		switch {
+		case errors.Is(err, errReadOnly):
 			continue
-		} else if err != nil {
+		case errors.Is(err, errWrongSize):
+			return nil, err
+		case err != nil:
 			return nil, convertError(object, err)
 		}
-		response.Url = object.String()
+		response.Url, response.Generation = object.String(), generation
 		return response, nil
 	}
 	return nil, connect.Errorf(connect.CodeFailedPrecondition,
@@ -151,7 +169,7 @@ func (s *Set) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest)
 // CompleteUpload implements the RPC, and is idempotent. The caller checks that the
 // client may change the dataset.
 func (s *Set) CompleteUpload(ctx context.Context, request *pb.CompleteUploadRequest) (*pb.CompleteUploadResponse, error) {
-	key, err := getUploadKey(request.Dataset, request.Sha256)
+	key, err := getUploadKey(request.Dataset, request.Sha256, request.Generation)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
@@ -184,7 +202,7 @@ func convertError(object location, err error) error {
 // new upload of it.
 func checkExistingSize(existingSize, size int64) error {
 	if existingSize != size {
-		return newObjectError("it exists with %d bytes, but the upload has %d: check the size and sha256, or remove the object", existingSize, size)
+		return errWrongSize
 	}
 	return nil
 }

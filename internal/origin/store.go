@@ -67,18 +67,18 @@ func (s *objectStore) open(key string) (*os.File, error) {
 	return s.objects.Open(key)
 }
 
-// put stores content as dataset/digest, durably, if it has that SHA-256. It never
+// put stores content as key, durably, if it has the SHA-256 digest. It never
 // replaces a file.
-func (s *objectStore) put(dataset, digest string, content io.Reader) (created bool, err error) {
+func (s *objectStore) put(key, digest string, content io.Reader) (created bool, err error) {
 	uploadPath := filepath.Join(uploadsDirectory, rand.Text())
 	defer s.data.Remove(uploadPath) //nolint:errcheck // The next start removes it otherwise.
 	if err := s.writeUpload(uploadPath, digest, content); err != nil {
 		return false, err
 	}
+	dataset := filepath.Dir(key)
 	if err := s.objects.MkdirAll(dataset, 0o755); err != nil {
 		return false, err
 	}
-	key := filepath.Join(dataset, digest)
 	// Unlike a rename, a link fails if the target exists.
 	err = s.data.Link(uploadPath, filepath.Join(objectsDirectory, key))
 	if created = err == nil; errors.Is(err, fs.ErrExist) {

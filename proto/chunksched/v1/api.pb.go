@@ -338,10 +338,13 @@ func (x *DatasetInfo) GetVisibleBytes() int64 {
 }
 
 type CreateUploadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Sha256        string                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Size    int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Sha256  string                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// Objects are never replaced, so content whose object is wrong gets another URL:
+	// that of the next generation. The first is 0.
+	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,14 +400,26 @@ func (x *CreateUploadRequest) GetSha256() string {
 	return ""
 }
 
+func (x *CreateUploadRequest) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type CreateUploadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The value for ChunkSpec.url. It depends only on the dataset and the hash.
+	// The value for ChunkSpec.url. It depends only on the dataset, the hash and the generation.
 	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// Byte ranges to PUT. Empty if the origin already has the object.
 	Parts []*UploadPart `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
 	// If not empty, CompleteUpload must follow the last part.
-	UploadId      string `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	UploadId string `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// Set if the origin already has the object. GET it: if its SHA-256 is wrong,
+	// repeat the call with generation + 1.
+	ExistingUrl string `protobuf:"bytes,4,opt,name=existing_url,json=existingUrl,proto3" json:"existing_url,omitempty"`
+	// The request's generation, or a higher one if an object has the wrong size.
+	Generation    uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +473,20 @@ func (x *CreateUploadResponse) GetUploadId() string {
 		return x.UploadId
 	}
 	return ""
+}
+
+func (x *CreateUploadResponse) GetExistingUrl() string {
+	if x != nil {
+		return x.ExistingUrl
+	}
+	return ""
+}
+
+func (x *CreateUploadResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type UploadPart struct {
@@ -535,7 +564,9 @@ type CompleteUploadRequest struct {
 	Sha256   string                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	UploadId string                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// The ETag of each part's response, in order.
-	Etags         []string `protobuf:"bytes,4,rep,name=etags,proto3" json:"etags,omitempty"`
+	Etags []string `protobuf:"bytes,4,rep,name=etags,proto3" json:"etags,omitempty"`
+	// The generation of the CreateUploadResponse.
+	Generation    uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +627,13 @@ func (x *CompleteUploadRequest) GetEtags() []string {
 		return x.Etags
 	}
 	return nil
+}
+
+func (x *CompleteUploadRequest) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type CompleteUploadResponse struct {
@@ -2961,15 +2999,22 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\vDatasetInfo\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
-	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\"[\n" +
+	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\"{\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\tR\x06sha256\"v\n" +
+	"\x06sha256\x18\x03 \x01(\tR\x06sha256\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\rR\n" +
+	"generation\"\xb9\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
-	"\tupload_id\x18\x03 \x01(\tR\buploadId\"\xcf\x01\n" +
+	"\tupload_id\x18\x03 \x01(\tR\buploadId\x12!\n" +
+	"\fexisting_url\x18\x04 \x01(\tR\vexistingUrl\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\rR\n" +
+	"generation\"\xcf\x01\n" +
 	"\n" +
 	"UploadPart\x12\x17\n" +
 	"\aput_url\x18\x01 \x01(\tR\x06putUrl\x12\x16\n" +
@@ -2978,12 +3023,15 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\aheaders\x18\x04 \x03(\v2&.chunksched.v1.UploadPart.HeadersEntryR\aheaders\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9c\x01\n" +
 	"\x15CompleteUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x1b\n" +
 	"\tupload_id\x18\x03 \x01(\tR\buploadId\x12\x14\n" +
-	"\x05etags\x18\x04 \x03(\tR\x05etags\"\x18\n" +
+	"\x05etags\x18\x04 \x03(\tR\x05etags\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\rR\n" +
+	"generation\"\x18\n" +
 	"\x16CompleteUploadResponse\"d\n" +
 	"\x13SubmitChangeRequest\x124\n" +
 	"\x06change\x18\x01 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x06change\x12\x17\n" +
