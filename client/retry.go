@@ -82,6 +82,11 @@ func (c *Client) retryScheduler(ctx context.Context, attempt func(scheduler sche
 	if len(c.schedulers) == 0 {
 		return errors.New("the client configuration names no scheduler")
 	}
+	if credentials := c.config.credentials; credentials != nil && credentials.IsExpired() {
+		return &RefusalError{Code: connect.CodeUnauthenticated, Message: fmt.Sprintf(
+			"the certificate of %s expired at %s: create new credentials with `chunksched token create`",
+			credentials.Identity(), credentials.ExpiresAt().Format(time.RFC3339))}
+	}
 	c.renewCertificate(ctx)
 	return c.retry(ctx, c.config.Schedulers, &c.schedulerIndex, func(index int, timeout time.Duration) error {
 		return classifyError(attempt(c.schedulers[index], timeout))

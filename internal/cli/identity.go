@@ -106,7 +106,9 @@ func newTokenCommand() *cobra.Command {
 		Use:   "create --role ROLE",
 		Short: "Create a node's join token, or a client's credentials",
 		Long: `For a worker, gateway or origin, print a token for --join. It admits one node name,
-any number of times, until it expires or the name is revoked.
+any number of times, until the name is revoked or --ttl has passed. A node needs it
+again after it has lost its directory or its certificate has expired, and a gateway
+without --data-dir needs it at every start.
 
 For a publisher or admin, write a directory with a certificate and a client.yaml,
 and print the path of that file.
@@ -124,7 +126,7 @@ The command signs with the CA in --dir, and contacts no node.`,
 	flags.StringVar(&options.identity.Name, "name", "", "unique node `NAME` (default: the role and a random suffix)")
 	flags.StringVar(&options.identity.Operator, "operator", "", "`NAME` of a worker's failure domain (default: the worker's name)")
 	flags.StringSliceVar(&options.identity.Datasets, "dataset", nil, "dataset `NAME` that a publisher may change, or * for all; repeatable")
-	flags.DurationVar(&options.lifetime, "ttl", 0, "validity `DURATION` (default: 720h for a token, 2 years for a client); 0 for a token that never expires")
+	flags.DurationVar(&options.lifetime, "ttl", 0, "validity `DURATION` (default: no expiry for a token; 2 years, renewed during use, for a client)")
 	flags.StringVar(&options.outputDirectory, "output", "", "new `DIR` for a client's credentials (default: clients/NAME in --dir)")
 	markRequired(command, "role")
 	command.RunE = func(command *cobra.Command, _ []string) error { return createToken(command, options) }
@@ -140,7 +142,6 @@ func parseTokenRole(text string) (pki.Role, error) {
 }
 
 func createToken(command *cobra.Command, options tokenOptions) error {
-	const defaultTokenLifetime = 30 * 24 * time.Hour
 	identity := &options.identity
 	identity.Name = cmp.Or(identity.Name, string(identity.Role)+"-"+strings.ToLower(rand.Text()[:8]))
 	if identity.Role == pki.RoleWorker {
@@ -168,9 +169,6 @@ func createToken(command *cobra.Command, options tokenOptions) error {
 	}
 	if options.outputDirectory != "" {
 		return fmt.Errorf("--output %s applies to a publisher or admin: the token of a %s is printed", options.outputDirectory, identity.Role)
-	}
-	if !command.Flags().Changed("ttl") {
-		options.lifetime = defaultTokenLifetime
 	}
 	token, err := authority.CreateToken(*identity, options.lifetime, cluster.Schedulers...)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -31,7 +32,12 @@ func TestTokensAreCreatedOffline(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, pki.Identity{Role: pki.RoleWorker, Name: "w1", Operator: "alice"}, token.Identity)
 	assert.Equal(t, schedulers, token.Schedulers)
-	assert.False(t, token.ExpiresAt.IsZero())
+	assert.Zero(t, token.ExpiresAt)
+	output, err = executeCommand(t, "token", "create", "--dir", directory, "--role", "gateway", "--ttl", "1h")
+	require.NoError(t, err)
+	token, err = authority.VerifyToken(output)
+	require.NoError(t, err)
+	assert.WithinDuration(t, time.Now().Add(time.Hour), token.ExpiresAt, 10*time.Minute)
 
 	output, err = executeCommand(t, "token", "create", "--dir", directory, "--role", "publisher", "--dataset", "a,b")
 	require.NoError(t, err)

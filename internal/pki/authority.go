@@ -22,7 +22,7 @@ const (
 	year              = 365 * 24 * time.Hour
 	authorityLifetime = 30 * year
 	nodeLifetime      = 90 * 24 * time.Hour
-	// clientLifetime is longer because no running process renews these certificates.
+	// clientLifetime is longer because a client renews only while it is in use.
 	clientLifetime = 2 * year
 )
 

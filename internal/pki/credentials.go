@@ -30,6 +30,8 @@ type Credentials struct {
 	authority *Authority
 	// directory is empty if the credentials are in memory only.
 	directory string
+	// joinToken, if not empty, replaces a certificate that has expired.
+	joinToken string
 
 	certificate  atomic.Pointer[tls.Certificate]
 	renewalMutex sync.Mutex
@@ -113,6 +115,9 @@ func (c *Credentials) CAFingerprint() [sha256.Size]byte { return sha256.Sum256(c
 
 // ExpiresAt returns the end of the current certificate's validity.
 func (c *Credentials) ExpiresAt() time.Time { return c.certificate.Load().Leaf.NotAfter }
+
+// IsExpired reports whether peers refuse the current certificate.
+func (c *Credentials) IsExpired() bool { return time.Now().After(c.ExpiresAt()) }
 
 // Collector returns the metric chunksched_certificate_expiry_timestamp_seconds.
 func (c *Credentials) Collector() prometheus.Collector {

@@ -71,7 +71,7 @@ func Obtain(ctx context.Context, config JoinConfig) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials.schedulers = addresses
+	credentials.schedulers, credentials.joinToken = addresses, config.Token
 	return credentials, nil
 }
 
@@ -87,7 +87,7 @@ func loadWithoutToken(config JoinConfig) (*Credentials, error) {
 		return nil, err
 	case config.Role != "" && credentials.identity.Role != config.Role:
 		return nil, fmt.Errorf("directory %s holds the credentials of %s, expected the role %s", config.Directory, credentials.identity, config.Role)
-	case credentials.authority == nil && time.Now().After(credentials.ExpiresAt()):
+	case credentials.authority == nil && credentials.IsExpired():
 		return nil, fmt.Errorf("a join token is required: the certificate in %s expired at %s", config.Directory, credentials.ExpiresAt().Format(time.RFC3339))
 	}
 	return credentials, credentials.SetSchedulers(config.Schedulers)
@@ -113,7 +113,7 @@ func loadForToken(directory string, token *Token) (*Credentials, error) {
 	switch stored := credentials.identity; {
 	case stored.Role != token.Identity.Role || stored.Name != token.Identity.Name:
 		return nil, fmt.Errorf("directory %s holds the credentials of %s, but the join token is for %s", directory, stored, token.Identity)
-	case !stored.equal(token.Identity) || time.Now().After(credentials.ExpiresAt()):
+	case !stored.equal(token.Identity) || credentials.IsExpired():
 		return nil, errJoinRequired
 	}
 	return credentials, nil

@@ -97,6 +97,21 @@ func TestJoinReplacesExpiredCertificate(t *testing.T) {
 	assert.True(t, credentials.ExpiresAt().After(time.Now()))
 }
 
+func TestRunningNodeRejoinsAfterItsCertificateExpired(t *testing.T) {
+	cluster := pkitest.New(t)
+	_, address := cluster.ServeScheduler("s1", http.NewServeMux())
+	token := cluster.CreateToken(pki.RoleWorker, "w1", address)
+	var credentials *pki.Credentials
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		credentials, err = obtainCredentials(t, token, cluster.IssueDirectory(pki.RoleWorker, "w1"))
+		require.NoError(t, err)
+	})
+	require.True(t, credentials.IsExpired())
+	require.NoError(t, credentials.Renew(t.Context()))
+	assert.False(t, credentials.IsExpired())
+}
+
 func TestJoinRetriesPastUnavailableSchedulers(t *testing.T) {
 	t.Parallel()
 	cluster := pkitest.New(t)

@@ -34,7 +34,7 @@ func (c *Credentials) Require(next http.Handler, roles ...Role) http.Handler {
 		}
 		ctx, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
-		active := &activeRequest{identity: identity, writer: writer, cancel: cancel}
+		active := &activeRequest{identity: identity, certificate: request.TLS.VerifiedChains[0][0], writer: writer, cancel: cancel}
 		c.requests.add(active)
 		defer c.requests.remove(active)
 		// A revocation between Authorize and add has not seen this request.

@@ -23,15 +23,14 @@ const (
 
 // getLifetime returns when the certificate was issued and for how long, without
 // the allowance for clock skew.
-func (c *Credentials) getLifetime() (issuedAt time.Time, lifetime time.Duration) {
-	leaf := c.certificate.Load().Leaf
-	return leaf.NotBefore.Add(clockSkew), leaf.NotAfter.Sub(leaf.NotBefore) - 2*clockSkew
+func getLifetime(leaf *x509.Certificate) (issuedAt time.Time, lifetime time.Duration) {
+	return leaf.NotBefore.Add(clockSkew), max(leaf.NotAfter.Sub(leaf.NotBefore)-2*clockSkew, time.Second)
 }
 
 // IsRenewalDue reports whether a third of the certificate's lifetime has passed.
 // The other two thirds are the time that a node may stay offline.
 func (c *Credentials) IsRenewalDue() bool {
-	issuedAt, lifetime := c.getLifetime()
+	issuedAt, lifetime := getLifetime(c.certificate.Load().Leaf)
 	return time.Since(issuedAt) > lifetime/3
 }
 
@@ -47,7 +46,7 @@ func (c *Credentials) RunRenewal(ctx context.Context, logger *slog.Logger) {
 				logger.Warn("certificate renewal failed; retrying later", "error", err, "expires_at", c.ExpiresAt())
 			}
 		}
-		_, lifetime := c.getLifetime()
+		_, lifetime := getLifetime(c.certificate.Load().Leaf)
 		interval := min(max(lifetime/10, minCheckInterval), maxCheckInterval)
 		select {
 		case <-ctx.Done():
@@ -90,6 +89,17 @@ func (c *Credentials) requestKeyPair(ctx context.Context) (*tls.Certificate, err
 			hosts = append(hosts, address.String())
 		}
 		keyPair.Leaf, err = c.authority.signIdentity(c.identity, &key.PublicKey, hosts)
+		return keyPair, err
+	}
+	if c.IsExpired() && c.joinToken != "" {
+		// The node was suspended or cut off past its expiry, so Renew would fail at the handshake.
+		err = callSchedulers(ctx, newPinnedTLS(c.CAFingerprint()), c.schedulers, renewalTimeout, func(ctx context.Context, client identityClient) error {
+			response, err := client.Join(ctx, &pb.JoinRequest{Token: c.joinToken, CertificateRequest: certificateRequest})
+			if err == nil {
+				keyPair.Leaf, err = x509.ParseCertificate(response.Certificate)
+			}
+			return err
+		})
 		return keyPair, err
 	}
 	err = callSchedulers(ctx, c.ClientTLS(RoleScheduler, ""), c.schedulers, renewalTimeout, func(ctx context.Context, client identityClient) error {

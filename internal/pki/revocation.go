@@ -2,6 +2,7 @@ package pki
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"maps"
 	"net/http"
@@ -46,9 +47,10 @@ func (c *Credentials) checkRevocation(identity Identity) error {
 }
 
 type activeRequest struct {
-	identity Identity
-	writer   http.ResponseWriter
-	cancel   context.CancelCauseFunc
+	certificate *x509.Certificate
+	identity    Identity
+	writer      http.ResponseWriter
+	cancel      context.CancelCauseFunc
 }
 
 // requestSet holds the requests whose handlers have not returned.

@@ -49,7 +49,7 @@ func (s identityService) Join(_ context.Context, request *pb.JoinRequest) (*pb.J
 	if err := s.credentials.checkRevocation(token.Identity); err != nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, err.Error())
 	}
-	certificate, err := s.signRequest(token.Identity, request.CertificateRequest)
+	certificate, err := signRequest(s.credentials.authority, token.Identity, request.CertificateRequest)
 	if err != nil {
 		return nil, err
 	}
@@ -57,8 +57,12 @@ func (s identityService) Join(_ context.Context, request *pb.JoinRequest) (*pb.J
 }
 
 func (s identityService) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.RenewResponse, error) {
-	identity, _ := GetIdentity(ctx)
-	certificate, err := s.signRequest(identity, request.CertificateRequest)
+	caller, authority := ctx.Value(identityKey{}).(*activeRequest), *s.credentials.authority
+	if role := caller.identity.Role; role == RoleAdmin || role == RolePublisher {
+		// A renewal must not turn a short --ttl into the default lifetime.
+		_, authority.CertificateLifetime = getLifetime(caller.certificate)
+	}
+	certificate, err := signRequest(&authority, caller.identity, request.CertificateRequest)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +80,7 @@ func (s identityService) FindRevoked(_ context.Context, request *pb.FindRevokedR
 }
 
 // signRequest takes only the public key from the request, never a name.
-func (s identityService) signRequest(identity Identity, encodedRequest []byte) ([]byte, error) {
+func signRequest(authority *Authority, identity Identity, encodedRequest []byte) ([]byte, error) {
 	request, err := x509.ParseCertificateRequest(encodedRequest)
 	if err != nil {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid certificate_request: %v", err)
@@ -85,7 +89,7 @@ func (s identityService) signRequest(identity Identity, encodedRequest []byte) (
 	if !isECDSA || publicKey.Curve != elliptic.P256() || request.CheckSignature() != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, "invalid certificate_request: expected one signed with its ECDSA P-256 key")
 	}
-	certificate, err := s.credentials.authority.signIdentity(identity, publicKey, nil)
+	certificate, err := authority.signIdentity(identity, publicKey, nil)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err.Error())
 	}
