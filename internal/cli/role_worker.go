@@ -30,6 +30,8 @@ func newWorkerCommand() *cobra.Command {
 	addParsedFlag(flags, &config.QueryCapacity, units.ParseEventRate, "query-capacity", "", "`RATE` limit on chunk reads, such as 400/s (default: none)")
 	flags.StringVar(&config.EngineURL, "engine-url", "", "`URL` of a local query engine, for the gateways' query endpoint")
 	flags.StringVar(&config.AdoptDirectory, "adopt", "", "`DIR` with chunk files to take over by hash, without downloading or altering them")
+	addParsedFlag(flags, &config.ScrubRate, parsePositiveRate, "scrub-rate", "", "`RATE` at which idle copies are read to find bit rot (default: 1MiB/s)")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", worker.DefaultScrubInterval, "`DURATION` of the pause before each scrub pass")
 	markRequired(command, "data-dir", "capacity", "download-budget")
 	command.AddCommand(newWorkerStatusCommand(), newWorkerLeaveCommand(), newWorkerSetCommand())
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {

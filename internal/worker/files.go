@@ -9,10 +9,10 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// The pass over 200 GB takes about two days.
+// Defaults of Config. The pass over 200 GB takes about two days.
 const (
-	scrubBytesPerSecond = 1 << 20
-	scrubPause          = 10 * time.Minute
+	DefaultScrubRate     = 1 << 20
+	DefaultScrubInterval = 10 * time.Minute
 )
 
 // maxVerifyCount bounds the threads that wait for an fsync.

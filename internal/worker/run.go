@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,6 +54,10 @@ type Config struct {
 	EngineURL string
 	// AdoptDirectory holds chunk files to use in place of downloads, or is empty.
 	AdoptDirectory string
+	// ScrubRate is in bytes per second, and ScrubInterval is the pause before each
+	// pass. Zero selects DefaultScrubRate and DefaultScrubInterval.
+	ScrubRate     float64
+	ScrubInterval time.Duration
 
 	SoftwareVersion string
 	// Logger may be nil, for slog.Default.
@@ -71,6 +76,8 @@ func (c Config) validate() error {
 		return errors.New("a listen address is required")
 	case !(c.QueryCapacity >= 0) || math.IsInf(c.QueryCapacity, 0):
 		return fmt.Errorf("invalid query capacity %g: expected a rate such as 400/s, or 0 for no limit", c.QueryCapacity)
+	case c.ScrubInterval < 0:
+		return fmt.Errorf("invalid scrub interval %s: expected a positive duration", c.ScrubInterval)
 	}
 	return c.getLimits().validate()
 }
@@ -157,7 +164,9 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 	}
 	w.startTask(func() { w.stream.Run(ctx) })
 	w.startTask(func() { credentials.RunRenewal(ctx, w.logger) })
-	w.startTask(func() { store.Scrub(ctx, scrubBytesPerSecond, scrubPause, w.reportCorruption) })
+	w.startTask(func() {
+		store.Scrub(ctx, cmp.Or(config.ScrubRate, DefaultScrubRate), cmp.Or(config.ScrubInterval, DefaultScrubInterval), w.reportCorruption)
+	})
 	if w.adopter != nil {
 		w.startTask(w.offerLocalFiles)
 	}
