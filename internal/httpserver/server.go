@@ -42,8 +42,9 @@ type Config struct {
 	TLS *tls.Config
 	// MaxConnections is the number above which new connections are closed at once.
 	MaxConnections int
-	// ReadHeaderTimeout limits the TLS handshake and each request's header. There
-	// is no limit on a whole request, because streams last; see LimitStalls.
+	// ReadHeaderTimeout limits the TLS handshake and each request's header, and an
+	// HTTP/1.1 body unless its handler sets a read deadline. There is no limit on a
+	// whole request, because streams last; see LimitStalls.
 	ReadHeaderTimeout time.Duration
 	// ShutdownTimeout is how long requests may continue after the context ends.
 	ShutdownTimeout time.Duration
@@ -91,10 +92,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 }
 
 func newServer(config Config) *http.Server {
+	headerTimeout := cmp.Or(config.ReadHeaderTimeout, DefaultReadHeaderTimeout)
 	server := &http.Server{
-		Handler:           config.Handler,
+		Handler:           limitBodyTime(headerTimeout, config.Handler),
 		TLSConfig:         config.TLS.Clone(),
-		ReadHeaderTimeout: cmp.Or(config.ReadHeaderTimeout, DefaultReadHeaderTimeout),
+		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ConnState:         limitConnections(cmp.Or(config.MaxConnections, DefaultMaxConnections)),

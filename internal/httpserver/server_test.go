@@ -87,6 +87,12 @@ func TestHeaderLimits(t *testing.T) {
 	assert.Equal(t, "HTTP/1.1 431", readStatus(t, sendText(t, address, "GET / HTTP/1.1\r\nA: "+strings.Repeat("a", 64<<10)+"\r\n\r\n")))
 }
 
+func TestUnsentBodyDoesNotHoldItsConnection(t *testing.T) {
+	address, _ := startServer(t, httpserver.Config{Handler: http.NotFoundHandler(), ReadHeaderTimeout: time.Second})
+	_, err := io.ReadAll(sendText(t, address, "GET / HTTP/1.1\r\nHost: test\r\nContent-Length: 10\r\n\r\n"))
+	assert.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
 func TestConnectionLimit(t *testing.T) {
 	address, _ := startServer(t, httpserver.Config{Handler: http.NotFoundHandler(), MaxConnections: 1})
 	first := sendText(t, address, getRequest)

@@ -23,6 +23,18 @@ func LimitStalls(timeout time.Duration, next http.Handler) http.Handler {
 	})
 }
 
+// limitBodyTime sets a default deadline for an HTTP/1.1 body. net/http reads a
+// body that the handler ignores before it responds, and would wait forever for
+// one that is announced and never sent. It clears the deadline at the body's end.
+func limitBodyTime(timeout time.Duration, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor == 1 && request.ContentLength != 0 {
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(timeout))
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
 // stallLimit sets deadlines. Doing so fails only on a closed connection, which
 // the following read or write reports.
 type stallLimit struct {
