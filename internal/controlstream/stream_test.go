@@ -103,7 +103,7 @@ type recorder[Update any] struct {
 	onConnected func()
 	updates     chan Update
 	errors      chan error
-	// timeouts has the handshake timeouts, which a busy machine can cause at any time.
+	// timeouts has the handshake timeouts. A busy machine can cause them at shortInterval.
 	timeouts chan error
 }
 
@@ -211,7 +211,8 @@ func TestUpdatesArriveInOrderAfterLongSilence(t *testing.T) {
 	f.heartbeatInterval = shortInterval
 	f.startWorker()
 	accepted := f.establishStream()
-	time.Sleep(minTimeout + 200*time.Millisecond)
+	timeoutCount := len(f.timeouts)
+	time.Sleep(f.stream.client.getTimeout(timeoutCount) + 200*time.Millisecond)
 	for number := range uint64(1000) {
 		sendHeartbeat(t, accepted, number)
 	}
@@ -219,6 +220,7 @@ func TestUpdatesArriveInOrderAfterLongSilence(t *testing.T) {
 		require.Equal(t, number, receiveValue(t, f.updates).GetHeartbeat().GetNumber())
 	}
 	assert.Empty(t, f.errors)
+	assert.Len(t, f.timeouts, timeoutCount, "the handshake timeout must not end an established stream")
 	assert.NoError(t, f.stream.Err())
 }
 
@@ -233,6 +235,8 @@ func TestFailoverVisitsEveryScheduler(t *testing.T) {
 	assert.ElementsMatch(t, []string{"s0", "s1", "s2"}, []string{first.scheduler, second.scheduler, third.scheduler})
 	assert.ErrorIs(t, receiveValue(t, f.errors), errReconnectRequested)
 	assert.ErrorContains(t, receiveValue(t, f.errors), "shutting down")
+	assert.Empty(t, f.errors)
+	assert.Empty(t, f.timeouts)
 }
 
 func TestUnresponsiveSchedulersAreSkipped(t *testing.T) {
@@ -247,6 +251,9 @@ func TestUnresponsiveSchedulersAreSkipped(t *testing.T) {
 	f.establishStream()
 	f.stream.Reconnect()
 	assert.ErrorIs(t, receiveValue(t, f.errors), errReconnectRequested)
+	for len(f.timeouts) > 0 {
+		<-f.timeouts // An earlier one must not satisfy the assertion below.
+	}
 
 	receiveValue(t, f.streams) // This stream gets no Welcome.
 	f.stream.Reconnect()
@@ -329,6 +336,7 @@ func TestGetChunkSourcesFailsOver(t *testing.T) {
 		assert.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
 	}
 	assert.Empty(t, f.errors, "unary calls must leave the shared connection open")
+	assert.Empty(t, f.timeouts)
 	f.schedulers[1].SetRevokedNames([]string{"w1"})
 	_, err := f.newClient().GetChunkSources(t.Context(), 9)
 	assert.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
