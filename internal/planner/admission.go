@@ -31,6 +31,11 @@ func (p *Planner) getSpareBytes(isBulk bool) int64 {
 	return p.fleet.freeBytes - p.admission.reservedBytes - p.getHeadroom(isBulk)
 }
 
+// getRoomForChanges returns the space that the change could get if only the listed replicas remained.
+func (p *Planner) getRoomForChanges(change *state.Change) int64 {
+	return p.fleet.capacity - p.state.Totals().Bytes[state.Listed] - p.getHeadroom(change.IsBulk())
+}
+
 func getFootprint(change *state.Change) int64 {
 	return change.AddedBytes * int64(change.Dataset.Replicas)
 }
@@ -51,10 +56,10 @@ func (p *Planner) startChanges() {
 	p.resynchronizeChanges()
 	for current := range a.timers.popDue(p.now) {
 		if current.change.IsPending() && !current.isStarted {
-			a.getWaiting(current.change).Set(current.change.ID, current)
+			a.getWaiting(current).Set(current.change.ID, current)
 		}
 	}
-	for i, reason := range []pb.Reason{smallChange, bulkChange} {
+	for i, reason := range []pb.Reason{smallChange, largeChange, bulkChange} {
 		versionsLeft := maxReviewsPerStep/2 - len(p.queues[reason].tasks)
 		for a.waiting[i].Len() > 0 && versionsLeft > 0 && p.visitsLeft > maxVisitsPerStep/2 && !p.step.IsFull() {
 			_, current, _ := a.waiting[i].PopMin()
@@ -64,7 +69,7 @@ func (p *Planner) startChanges() {
 				continue
 			}
 			p.startChange(current)
-			if current.reason != largeChange {
+			if current.reason == reason {
 				versionsLeft -= len(current.change.Adds)
 			}
 		}
@@ -80,6 +85,11 @@ func (p *Planner) startChange(current *changeTask) {
 	p.proposeOnChange(current, state.OpStartChange, "")
 	p.setStarted(current, true)
 	p.admission.clearStarved(current)
+	for _, change := range current.change.Dependents {
+		if dependent := p.admission.changes[change]; dependent != nil && !dependent.isStarted {
+			p.admission.getWaiting(dependent).Set(change.ID, dependent)
+		}
+	}
 	// A correction to a hot chunk places its extra replicas along with its floor.
 	current.inheritedExtras = nil
 	for _, removed := range current.change.Removes {
@@ -109,7 +119,7 @@ func (p *Planner) findStartObstacle(current *changeTask) string {
 	if len(change.Adds) == 0 {
 		return ""
 	}
-	if p.now < current.restartAt && p.fleet.capacity <= current.misfitCapacity && current.waitingReason != "" {
+	if p.now < current.restartAt && p.getRoomForChanges(change) <= current.misfitRoom && current.waitingReason != "" {
 		return current.waitingReason
 	}
 	if len(change.Adds) > 1 && !p.canSpreadOverOperators(change) {
@@ -205,7 +215,7 @@ func (p *Planner) explainMisfit(change *state.Change) string {
 		return fmt.Sprintf("no capacity: a chunk of %s does not fit on workers of %d distinct operators, only of %d",
 			units.FormatSize(largestSize), change.Dataset.Replicas, count)
 	}
-	if room := p.fleet.capacity - p.state.Totals().Bytes[state.Listed] - p.getHeadroom(change.IsBulk()); getFootprint(change) > room {
+	if room := p.getRoomForChanges(change); getFootprint(change) > room {
 		return fmt.Sprintf("no capacity: the change needs %s and does not fit in the %s that the fleet has for changes",
 			units.FormatSize(getFootprint(change)), units.FormatSize(room))
 	}
@@ -270,7 +280,8 @@ func (p *Planner) resolveStarvation(current *changeTask) {
 // repairs have had their turn. An earlier start would adopt the copies again.
 func (p *Planner) suspendMisfit(current *changeTask, reason string) {
 	const maxDoublings = 3
-	current.restartAt, current.misfitCapacity = p.now+3*p.state.Retention()<<min(current.misfitCount, maxDoublings), p.fleet.capacity
+	current.restartAt = p.now + 3*p.state.Retention()<<min(current.misfitCount, maxDoublings)
+	current.misfitRoom = p.getRoomForChanges(current.change)
 	current.misfitCount++
 	p.suspendChange(current, reason)
 }

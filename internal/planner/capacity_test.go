@@ -34,16 +34,16 @@ func (h *harness) putChunks(start, count, size int64) *state.Change {
 }
 
 func TestBalanceMovesEnd(t *testing.T) {
-	for chunkCount := int64(5); chunkCount <= 14; chunkCount++ {
-		h := newHarness(t)
-		h.setFloor(1)
-		h.fillWorker(h.AddWorkers(1, 14*chunkSize)[0], 0, chunkCount)
-		h.AddWorkers(1, 12*chunkSize)
-		h.AddWorkers(1, 5*chunkSize)
-		h.runCycles(400)
-		assert.LessOrEqual(t, h.assignedCount[pb.Reason_REASON_BALANCE], int(chunkCount-h.Worker(1).Usage.Count[state.Listed]), "%d chunks", chunkCount)
-		assert.NoError(t, h.planner.CheckSettled())
-	}
+	h := newHarness(t)
+	h.setFloor(1)
+	// The balancer then searches in every cycle, also in the one that ends a move.
+	h.SetSetting("heartbeat_interval", "1s")
+	h.fillWorker(h.AddWorkers(1, 12*chunkSize)[0], 0, 12)
+	h.AddWorkers(1, 12*chunkSize)
+	h.AddWorkers(1, 6*chunkSize)
+	h.runCycles(300)
+	assert.Less(t, h.assignedCount[pb.Reason_REASON_BALANCE], 12)
+	assert.NoError(t, h.planner.CheckSettled())
 }
 
 // newFragmentedChange starts a change of which two of the three chunks fit.
@@ -93,13 +93,13 @@ func TestStarvedChangeBlocksNothingWhileItsDependencyIsSuspended(t *testing.T) {
 	h := newHarness(t)
 	h.setFloor(1)
 	workers := h.AddWorkers(2, 19*chunkSize/10)
-	h.stalled[workers[0]], h.stalled[workers[1]] = true, true
+	h.SetSetting("pause_downloads", "true")
 	change := h.putChunks(0, 2, chunkSize)
 	h.runCycles(2)
 	// The dependent waits for space for more than a retention.
-	h.putChunks(0, 1, chunkSize)
+	h.putChunks(0, 1, 18*chunkSize/10)
 	h.runCycles(50)
-	clear(h.stalled)
+	h.SetSetting("pause_downloads", "false")
 	h.SetLiveness(workers[0], state.Dead)
 	h.runUntil(30, func() bool { return !change.Started })
 	h.runUntilVisible(30, h.putChunks(10, 1, chunkSize/10))

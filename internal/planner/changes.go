@@ -21,6 +21,8 @@ type changeTask struct {
 	change *state.Change
 	// reason is that of its downloads.
 	reason pb.Reason
+	// isAppend means that it has normal priority and removes nothing.
+	isAppend bool
 	// isStarted includes a start that the last step proposed.
 	isStarted     bool
 	waitingReason string
@@ -33,10 +35,10 @@ type changeTask struct {
 	// noRoomSince is when it first lacked disk space that it could get, or zero.
 	noRoomSince time.Duration
 	// After misfitCount suspensions for lack of room, it does not start again before
-	// restartAt, unless the fleet's capacity exceeds misfitCapacity.
-	misfitCount    int
-	restartAt      time.Duration
-	misfitCapacity int64
+	// restartAt, unless the fleet's room for changes exceeds misfitRoom.
+	misfitCount int
+	restartAt   time.Duration
+	misfitRoom  int64
 	// proposedIn is the last step with an operation on the change.
 	proposedIn uint64
 }
@@ -46,11 +48,12 @@ type changeSet = btree.Map[uint64, *changeTask]
 
 // admission tracks the pending changes and the disk space reserved for them.
 type admission struct {
-	changes map[*state.Change]*changeTask
-	started changeSet
-	// waiting holds the unstarted changes to consider, normal and bulk apart.
-	// The others are in timers.
-	waiting [2]changeSet
+	changes     map[*state.Change]*changeTask
+	appendCount int64
+	started     changeSet
+	// waiting holds the unstarted changes to consider: corrections, appends and bulk
+	// changes apart. The others are in timers.
+	waiting [3]changeSet
 	timers  timerQueue[*changeTask]
 	// publishable holds the changes that may be ready.
 	publishable changeSet
@@ -65,11 +68,15 @@ type admission struct {
 
 func newAdmission() admission { return admission{changes: map[*state.Change]*changeTask{}} }
 
-func (a *admission) getWaiting(change *state.Change) *changeSet {
-	if change.IsBulk() {
+func (a *admission) getWaiting(current *changeTask) *changeSet {
+	switch {
+	case current.change.IsBulk():
+		return &a.waiting[2]
+	case current.isAppend:
 		return &a.waiting[1]
+	default:
+		return &a.waiting[0]
 	}
-	return &a.waiting[0]
 }
 
 // findStarted returns the bookkeeping of the change if it is started. Otherwise
@@ -97,7 +104,8 @@ func (p *Planner) observeChange(change *state.Change) {
 	if !change.IsPending() {
 		if current != nil {
 			p.setStarted(current, false)
-			a.getWaiting(change).Delete(change.ID)
+			a.getWaiting(current).Delete(change.ID)
+			setCountedFlag(&current.isAppend, &a.appendCount, false)
 			delete(a.changes, change)
 			a.clearStarved(current)
 		}
@@ -111,10 +119,11 @@ func (p *Planner) observeChange(change *state.Change) {
 	if current == nil {
 		current = &changeTask{change: change}
 		a.changes[change] = current
+		setCountedFlag(&current.isAppend, &a.appendCount, !change.IsBulk() && len(change.Removes) == 0)
 	}
 	p.setStarted(current, change.Started)
 	if !change.Started && current.waitingReason == "" {
-		a.getWaiting(change).Set(change.ID, current)
+		a.getWaiting(current).Set(change.ID, current)
 	}
 }
 
@@ -125,10 +134,10 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 	a, change := &p.admission, current.change
 	current.isStarted, current.readySince = isStarted, 0
 	if isStarted {
-		current.reason, current.waitingReason, current.noRoomSince = p.classifyChange(change), "", 0
+		current.reason, current.waitingReason, current.noRoomSince = p.classifyChange(current), "", 0
 		a.started.Set(change.ID, current)
 		a.publishable.Set(change.ID, current)
-		a.getWaiting(change).Delete(change.ID)
+		a.getWaiting(current).Delete(change.ID)
 	} else {
 		a.started.Delete(change.ID)
 	}
@@ -142,14 +151,19 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 	}
 }
 
-// classifyChange keeps a change that would occupy much of the fleet from
-// delaying repairs and small corrections.
-func (p *Planner) classifyChange(change *state.Change) pb.Reason {
+// classifyChange keeps a change, or a burst of appends, that would occupy much of
+// the fleet from delaying repairs and small corrections.
+func (p *Planner) classifyChange(current *changeTask) pb.Reason {
 	const minLargeReplicas = 32
+	change := current.change
+	versionCount := len(change.Adds)
+	if current.isAppend {
+		versionCount += int(p.admission.appendCount) - 1
+	}
 	switch {
 	case change.IsBulk():
 		return bulkChange
-	case len(change.Adds)*change.Dataset.Replicas > max(len(p.fleet.nodes)/2, minLargeReplicas):
+	case versionCount*change.Dataset.Replicas > max(len(p.fleet.nodes)/2, minLargeReplicas):
 		return largeChange
 	default:
 		return smallChange

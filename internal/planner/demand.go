@@ -10,9 +10,12 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// maxBlockedDemands is the number of demands that may find every suitable worker
-// busy before the rest of their queue is left for the next step.
-const maxBlockedDemands = 8
+// The rest of a queue is left for the next step once this many demands have found
+// every suitable worker busy, or have examined this many workers in vain.
+const (
+	maxBlockedDemands = 8
+	maxBlockedVisits  = 1000
+)
 
 // servingOrder is the order in which the queues get the free download slots.
 var servingOrder = []pb.Reason{lastCopy, smallChange, repair, largeChange, drain, hot, bulkChange, balance}
@@ -48,16 +51,16 @@ func (p *Planner) serveDemands() {
 func (p *Planner) serveQueue(reason pb.Reason) {
 	queue := &p.queues[reason]
 	var blocked []*task
-	index := 0
-	for ; index < len(queue.tasks) && len(blocked) < maxBlockedDemands && p.visitsLeft > 0 && !p.step.IsFull(); index++ {
+	index, blockedVisits := 0, 0
+	for ; index < len(queue.tasks) && len(blocked) < maxBlockedDemands && blockedVisits < maxBlockedVisits && p.visitsLeft > 0 && !p.step.IsFull(); index++ {
 		task := queue.tasks[index]
 		if task.queuedAs != reason {
 			continue
 		}
-		if p.serveDemand(task, reason) {
+		if visitsBefore := p.visitsLeft; p.serveDemand(task, reason) {
 			task.queuedAs = noReason
 		} else {
-			blocked = append(blocked, task)
+			blocked, blockedVisits = append(blocked, task), blockedVisits+visitsBefore-p.visitsLeft
 		}
 	}
 	if len(blocked) == 0 {
@@ -131,7 +134,8 @@ func (p *Planner) handleNoRoom(task *task, request *request) {
 		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(request.excludedOperators)))
 	}
 	p.backOff(task, reason)
-	if task.change != nil && !request.isExtra {
+	// A slow download that no worker can replace still has its space, and may finish.
+	if task.change != nil && !request.isExtra && !request.isReplacement {
 		p.resolveStarvation(task.change)
 	}
 }
