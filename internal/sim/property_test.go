@@ -83,8 +83,8 @@ type testCluster struct {
 	// planners holds the newest planner of each copy of the state.
 	planners map[*state.State]*planner.Planner
 	edits    editModel
-	// checkCommit is an additional check, or nil.
-	checkCommit func(commit *schedulercore.Commit) error
+	// commitChecks are a test's own checks of each commit.
+	commitChecks []func(commit *schedulercore.Commit) error
 }
 
 func newTestCluster(spec *scenario.Scenario, options Options) *testCluster {
@@ -139,12 +139,9 @@ func (c *testCluster) observeCommit(commit *schedulercore.Commit) error {
 	if *isTracing {
 		fmt.Printf("%s, number %d: %s\n", c.describeTime(), c.getState().Number(), c.describeCommit(commit))
 	}
-	var errs []error
-	if !c.isLarge() {
-		errs = append(errs, c.getState().CheckInvariants(), c.edits.checkCommit(commit, c.checker))
-	}
-	if c.checkCommit != nil {
-		errs = append(errs, c.checkCommit(commit))
+	errs := []error{c.getState().CheckInvariants(), c.edits.checkCommit(commit, c.checker)}
+	for _, check := range c.commitChecks {
+		errs = append(errs, check(commit))
 	}
 	return errors.Join(errs...)
 }
