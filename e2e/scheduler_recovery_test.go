@@ -1,0 +1,134 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// retentionMargin is longer than the retention of shortRetention.
+const retentionMargin = 6 * time.Second
+
+func (w workspace) waitUntilSchedulersRecover() {
+	w.t.Helper()
+	waitUntil(w.t, "each scheduler is safe to restart", func() bool {
+		schedulers := w.getStatus().Schedulers
+		return schedulers[0].SafeToRestart && schedulers[1].SafeToRestart && schedulers[2].SafeToRestart
+	})
+}
+
+// compactLog submits and cancels a change that exceeds the log's limit of 32 MiB.
+func (w workspace) compactLog(dev *devCluster) {
+	var manifest strings.Builder
+	for key := range 18_000 {
+		fmt.Fprintf(&manifest, "%d,%d,%s/%s,1,%064x\n", key, key+1, dev.getNode("origin").URL, strings.Repeat("x", 1900), key)
+	}
+	w.writeFile("large.csv", manifest.String())
+	w.runCommand("pause downloads")
+	w.runCommand("dataset create filler --replicas 1")
+	w.runCommand("chunk import filler large.csv --atomic")
+	w.runCommand("change cancel 2")
+	w.runCommand("resume downloads")
+	for _, scheduler := range dev.listNodes("scheduler") {
+		waitUntil(w.t, scheduler.Name+" has compacted its log", func() bool {
+			paths, _ := filepath.Glob(filepath.Join(scheduler.DataDirectory, "snapshots", "*[0-9]", "state.bin"))
+			return len(paths) > 0
+		})
+	}
+}
+
+func TestLostSchedulerIsReplacedAtANewAddressAfterCompaction(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(2, 2, "heartbeat_interval=2s")
+	stopReaders := startReaders(t, dev)
+	w.compactLog(dev)
+	lost := dev.getNode(w.getStatus().Leader)
+	killNode(t, lost)
+	require.NoError(t, os.RemoveAll(lost.DataDirectory))
+	w.putRows(100, 1)
+
+	reservation := listenOnLoopback(t)
+	address := reservation.Addr().String()
+	require.NoError(t, reservation.Close())
+	w.startNode(&lost, "--listen", address, "--advertise-address", address)
+	w.waitUntilSchedulersRecover()
+	assert.Regexp(t, lost.Name+" +"+address, w.runCommand("status"))
+	assert.Equal(t, lost.Name, runJSONCommand[clusterStatus](w, "leader transfer %s", lost.Name).Leader)
+	assert.Contains(t, w.runCommand("change list filler"), "cancelled")
+	w.putRows(100, 2)
+
+	// The replacement is now part of every quorum, and no node knows its address.
+	for _, scheduler := range dev.listNodes("scheduler") {
+		if scheduler.Name != lost.Name {
+			killNode(t, scheduler)
+			break
+		}
+	}
+	w.putRows(100, 3)
+	stopReaders()
+	assert.Equal(t, buildRows(0, 100, 3), w.runCommand("query events --from 0 --to 100 --min-snapshot %d", w.getStatus().Snapshot))
+}
+
+func TestRestoreUnderLoadDownloadsAndDeletesNothing(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(2, 2, "heartbeat_interval=1s,grace_window=3s,max_query_duration=2s")
+	worker := dev.getNode("worker-1")
+	w.runCommand("backup state.backup")
+	w.writeFile("later.jsonl", buildRows(100, 200, 0))
+	lastSnapshot := runJSONCommand[struct{ Snapshot uint64 }](w, "chunk put events later.jsonl --range 100:200 --wait").Snapshot
+	downloadedBytes := sumMetric(t, worker, "worker_downloaded_bytes_total")
+
+	stopReaders := startReaders(t, dev)
+	snapshot := runJSONCommand[clusterStatus](w, "restore state.backup").Snapshot
+	require.Greater(t, snapshot, lastSnapshot)
+	waitUntil(t, "the gateway serves the restored state", func() bool {
+		_, served, err := fetchRows(dev.getNode("gateway-1"), 100)
+		return assert.NoError(t, err) && served >= snapshot
+	})
+	assert.Len(t, w.listChunks(), 1)
+	time.Sleep(retentionMargin)
+	stopReaders()
+	assert.Equal(t, []string{buildRows(0, 100, 0), buildRows(100, 200, 0)}, readCopies(worker))
+	assert.Equal(t, downloadedBytes, sumMetric(t, worker, "worker_downloaded_bytes_total"))
+
+	w.runCommand("resume deletions")
+	waitUntilHolding(t, worker, buildRows(0, 100, 0))
+}
+
+func TestClusterThatWasBootstrappedAnewDeletesNothingAndIsRestored(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(2, 2, "heartbeat_interval=1s,grace_window=3s,max_query_duration=2s")
+	w.runCommand("backup state.backup")
+	stopReaders, schedulers := startReaders(t, dev), dev.listNodes("scheduler")
+	for _, scheduler := range schedulers {
+		killNode(t, scheduler)
+		require.NoError(t, os.RemoveAll(scheduler.DataDirectory))
+	}
+	for index := range schedulers {
+		w.startNode(&schedulers[index])
+	}
+	w.waitUntilSchedulersRecover()
+	worker := dev.getNode("worker-1")
+	waitUntilNotReady(t, worker, "cluster")
+	killNode(t, worker)
+	w.startNode(&worker)
+	waitUntilNotReady(t, worker, "cluster")
+	time.Sleep(retentionMargin)
+	assert.NotContains(t, w.runCommand("node list"), "worker-1")
+	assert.Equal(t, []string{buildRows(0, 100, 0)}, readCopies(worker))
+
+	w.runCommand("restore state.backup")
+	waitUntilNodeIsReady(t, worker)
+	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
+	w.waitUntilHolderCount(2)
+	assert.Zero(t, sumMetric(t, worker, "worker_downloaded_bytes_total"))
+	w.putRows(100, 1)
+	stopReaders()
+	assert.Equal(t, buildRows(0, 100, 1), w.runCommand("query events --from 0 --to 100 --min-snapshot %d", w.getStatus().Snapshot))
+}
