@@ -152,8 +152,10 @@ func (p *Planner) moveTo(destination *node) bool {
 // canMove accepts only a move that leaves the destination no fuller than the
 // source, so moves end and never reverse.
 func (p *Planner) canMove(version *state.Version, source, destination *node) bool {
+	// The tolerance covers rounding. It must be far below the move's own effect on a fill.
+	tolerance := 1e-6 * min(source.getShare(version.Size), destination.getShare(version.Size))
 	if version.Size == 0 || p.tasks[version] != nil || version.Phase != state.Visible || version.ExtraReplicas > 0 ||
-		destination.entry.fill+destination.getShare(version.Size) > source.entry.fill-source.getShare(version.Size)+1e-9 {
+		destination.entry.fill+destination.getShare(version.Size) > source.entry.fill-source.getShare(version.Size)+tolerance {
 		return false
 	}
 	r := request{version: version}

@@ -119,3 +119,15 @@ func TestOriginBudgetLimitsTheDownloadingWorkers(t *testing.T) {
 		return !change.IsPending()
 	})
 }
+
+func TestCorrectionOvertakesABurstOfAppends(t *testing.T) {
+	h := newHarness(t)
+	h.addChunks(1, h.AddWorkers(3, 100*chunkSize))
+	for start := int64(100); start < 500; start += 10 {
+		h.Put(h.NewChunk(start, start+10, chunkSize))
+	}
+	h.runCycles(3)
+	correction := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runCycles(1)
+	assert.Len(t, listWorkers(correction.Adds[0], state.Assigned), 3)
+}

@@ -123,6 +123,7 @@ func (p *Planner) assign(task *task, destination *node, reason pb.Reason) {
 		p.balancer.inflowBytes += float64(version.Size)
 	}
 	if task.change != nil {
+		p.admission.setReservation(task, max(task.reservedBytes-version.Size, 0))
 		task.change.noRoomSince = 0
 		p.admission.clearStarved(task.change)
 	}

@@ -65,7 +65,9 @@ func getCondition(worker *state.Worker) condition {
 func isMember(worker *state.Worker) bool { return worker.Liveness != state.Dead && !worker.Draining }
 
 type download struct {
-	version    *state.Version
+	version *state.Version
+	// size repeats the version's, which spares searches a cache miss.
+	size       int64
 	reason     pb.Reason
 	assignedAt time.Duration
 	received   int64
@@ -88,7 +90,7 @@ func (n *node) setDownload(version *state.Version, reason pb.Reason, now time.Du
 		existing.reason = reason
 		return
 	}
-	n.downloads = append(n.downloads, download{version: version, reason: reason, assignedAt: now})
+	n.downloads = append(n.downloads, download{version: version, size: version.Size, reason: reason, assignedAt: now})
 }
 
 // pruneDownloads removes the downloads that the state does not hold.
@@ -112,7 +114,7 @@ func (n *node) getBacklog(reason pb.Reason) float64 {
 	var remainingBytes int64
 	for i := range n.downloads {
 		if entry := &n.downloads[i]; !precedes(reason, entry.reason) {
-			remainingBytes += max(entry.version.Size-entry.received, 1)
+			remainingBytes += max(entry.size-entry.received, 1)
 		}
 	}
 	return float64(remainingBytes) / n.getRate()
