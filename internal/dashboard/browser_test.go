@@ -37,7 +37,7 @@ func renderPage(t *testing.T, url, name string) (element, string) {
 	arguments := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync",
 		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--no-proxy-server", "--user-data-dir=" + profile,
-		"--enable-logging=stderr", "--hide-scrollbars", "--disable-lcd-text", "--force-color-profile=srgb", "--window-size=1360,760", "--screenshot=" + screenshot, "--dump-dom",
+		"--enable-logging=stderr", "--hide-scrollbars", "--disable-lcd-text", "--force-color-profile=srgb", "--window-size=1440,830", "--screenshot=" + screenshot, "--dump-dom",
 	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")

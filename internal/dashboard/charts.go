@@ -15,7 +15,7 @@ const (
 	cellShare = 0.86
 
 	histogramBins                   = 20
-	histogramWidth, histogramHeight = 300.0, 150.0
+	histogramWidth, histogramHeight = 300.0, 210.0
 	minBarHeight                    = 1.5
 )
 

@@ -53,7 +53,7 @@ func (m *mockSource) ExplainChunk(_ context.Context, request *pb.ExplainChunkReq
 
 func newWorker(name, operator string, fill float64) *pb.WorkerInfo {
 	return &pb.WorkerInfo{
-		Name: name, Operator: operator, Applied: snapshotNumber, UsedBytes: int64(fill * workerCapacity), ReplicaCount: uint32(fill * 400),
+		Name: name, Operator: operator, Applied: snapshotNumber, UsedBytes: int64(fill * workerCapacity),
 		Spec:   &pb.WorkerSpec{Address: name + ".example.org:7401", Capacity: workerCapacity, DownloadBudget: workerBudget, SoftwareVersion: "v0.1.0"},
 		Status: &pb.WorkerStatus{Liveness: pb.Liveness_LIVENESS_ALIVE, Reconciled: true, Reachable: true},
 	}
@@ -93,6 +93,7 @@ func generateFleet(workerCount int) *mockSource {
 	}
 	for index := range workerCount {
 		worker := generateWorker(index, random)
+		worker.ReplicaCount = uint32(worker.UsedBytes / 500e6)
 		m.nodes.Workers = append(m.nodes.Workers, worker)
 		m.status.UsedBytes, m.status.CapacityBytes = m.status.UsedBytes+worker.UsedBytes, m.status.CapacityBytes+workerCapacity
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/fathom-archive/chunksched/internal/forecast"
 	"github.com/fathom-archive/chunksched/internal/state"
@@ -160,6 +161,32 @@ func TestPendingChangesAreIncludedAndExtraReplicasAreKept(t *testing.T) {
 	assert.EqualValues(t, 3*chunkSize, result.BytesByReason["change"])
 	assert.Equal(t, 1, result.BlockedChanges)
 	assert.Equal(t, 5, hotVersion.CountConnected(state.Listed))
+}
+
+func TestChunkThatIsATinyShareOfTheDisksSettles(t *testing.T) {
+	fixture := statetest.New(t, nil)
+	fixture.AddVisible(0, 1, 25, fixture.AddWorkers(3, 200e9)...)
+	assert.Zero(t, runForecast(t, fixture, forecast.Request{AddedWorkerCount: 2}).BytesToMove)
+}
+
+// TestRandomFleetsSettle covers mixed sizes, under which a planner could oscillate.
+func TestRandomFleetsSettle(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		fixture := statetest.New(t, nil)
+		var workers []*state.Worker
+		for _, capacity := range rapid.SliceOfN(rapid.SampledFrom([]int64{1e6, 3e6, 200e9}), 4, 8).Draw(t, "capacities") {
+			workers = append(workers, fixture.AddWorkers(1, capacity)...)
+		}
+		for index, size := range rapid.SliceOfN(rapid.Int64Range(1, 50_000), 1, 12).Draw(t, "sizes") {
+			fixture.AddVisible(int64(index), int64(index+1), size, rapid.Permutation(workers).Draw(t, "holders")[:3]...)
+		}
+		result, err := forecast.Run(t.Context(), fixture.State, forecast.Request{
+			AddedWorkerCount: rapid.IntRange(0, 3).Draw(t, "added"), RemovedOperators: []string{workers[0].Operator}, IsAbrupt: rapid.Bool().Draw(t, "abrupt"),
+		})
+		require.NoError(t, err)
+		require.True(t, result.FloorsMet)
+		require.NoError(t, fixture.CheckInvariants())
+	})
 }
 
 func TestInvalidRequestsNameTheValue(t *testing.T) {

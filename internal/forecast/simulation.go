@@ -8,6 +8,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/planner"
 	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/units"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -20,6 +21,8 @@ const (
 	idleDivisor = 128
 	// maxDuration keeps the virtual clock far from overflow.
 	maxDuration = 50 * 365 * 24 * time.Hour
+	// maxMovesPerReplica, as a mean, is reached only if the planner oscillates.
+	maxMovesPerReplica = 10
 )
 
 // simulation is a leader and its workers in virtual time.
@@ -92,14 +95,25 @@ func (s *simulation) getIdleTimeout() time.Duration {
 	return convertSeconds(2*fillSeconds+8*s.state.Retention().Seconds()+10*values.RepairDelay.Seconds()+100*values.Cycle.Seconds(), maxDuration/2)
 }
 
+// getTargetBytes returns the size of all replicas that the live versions should have.
+func getTargetBytes(current *state.State) (size int64) {
+	for version := range current.Versions() {
+		if version.IsLive() {
+			size += version.Size * int64(version.Floor()+int(version.ExtraReplicas))
+		}
+	}
+	return size
+}
+
 func (s *simulation) run(ctx context.Context, onProgress func(time.Duration, int64)) error {
 	cycle, idleTimeout := s.state.Settings().Cycle, s.getIdleTimeout()
+	maxBytes := maxMovesPerReplica * getTargetBytes(s.state)
 	for interval := cycle; s.now-s.lastDownloadAt < idleTimeout; {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if s.now > maxDuration {
-			return fmt.Errorf("the downloads do not end within %s", maxDuration)
+		if s.now > maxDuration || s.result.BytesToMove > maxBytes {
+			return fmt.Errorf("the placement does not settle: %s moved in %s", units.FormatSize(s.result.BytesToMove), s.now.Round(time.Second))
 		}
 		hasCommitted, err := s.runCycle(interval)
 		if err != nil {

@@ -1,0 +1,104 @@
+# promtool test rules deploy/alerts_test.yml
+# A check of ALERTS lists every alert that fires, so it also shows that no other does.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy cluster under churn, through a failover
+    interval: 1m
+    input_series:
+      - {series: 'chunksched_scheduler_leader{job="c",instance="s1"}', values: 1x9 0x30}
+      - {series: 'chunksched_scheduler_leader{job="c",instance="s2"}', values: 0x10 1x29}
+      - {series: 'chunksched_scheduler_ready{job="c",instance="s1"}', values: 1x9 0 0 1x28}
+      - {series: 'chunksched_scheduler_ready{job="c",instance="s2"}', values: 1x40}
+      - {series: 'chunksched_scheduler_ready{job="c",instance="s3"}', values: 1x40}
+      - {series: 'chunksched_visible_chunks{job="c"}', values: 200000x40}
+      - {series: 'chunksched_chunks_below_floor{job="c"}', values: 900x40}
+      - {series: 'chunksched_unavailable_chunks{job="c"}', values: 0x40}
+      - {series: 'chunksched_mass_failure{job="c"}', values: 0x40}
+      - {series: 'chunksched_watermark_age_seconds{job="c"}', values: 3x40}
+      - {series: 'chunksched_oldest_change_seconds{job="c"}', values: 40x40}
+      - {series: 'chunksched_used_bytes{job="c"}', values: 75x40}
+      - {series: 'chunksched_capacity_bytes{job="c"}', values: 100x40}
+      - {series: 'chunksched_certificate_expiry_timestamp_seconds{job="c"}', values: 5184000x40}
+      - {series: 'chunksched_gateway_stale{job="c"}', values: 1 1 0x38}
+      - {series: 'chunksched_gateway_requests_total{job="c",code="ok"}', values: 0+1000x40}
+      - {series: 'chunksched_gateway_requests_total{job="c",code="range_gap"}', values: 0+500x40}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[40m])
+        eval_time: 40m
+        exp_samples: []
+
+  - name: every condition at once
+    interval: 1m
+    input_series:
+      - {series: 'chunksched_scheduler_leader{job="c",instance="s1"}', values: 1x400}
+      - {series: 'chunksched_scheduler_ready{job="c",instance="s1"}', values: 1x400}
+      - {series: 'chunksched_scheduler_ready{job="c",instance="s2"}', values: 1x400}
+      - {series: 'chunksched_visible_chunks{job="c"}', values: 200000x400}
+      - {series: 'chunksched_chunks_below_floor{job="c"}', values: 5000x400}
+      - {series: 'chunksched_unavailable_chunks{job="c"}', values: 1x400}
+      - {series: 'chunksched_mass_failure{job="c"}', values: 1x400}
+      - {series: 'chunksched_watermark_age_seconds{job="c"}', values: 0+60x400}
+      - {series: 'chunksched_oldest_change_seconds{job="c"}', values: 0+60x400}
+      - {series: 'chunksched_used_bytes{job="c"}', values: 91x400}
+      - {series: 'chunksched_capacity_bytes{job="c"}', values: 100x400}
+      - {series: 'chunksched_paused{job="c",switch="deletions"}', values: 1x400}
+      - {series: 'chunksched_paused{job="c",switch="rebalance"}', values: 0x400}
+      - {series: 'chunksched_certificate_expiry_timestamp_seconds{job="c"}', values: 2505600x400}
+      - {series: 'chunksched_gateway_stale{job="c"}', values: 1x400}
+      - {series: 'chunksched_gateway_requests_total{job="c",code="ok"}', values: 0+1000x400}
+      - {series: 'chunksched_gateway_requests_total{job="c",code="chunk_unavailable"}', values: 0+2x400}
+    promql_expr_test:
+      - expr: sum by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="ChunkschedChunksUnavailable"}', value: 1}
+          - {labels: '{alertname="ChunkschedMassFailure"}', value: 1}
+      - expr: sum by (alertname) (ALERTS{alertstate="pending"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ChunkschedRepairStuck"}', value: 1}
+          - {labels: '{alertname="ChunkschedPaused"}', value: 1}
+      - expr: sum by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6h1m
+        exp_samples:
+          - {labels: '{alertname="ChunkschedChunksUnavailable"}', value: 1}
+          - {labels: '{alertname="ChunkschedChunksBelowFloor"}', value: 1}
+          - {labels: '{alertname="ChunkschedRepairStuck"}', value: 1}
+          - {labels: '{alertname="ChunkschedMassFailure"}', value: 1}
+          - {labels: '{alertname="ChunkschedSchedulerDown"}', value: 1}
+          - {labels: '{alertname="ChunkschedWatermarkStalled"}', value: 1}
+          - {labels: '{alertname="ChunkschedChangeDelayed"}', value: 1}
+          - {labels: '{alertname="ChunkschedDiskFull"}', value: 1}
+          - {labels: '{alertname="ChunkschedPaused"}', value: 1}
+          - {labels: '{alertname="ChunkschedCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="ChunkschedGatewayStale"}', value: 1}
+          - {labels: '{alertname="ChunkschedQueriesFailing"}', value: 1}
+
+  - name: a failover does not restart an alert's duration
+    interval: 1m
+    input_series:
+      - {series: 'chunksched_visible_chunks{job="c",instance="s1"}', values: 100x9 stale}
+      - {series: 'chunksched_chunks_below_floor{job="c",instance="s1"}', values: 5x9 stale}
+      - {series: 'chunksched_visible_chunks{job="c",instance="s2"}', values: _x10 100x10}
+      - {series: 'chunksched_chunks_below_floor{job="c",instance="s2"}', values: _x10 5x10}
+    alert_rule_test:
+      - alertname: ChunkschedChunksBelowFloor
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: c, severity: critical}
+            exp_annotations:
+              summary: 5% of the chunks are below their replica floor
+              runbook: docs/operations.md#chunkschedchunksbelowfloor
+
+  - name: no leader, and then no scheduler
+    interval: 1m
+    input_series:
+      - {series: 'chunksched_scheduler_leader{job="c",instance="s1"}', values: 0x5 stale}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 3m
+        exp_samples: [{labels: 'ALERTS{alertname="ChunkschedNoLeader",alertstate="firing",job="c",severity="critical"}', value: 1}]
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 9m
+        exp_samples: [{labels: 'ALERTS{alertname="ChunkschedNoLeader",alertstate="firing",severity="critical"}', value: 1}]
