@@ -96,10 +96,8 @@ func (h *harness) Probe(name, _ string, _ uint64) {
 	}
 }
 
-func (h *harness) apply(command *pb.Command) *schedulercore.Commit {
-	commit := h.machine.Apply(1, command)
-	h.core.Committed(commit, h.now)
-	return commit
+func (h *harness) apply(command *pb.Command) {
+	h.core.Committed(h.machine.Apply(1, command), h.now)
 }
 
 // commitNumber makes the state take a number.

@@ -107,7 +107,9 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 		case entry.State == state.Gone && isRecorded:
 			delete(audit.records, entry.Version)
 			audit.recordedBytes -= c.getVersion(entry.Version).size
-			if _, isLost := audit.lostCopies[entry.Version]; isLost && assignment.Status.GetLiveness() != state.Dead {
+			// A report of the loss may predate an old disk that has the damaged file again.
+			isUndetected := host.disk.files[entry.Version].state == fileComplete
+			if _, isLost := audit.lostCopies[entry.Version]; isLost && !isUndetected && assignment.Status.GetLiveness() != state.Dead {
 				audit.lostCopies[entry.Version] = lostCopy{isKnown: true}
 			}
 		}

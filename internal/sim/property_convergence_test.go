@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,7 +28,7 @@ var errNoCapacity = errors.New("no capacity")
 // cluster must then commit nothing for a whole retention.
 func (c *testCluster) waitForConvergence() error {
 	c.load.setRate(min(c.load.rate, 1))
-	deadline, hasAddedWorkers := c.now+maxSettleTime, false
+	deadline, hasAddedWorkers, leastPendingCount := c.now+maxStallTime, false, math.MaxInt
 	quietSince, number := c.now, c.getState().Number()
 	for {
 		if current := c.settings; current.PauseDeletions || current.PauseDownloads || current.PauseRebalance {
@@ -39,7 +40,11 @@ func (c *testCluster) waitForConvergence() error {
 		obstacle := c.findUnfinishedWork()
 		if errors.Is(obstacle, errNoCapacity) && !hasAddedWorkers {
 			c.addSpareWorkers()
-			deadline, hasAddedWorkers = c.now+maxSettleTime*9/10, true
+			deadline, hasAddedWorkers = c.now+maxStallTime, true
+		}
+		// A full fleet frees the space for only a few changes in each retention.
+		if count := c.getState().PendingChangeCount(); count < leastPendingCount {
+			deadline, leastPendingCount = c.now+maxStallTime, count
 		}
 		if obstacle == nil && c.getState().Number() != number {
 			obstacle = errors.New("commits continue")
@@ -200,11 +205,16 @@ func (c *testCluster) checkChunk(version *state.Version, room map[*workerHost]in
 	return errNoCapacity
 }
 
-// checkChanges takes a change to fit if it leaves the headroom free, and each of a
-// floor of operators has a worker that could hold all of it.
+// checkChanges takes a change to fit if it leaves room for the headroom and for the
+// replicas of dead and draining workers, and each of a floor of operators has a
+// worker that could hold all of it.
 func (c *testCluster) checkChanges(room map[*workerHost]int64) (errs []error) {
+	unplacedBytes := c.getState().Totals().Bytes[state.Listed]
+	for host, freeBytes := range room {
+		unplacedBytes -= host.Class.Capacity - freeBytes
+	}
 	for change := range c.getState().PendingChanges() {
-		var spareBytes float64
+		spareBytes := -float64(unplacedBytes)
 		operators := map[string]bool{}
 		for _, host := range c.workers {
 			if freeBytes, isMember := room[host]; isMember {

@@ -53,6 +53,9 @@ func (m *editModel) drawSubmission(random *rand.Rand) *pb.Command {
 		key = next
 	}
 	submitted := &edit{request: change.BuildRequest(describeObject), chunks: change.Add}
+	if random.IntN(4) == 0 {
+		submitted.request.Priority = pb.ChangePriority_CHANGE_PRIORITY_BULK
+	}
 	if isDeletion || random.IntN(3) > 0 {
 		submitted.request.Replace = []*pb.KeyRange{{Start: start, End: end}}
 	}

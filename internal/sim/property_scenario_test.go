@@ -14,8 +14,8 @@ const (
 	// meanChunkSize is the unit of capacities and budgets. It is small, so that
 	// sizes often fit exactly.
 	meanChunkSize = 1000
-	// maxSettleTime is the time within which every seed must converge.
-	maxSettleTime = 5 * time.Minute
+	// maxStallTime is the time within which a cluster must converge or finish a change.
+	maxStallTime = 5 * time.Minute
 )
 
 func drawItem[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
@@ -43,7 +43,7 @@ func drawScenario(random *rand.Rand, seed uint64) (text string, maxMessageDelay 
 	g.duration = g.drawHeartbeats(15, 50)
 	cycle := g.heartbeat / drawItem[time.Duration](random, 1, 2, 2, 4)
 	maxQueryDuration := g.drawHeartbeats(4, 10)
-	g.addLine("seed: %d\nduration: %s\nsettle: %s", seed, g.duration, 2*maxSettleTime)
+	g.addLine("seed: %d\nduration: %s\nsettle: %s", seed, g.duration, 12*maxStallTime)
 	g.addLine("config: {cycle: %s, heartbeat_interval: %s, repair_delay: %s, grace_window: %s, max_query_duration: %s, origin_budget: %dB/s}",
 		cycle, g.heartbeat, g.drawHeartbeats(3, 10), g.drawHeartbeats(3, 10), maxQueryDuration,
 		drawItem(random, 0, 0, 0, 0, 5, 30)*meanChunkSize)

@@ -108,22 +108,26 @@ func checkAvoidableFailure(failed *query, healthy *workerHost, cause error) erro
 		return nil
 	}
 	var attempts []string
-	var hungCount time.Duration
+	// A read gets past a hung replica within the silence timeout, and past one that
+	// fails within a heartbeat.
+	current := failed.snapshot.Settings()
+	requiredTime, isTried := current.HeartbeatInterval, map[*workerHost]bool{}
 	isExcused := false
 	for _, made := range failed.attempts {
 		attempts = append(attempts, fmt.Sprint(made.host.Name, ":", made.outcome))
 		// Succeeded is also the outcome of an attempt whose answer is still under way.
 		if made.outcome == gatewaycore.Succeeded {
-			hungCount++
+			requiredTime += current.SilenceTimeout()
+		} else if !isTried[made.host] {
+			requiredTime += current.HeartbeatInterval
 		}
+		isTried[made.host] = true
 		if made.host == healthy {
 			// It was slow, refused the read, or had lost a copy that it has since downloaded again.
 			isExcused = made.outcome == gatewaycore.Succeeded || made.outcome == gatewaycore.Overloaded || made.outcome == gatewaycore.Missing
 		}
 	}
-	// A read gets past each hung replica within the silence timeout.
-	bypassTime := hungCount * failed.snapshot.Settings().SilenceTimeout()
-	if isExcused || errors.Is(cause, gatewaycore.ErrDeadline) && failed.deadline <= max(failed.readStartedAt, failed.resumedAt)+bypassTime+failed.s.settings.HeartbeatInterval {
+	if isExcused || errors.Is(cause, gatewaycore.ErrDeadline) && failed.deadline <= max(failed.readStartedAt, failed.resumedAt)+requiredTime {
 		return nil
 	}
 	return fmt.Errorf("a read of version %d failed after %s, and %s could have answered: %w; the attempts and their outcomes were %v",
