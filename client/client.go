@@ -50,7 +50,8 @@ type Config struct {
 	// RetryTimeout is how long a call keeps starting new attempts.
 	RetryTimeout time.Duration
 	// AttemptTimeout is how long a node may stay silent before the next one is
-	// tried. It doubles after each timeout, so that a slow call completes too.
+	// tried; a scheduler must accept the connection in a third of it. It doubles
+	// after each timeout, so that a slow call completes too.
 	AttemptTimeout time.Duration
 
 	// credentials is set by LoadConfig, for renewal and for uploads to a file origin.

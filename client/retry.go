@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 const (
 	initialBackoff = 20 * time.Millisecond
 	maxBackoff     = 250 * time.Millisecond
+	// An attempt must have its connection after this fraction of its timeout.
+	connectTimeoutDivisor = 3
 )
 
 // ErrUnavailable means that every attempt failed for a transient reason. A change
@@ -112,7 +115,14 @@ func callScheduler[Request, Response any](ctx context.Context, c *Client,
 	err = c.retryScheduler(ctx, func(scheduler schedulerService, timeout time.Duration) (err error) {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		response, err = method(scheduler, attemptContext, request)
+		// A lost machine refuses no connection, and a handshake takes only two round trips.
+		connectTimer := time.AfterFunc(timeout/connectTimeoutDivisor, cancel)
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectTimer.Stop() }}
+		defer connectTimer.Stop()
+		response, err = method(scheduler, httptrace.WithClientTrace(attemptContext, trace), request)
+		if err != nil && errors.Is(attemptContext.Err(), context.Canceled) && ctx.Err() == nil {
+			return transientError{error: errors.New("no connection before the timeout"), timedOut: true}
+		}
 		return err
 	})
 	return response, err

@@ -2,8 +2,8 @@
 // scheduler, reconnected for as long as the node runs, and unary calls with
 // failover.
 //
-// An established stream has no timeout here. The node's core decides when it has
-// lost contact, and calls Stream.Reconnect.
+// An established stream ends here only if its scheduler answers no ping. Otherwise
+// the node's core decides when it has lost contact, and calls Stream.Reconnect.
 package controlstream
 
 import (
@@ -90,7 +90,11 @@ type connection struct {
 }
 
 func (c *Client) dial(ctx context.Context, index int) (*connection, error) {
-	clientConn, err := c.transport.NewClientConn(ctx, "https", c.addresses[index])
+	// A lost machine resets no connection. A ping, sent only when a heartbeat is
+	// overdue, finds that out in half of the three intervals that the core waits.
+	transport, interval := c.transport.Clone(), max(c.getHeartbeatInterval(), 2*minTimeout)
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: interval + interval/16, PingTimeout: interval / 2}
+	clientConn, err := transport.NewClientConn(ctx, "https", c.addresses[index])
 	if err != nil {
 		return nil, err
 	}

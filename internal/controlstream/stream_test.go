@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -260,6 +262,47 @@ func TestUnresponsiveSchedulersAreSkipped(t *testing.T) {
 	assert.ErrorIs(t, receiveValue(t, f.timeouts), errHandshakeTimeout)
 	f.establishStream()
 	assert.Empty(t, f.errors, "Reconnect must not end a handshake")
+}
+
+// startRelay forwards connections to target, and discards its bytes once isCut is set.
+func startRelay(t *testing.T, target string, isCut *atomic.Bool) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for {
+			node, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			scheduler, err := net.Dial("tcp", target)
+			if err != nil {
+				return
+			}
+			go func() { _, _ = io.Copy(scheduler, node); scheduler.Close(); node.Close() }()
+			go func() {
+				for buffer := make([]byte, 4096); ; {
+					count, err := scheduler.Read(buffer)
+					if err != nil {
+						return
+					} else if !isCut.Load() {
+						_, _ = node.Write(buffer[:count])
+					}
+				}
+			}()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestStreamEndsWhenItsSchedulerAnswersNoPing(t *testing.T) {
+	f := newFixture(t, 1)
+	var isCut atomic.Bool
+	f.heartbeatInterval, f.addresses = shortInterval, []string{startRelay(t, f.addresses[0], &isCut)}
+	f.startWorker()
+	f.establishStream()
+	isCut.Store(true)
+	assert.ErrorContains(t, receiveValue(t, f.errors), "connection lost")
 }
 
 func TestSendNeverBlocksAndKeepsNewestReport(t *testing.T) {
