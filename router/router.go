@@ -67,6 +67,7 @@ type Router struct {
 	startedAt time.Time
 	selector  *gatewaycore.Selector
 	transport *http.Transport
+	dials     dialLimiter
 	metrics   *metrics
 	reads     readCounters
 	// published is the only state that a query reads from the control stream.

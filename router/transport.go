@@ -22,8 +22,14 @@ const (
 	dialSilenceTimeouts = 2
 )
 
-// workerKey is the context key of the *Worker that a request is for.
-type workerKey struct{}
+// dialKey is the context key of a request's *dialTarget.
+type dialKey struct{}
+
+// dialTarget is what a dial needs of its request, whose cancellation the transport hides from it.
+type dialTarget struct {
+	worker      *Worker
+	requestDone <-chan struct{}
+}
 
 // dialError is a failure to connect to a worker or to authenticate it.
 type dialError struct{ error }
@@ -51,11 +57,17 @@ func newWorkerRequest(ctx context.Context, worker *Worker, path string) *http.Re
 		URL:    &url.URL{Scheme: "https", Host: worker.Name, Path: path},
 		Header: http.Header{"User-Agent": nil},
 	}
-	return request.WithContext(context.WithValue(ctx, workerKey{}, worker))
+	return request.WithContext(context.WithValue(ctx, dialKey{}, &dialTarget{worker, ctx.Done()}))
 }
 
 func (r *Router) dialWorker(ctx context.Context, network, _ string) (net.Conn, error) {
-	worker := ctx.Value(workerKey{}).(*Worker)
+	target := ctx.Value(dialKey{}).(*dialTarget)
+	worker := target.worker
+	releaseSlot, isAcquired := r.dials.acquireSlot(worker.Address, target.requestDone)
+	if !isAcquired {
+		return nil, context.Canceled
+	}
+	defer releaseSlot()
 	ctx, cancel := context.WithTimeout(ctx, dialSilenceTimeouts*r.selector.Snapshot().Settings().SilenceTimeout())
 	defer cancel()
 	dialer := tls.Dialer{Config: r.credentials.ClientTLS(pki.RoleWorker, worker.Name)}

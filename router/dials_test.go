@@ -1,0 +1,53 @@
+package router_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/router"
+)
+
+func TestStalledWorkerGetsFewHandshakes(t *testing.T) {
+	const readCount, maxDialCount = 100, 4
+	// No dial times out within the test.
+	r := startRouter(t, map[string]string{"heartbeat_interval": "1m", "repair_delay": "10m"}, router.Config{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	var dialCount atomic.Int64
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			dialCount.Add(1)
+			context.AfterFunc(t.Context(), func() { connection.Close() })
+		}
+	}()
+	delta := new(pb.SnapshotDelta)
+	for index, worker := range r.cluster.Workers {
+		delta.Workers = append(delta.Workers, &pb.RoutingWorker{Id: uint32(index + 1), Name: worker.Name, Address: listener.Addr().String()})
+	}
+	r.cluster.Publish(delta)
+	query, chunk := r.pinNewest()
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var reads sync.WaitGroup
+	for range readCount {
+		reads.Go(func() {
+			_, err := query.OpenRows(ctx, chunk, 0, 10)
+			assert.ErrorIs(t, err, context.Canceled)
+		})
+	}
+	require.Eventually(t, func() bool {
+		return r.getCounter("attempts_total", "") >= readCount && dialCount.Load() >= maxDialCount
+	}, waitTimeout, pollInterval)
+	assert.Never(t, func() bool { return dialCount.Load() > maxDialCount }, 200*time.Millisecond, pollInterval)
+	cancel()
+	reads.Wait()
+}
