@@ -28,6 +28,31 @@ type window struct {
 // getRate returns the bytes per cycle, with one extra cycle for arrival jitter.
 func (w window) getRate() float64 { return float64(w.bytes) / float64(w.cycleCount+1) }
 
+// writeSpan says that a worker's files grew by bytes within [start, end].
+type writeSpan struct {
+	start, end Time
+	bytes      int64
+}
+
+func (s writeSpan) getExcess(bytesPerSecond float64) float64 {
+	return float64(s.bytes) - bytesPerSecond*(s.end-s.start).Duration().Seconds()
+}
+
+// writeLog finds the consecutive scans whose growth most exceeds a rate, by Kadane's algorithm.
+type writeLog struct {
+	current, largest writeSpan
+}
+
+func (l *writeLog) addSpan(span writeSpan, bytesPerSecond float64) {
+	l.current.end, l.current.bytes = span.end, l.current.bytes+span.bytes
+	if span.getExcess(bytesPerSecond) > l.current.getExcess(bytesPerSecond) {
+		l.current = span
+	}
+	if l.current.getExcess(bytesPerSecond) > l.largest.getExcess(bytesPerSecond) {
+		l.largest = l.current
+	}
+}
+
 func (c *Checker) checkBudgets() {
 	for _, name := range slices.Sorted(maps.Keys(c.workers)) {
 		worker := c.workers[name]
@@ -42,6 +67,10 @@ func (c *Checker) checkBudgets() {
 		if use > 1 {
 			c.report(ruleBudget, densest.start, "%s downloaded %d bytes in %d cycles with a budget of %.0f bytes per cycle",
 				name, densest.bytes, densest.cycleCount, budget)
+		}
+		if span := worker.writes.largest; span.getExcess(worker.DownloadBudget) > budget {
+			c.report(ruleBudgetOnDisk, span.start, "the chunk files of %s grew by %d bytes in %s with a budget of %.0f bytes per cycle",
+				name, span.bytes, (span.end - span.start).Duration(), budget)
 		}
 	}
 }

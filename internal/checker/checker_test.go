@@ -44,6 +44,8 @@ var violatingHistories = []historyCase{
 	{"gateway lists another version", ruleConflictingListing, func(h testHistory) { h["listing"].Listing.Chunks[0].Version = 1 }},
 	{"unpublished snapshot", ruleUnpublishedSnapshot, func(h testHistory) { h["new"] = newQuery(60*second, 3, 0, 5, 103) }},
 	{"burst", ruleBudget, func(h testHistory) { h["origin2"].Origin.Bytes = 201 }},
+	{"burst from peers", ruleBudgetOnDisk, func(h testHistory) { h.addWrites(101, 100, 100) }},
+	{"sustained excess from peers", ruleBudgetOnDisk, func(h testHistory) { h.addWrites(80, 80, 80, 80) }},
 	{"wrong bytes", ruleWrongBytes, func(h testHistory) { h["query1"].Query.Mismatch = "byte 7 differs" }},
 	{"wrong bytes from a worker", ruleWrongBytes, func(h testHistory) { h["probe"].Probe.Result = ProbeWrongBytes }},
 	{"last chunk missing", ruleIncompleteAnswer, func(h testHistory) { h["query1"].Query.Objects = []int64{101} }},
@@ -133,6 +135,11 @@ func TestValidHistoriesAreAccepted(t *testing.T) {
 		"scan past max_query_duration": func(h testHistory) { h.addFailure().Query.Paced = 20 * second },
 		"slow observer":                func(h testHistory) { h["snap2"].Time = 45 * second },
 		"probe after W":                func(h testHistory) { h["probe"].Time, h["probe"].Probe.Result = 30*second, ProbeMissing },
+		"writes at the budget":         func(h testHistory) { h.addWrites(100, 50, 50, 50, 100) },
+		"old disk with more bytes": func(h testHistory) {
+			h.addWrites(300)
+			h["write0"].Disk.Injected = true
+		},
 		"stale mark": func(h testHistory) {
 			h["old"] = &Event{Time: 32 * second, Served: &Served{Gateway: "g2", Sent: 31 * second, Snapshot: 1, Stale: true}}
 		},

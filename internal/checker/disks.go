@@ -29,6 +29,7 @@ type workerState struct {
 	absences  []absence
 	probes    []timedProbe
 	transfers []transfer
+	writes    writeLog
 	// isOverCapacity makes one excess count once, however many scans show it.
 	isOverCapacity bool
 }
@@ -69,6 +70,9 @@ func (c *Checker) addDiskScan(scan *DiskScan, now Time) {
 		for _, damage := range worker.damages[version] {
 			damage.end = min(damage.end, now)
 		}
+	}
+	if !scan.Injected && scan.Written > 0 {
+		worker.writes.addSpan(writeSpan{scan.PreviousStarted, now, scan.Written}, worker.DownloadBudget)
 	}
 	worker.required = slices.DeleteFunc(worker.required, func(replica *listedReplica) bool {
 		isPresent, wasPresent := worker.files[replica.version.Version]

@@ -3,6 +3,7 @@ package checker
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -68,6 +69,15 @@ func (h testHistory) addFailure() *Event {
 	h["failure"] = newQuery(24*second, 0, 10, 15)
 	h["failure"].Query.Error = "timeout"
 	return h["failure"]
+}
+
+// addWrites adds scans of w1, half a cycle apart, that each find its files grown.
+func (h testHistory) addWrites(byteCounts ...int64) {
+	for index, byteCount := range byteCounts {
+		scan := newScan(30*second+Time(index)*second/2, "w1", nil, nil)
+		scan.Disk.Written, scan.Disk.PreviousStarted = byteCount, scan.Time-second/2
+		h[fmt.Sprintf("write%d", index)] = scan
+	}
 }
 
 // check passes the history through its file format.

@@ -214,6 +214,10 @@ type DiskScan struct {
 	Removed []uint64 `json:"removed,omitempty"`
 	// Bytes counts the chunk bytes of complete and partial files.
 	Bytes int64 `json:"bytes"`
+	// Written is the sum of the growth of each file, complete or partial, since the
+	// scan that started at PreviousStarted. It includes bytes from peers.
+	Written         int64 `json:"written,omitempty"`
+	PreviousStarted Time  `json:"previous_started,omitempty"`
 	// Injected means that a fault, not the worker, caused the difference.
 	Injected bool `json:"injected,omitempty"`
 }

@@ -32,6 +32,7 @@ var (
 	ruleConflictingListing   = Rule{"P4", "conflicting_listing"}
 	ruleUnpublishedSnapshot  = Rule{"P4", "unpublished_snapshot"}
 	ruleBudget               = Rule{"P5", "budget_exceeded"}
+	ruleBudgetOnDisk         = Rule{"P5", "budget_exceeded_on_disk"}
 	ruleWrongBytes           = Rule{"P6", "wrong_bytes"}
 	ruleIncompleteAnswer     = Rule{"P6", "incomplete_answer"}
 	ruleWrongVersion         = Rule{"P6", "wrong_version"}

@@ -1,6 +1,7 @@
 package disk_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -54,6 +55,25 @@ func TestScannerTellsDeletionsFromInjectedLosses(t *testing.T) {
 		assert.InDelta(t, 0.75, result.MaxDiskUse, 0)
 		assert.Equal(t, isInjected, *result.Violations["P1"] == 0)
 	}
+}
+
+func TestScannerCountsEachWrittenByteOnce(t *testing.T) {
+	directory := t.TempDir()
+	var history bytes.Buffer
+	log, err := eventlog.Open(checker.Header{Cycle: 1, GraceWindow: 1, MaxQueryDuration: 1}, &history)
+	require.NoError(t, err)
+	scanner := disk.NewScanner(log, func(string, uint64) {})
+	scanner.AddWorker("w", directory, 1000)
+	writeFile(t, directory+"/partial/7", 10)
+	writeFile(t, directory+"/chunks/6", 300)
+	require.NoError(t, scanner.Scan("w"))
+	require.NoError(t, os.Remove(directory+"/partial/7"))
+	require.NoError(t, os.Remove(directory+"/chunks/6"))
+	writeFile(t, directory+"/chunks/7", 100)
+	require.NoError(t, scanner.Scan("w"))
+	_, err = log.Close()
+	require.NoError(t, err)
+	assert.Regexp(t, `"written":310\b.*\n.*"written":90,"previous_started":[1-9]`, history.String())
 }
 
 func TestFlipByteChangesExactlyOneByte(t *testing.T) {

@@ -41,9 +41,12 @@ type directory struct {
 
 	mutex sync.Mutex
 	// sizes holds the complete files, by version.
-	sizes            map[uint64]int64
-	bytes, peakBytes int64
-	isDownloading    bool
+	sizes map[uint64]int64
+	// allSizes holds the partial files too.
+	allSizes      map[uint64]int64
+	started       checker.Time
+	bytes         int64
+	isDownloading bool
 }
 
 // NewScanner returns a scanner without workers.
@@ -152,7 +155,7 @@ const (
 
 func (s *Scanner) scanDirectory(d *directory, kind scanKind) error {
 	scan := &checker.DiskScan{Worker: d.worker, Started: s.log.Now(), Injected: kind == scanInjected}
-	previous, wasOverCapacity := d.sizes, d.bytes > d.capacity
+	previous, previousSizes, wasOverCapacity := d.sizes, d.allSizes, d.bytes > d.capacity
 	err := d.readFiles()
 	if err == nil && d.bytes > d.capacity {
 		// A scan is not atomic: it can count both a deleted file and its successor.
@@ -162,10 +165,13 @@ func (s *Scanner) scanDirectory(d *directory, kind scanKind) error {
 		return err
 	}
 	scan.Added, scan.Removed, scan.Bytes = subtractKeys(d.sizes, previous), subtractKeys(previous, d.sizes), d.bytes
-	if kind != scanPeriodic || len(scan.Added)+len(scan.Removed) > 0 || d.bytes > d.peakBytes || wasOverCapacity != (d.bytes > d.capacity) {
+	for version, size := range d.allSizes {
+		scan.Written += max(0, size-previousSizes[version])
+	}
+	scan.PreviousStarted, d.started = d.started, scan.Started
+	if kind != scanPeriodic || len(scan.Added)+len(scan.Removed) > 0 || scan.Written > 0 || wasOverCapacity != (d.bytes > d.capacity) {
 		s.log.Record(checker.Event{Disk: scan})
 	}
-	d.peakBytes = max(d.peakBytes, d.bytes)
 	for _, version := range scan.Added {
 		if kind != scanInjected {
 			s.onDownloaded(d.worker, version)
@@ -197,6 +203,7 @@ func (d *directory) readFiles() error {
 	}
 	d.sizes, d.bytes, d.isDownloading = complete, 0, len(partial) > 0
 	maps.Copy(partial, complete)
+	d.allSizes = partial
 	for _, size := range partial {
 		d.bytes += size
 	}
