@@ -98,8 +98,7 @@ func (p *Planner) newRequest(task *task, c *census, reason pb.Reason) request {
 	}
 	transferTime := p.fleet.getTransferTime(version.Size) + p.fleet.slackSeconds
 	if reason == drain {
-		emptiest, _ := p.fleet.members.Min()
-		r.hasWaited = (p.now-task.queuedAt).Seconds() > maxDrainWait*transferTime || emptiest.key >= p.fleet.getMeanFill()*underfilledRatio
+		r.hasWaited = (p.now-task.queuedAt).Seconds() > maxDrainWait*transferTime || !p.fleet.hasUnderfilledDestination()
 	} else {
 		r.hasWaited = (p.now - p.queues[reason].servedAt).Seconds() > maxQueueStall*transferTime
 	}

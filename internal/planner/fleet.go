@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/state"
@@ -107,6 +109,14 @@ func (f *fleet) markStale(current *node) {
 
 // getMeanFill is the fill that every member would have under perfect balance.
 func (f *fleet) getMeanFill() float64 { return float64(f.activeBytes) / float64(max(f.capacity, 1)) }
+
+// hasUnderfilledDestination ignores workers that are silent, lagging or have a failing disk.
+func (f *fleet) hasUnderfilledDestination() bool {
+	return slices.ContainsFunc(f.byBacklog[:], func(index nodeIndex) bool {
+		emptiest, found := index.Min()
+		return found && emptiest.key < f.getMeanFill()*underfilledRatio
+	})
+}
 
 // getTransferTime returns the seconds that a typical worker needs for size bytes.
 func (f *fleet) getTransferTime(size int64) float64 { return float64(size) / f.referenceRate }
