@@ -121,7 +121,9 @@ func TestEmptyClusterRenders(t *testing.T) {
 
 func TestWorkersAreFilteredAndOrdered(t *testing.T) {
 	url := startDashboard(t, generateFleet(2000))
-	listRows := func(query string) []element { return fetchPage(t, url+"workers?"+query, http.StatusOK).findAll("tr")[1:] }
+	listRows := func(query string) []element {
+		return fetchPage(t, url+"workers?"+query, http.StatusOK).findAll("tr")[1:]
+	}
 	assert.Len(t, listRows(""), 500)
 	assert.Len(t, listRows("name=op001-01"), 1)
 	assert.Len(t, listRows("search=OP001"), 14)
