@@ -4,14 +4,20 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/pki"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
 // expiredLifetime ends a certificate before now, despite the 48 hours allowed for clock skew.
@@ -114,6 +120,43 @@ func TestCredentialsGrantOnlyTheirRoleUntilRevoked(t *testing.T) {
 	assert.Equal(t, requestCount, sumMetric(t, worker, "worker_requests_total"))
 	killNode(t, worker)
 	assert.Contains(t, w.runFailingNode(worker, "--data-dir", "empty"), "revoked")
+}
+
+func TestWorkerReportsOnlyForItselfAndAtALimitedRate(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	stopReaders := startReaders(t, dev)
+	credentials, err := pki.Obtain(t.Context(), pki.JoinConfig{Token: w.runCommand("token create --role worker --name other")})
+	require.NoError(t, err)
+	transport := &http.Transport{TLSClientConfig: credentials.ClientTLS(pki.RoleScheduler, ""), ForceAttemptHTTP2: true}
+	defer transport.CloseIdleConnections()
+	connection := httpserver.NewConnectClient(&http.Client{Transport: transport}, getAddress(dev.getNode(w.getStatus().Leader)))
+	stream, err := chunkschedv1connect.NewNodeServiceClient(connection).StreamWorker(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Hello{Hello: &pb.Hello{ProtocolVersion: assignment.ProtocolVersion}}}))
+	report := &pb.WorkerReport{
+		Name: "worker-1", Operator: "worker-1", Session: 1,
+		Spec: &pb.WorkerSpec{Address: getAddress(dev.getNode("worker-1")), Capacity: 1 << 30, DownloadBudget: 1e6},
+	}
+	sendReport := func() error {
+		report.Sequence++
+		return stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Report{Report: report}})
+	}
+	waitUntil(t, "the report has registered the certificate's name", func() bool {
+		require.NoError(t, sendReport())
+		return regexp.MustCompile("(?m)^other +other .*unreachable").MatchString(w.runCommand("node list"))
+	})
+	assert.Regexp(t, "(?m)^worker-1 .* 10 GB +alive$", w.runCommand("node list"))
+
+	for deadline := time.Now().Add(testTimeout); sendReport() == nil; {
+		require.True(t, time.Now().Before(deadline), "the scheduler accepted %d reports", report.Sequence)
+	}
+	for err == nil {
+		_, err = stream.Receive()
+	}
+	assert.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err), err)
+	w.putRows(100, 1)
+	stopReaders()
 }
 
 func TestEveryRoleReplacesADueOrExpiredCertificate(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -73,6 +74,37 @@ func TestLostSchedulerIsReplacedAtANewAddressAfterCompaction(t *testing.T) {
 	w.putRows(100, 3)
 	stopReaders()
 	assert.Equal(t, buildRows(0, 100, 3), w.runCommand("query events --from 0 --to 100 --min-snapshot %d", w.getStatus().Snapshot))
+}
+
+func TestSchedulerOnAnOldDiskWaitsForBothOthers(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	first, second, third := dev.getNode("scheduler-1"), dev.getNode("scheduler-2"), dev.getNode("scheduler-3")
+	stopReaders := startReaders(t, dev)
+	killNode(t, first)
+	require.NoError(t, os.CopyFS(w.getPath("old"), os.DirFS(first.DataDirectory)))
+	w.startNode(&first)
+	w.waitUntilSchedulersRecover()
+
+	// Revision 1 commits on the first two only. Then the first forgets it, and the second stops.
+	require.NoError(t, syscall.Kill(third.PID, syscall.SIGSTOP))
+	w.putRows(100, 1)
+	killNode(t, first)
+	killNode(t, second)
+	require.NoError(t, os.RemoveAll(first.DataDirectory))
+	require.NoError(t, os.Rename(w.getPath("old"), first.DataDirectory))
+	killNode(t, third) // Unlike SIGCONT, a restart discards the entries in its socket buffers.
+	w.startNode(&first)
+	w.startNode(&third)
+	time.Sleep(3 * time.Second) // Several election timeouts.
+	waitUntilNotReady(t, first, "recovering")
+	waitUntilNotReady(t, third, "recovering")
+
+	w.startNode(&second)
+	w.waitUntilSchedulersRecover()
+	assert.Equal(t, 2, w.listChunks()[0].Version)
+	w.putRows(100, 2)
+	stopReaders()
 }
 
 func TestRestoreUnderLoadDownloadsAndDeletesNothing(t *testing.T) {

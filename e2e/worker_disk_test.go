@@ -6,6 +6,9 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -134,4 +137,38 @@ func TestWorkerDirectoryRefusesASecondProcessAndAnotherCluster(t *testing.T) {
 	waitUntilNodeIsReady(t, worker)
 	requireRevision(t, gateway, 0)
 	assert.Zero(t, sumMetric(t, worker, "worker_downloaded_bytes_total"))
+}
+
+func TestWorkerKeepsItsCopiesWhenItsOtherFilesAreDamaged(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	worker := dev.getNode("worker-1")
+	for _, name := range []string{"credentials/node.pem", "worker.json", "store.json"} {
+		killNode(t, worker)
+		path := filepath.Join(worker.DataDirectory, name)
+		require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+		assert.Contains(t, w.runFailingNode(worker), filepath.Base(name))
+		require.NoError(t, os.Remove(path))
+		if name == "store.json" { // Without its cluster ID, only hashes identify the copies.
+			require.NoError(t, os.Rename(worker.DataDirectory, w.getPath("old")))
+			worker.Command = append(worker.Command, "--adopt", w.getPath("old", "chunks"))
+		}
+		w.startNode(&worker)
+		waitUntilNodeIsReady(t, worker)
+		waitUntilHolding(t, worker, buildRows(0, 100, 0))
+		assert.Zero(t, sumMetric(t, worker, "worker_downloaded_bytes_total"), name)
+	}
+}
+
+func TestMarkDeadRepairsALostWorkerAtOnce(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(3, 2, "heartbeat_interval=1s,repair_delay=1h")
+	lost, stopReaders := w.listHolders()[0], startReaders(t, dev)
+	killNode(t, dev.getNode(lost))
+	waitUntil(t, "the worker is suspect", func() bool { return regexp.MustCompile(lost + " .*suspect").MatchString(w.runCommand("node list")) })
+	w.runCommand("node mark-dead %s", lost)
+	waitUntil(t, "two other workers are listed", func() bool {
+		return len(slices.DeleteFunc(w.listHolders(), func(name string) bool { return name == lost })) == 2
+	})
+	stopReaders()
 }
