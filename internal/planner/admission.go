@@ -110,7 +110,7 @@ func (p *Planner) startChange(current *changeTask) {
 // findStartObstacle returns why the change cannot start now, or "".
 func (p *Planner) findStartObstacle(current *changeTask) string {
 	a, change := &p.admission, current.change
-	if p.hasUnstartedDependency(change) {
+	if p.hasBlockedDependency(change) {
 		// It cannot use disk space now, so it must not keep others from it.
 		current.noRoomSince = 0
 		a.clearStarved(current)
@@ -152,8 +152,12 @@ func (p *Planner) findStartObstacle(current *changeTask) string {
 	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(getFootprint(change)), change.Dataset.Replicas)
 }
 
-func (p *Planner) hasUnstartedDependency(change *state.Change) bool {
-	return change.HasPendingDependency(func(other *state.Change) bool { return !p.admission.changes[other].isStarted })
+// hasBlockedDependency reports whether a dependency is unstarted or lacks disk space.
+func (p *Planner) hasBlockedDependency(change *state.Change) bool {
+	return change.HasPendingDependency(func(other *state.Change) bool {
+		dependency := p.admission.changes[other]
+		return !dependency.isStarted || dependency.noRoomSince != 0
+	})
 }
 
 // countHeldBytes returns the size of the copies that the change can adopt.
@@ -265,6 +269,8 @@ func (p *Planner) resolveStarvation(current *changeTask) {
 		p.suspendMisfit(current, "no capacity: the free disk space is too fragmented for its chunks")
 		return
 	}
+	// A dependent of a bulk change can outrank it, and still cannot finish before it.
+	p.suspendDependents(current)
 	if a.setStarved(current); a.starved != current {
 		return
 	}
@@ -286,14 +292,18 @@ func (p *Planner) suspendMisfit(current *changeTask, reason string) {
 	p.suspendChange(current, reason)
 }
 
-// suspendChange also suspends the changes that wait for it. They cannot finish
-// before it does, and could hold the very space that it needs.
 func (p *Planner) suspendChange(current *changeTask, reason string) {
 	p.proposeOnChange(current, state.OpSuspendChange, "")
 	p.setStarted(current, false)
 	p.admission.clearStarved(current)
 	current.noRoomSince = 0
 	p.postponeChange(current, reason, max(p.settings.HeartbeatInterval, 2*p.settings.Cycle))
+	p.suspendDependents(current)
+}
+
+// suspendDependents suspends the changes that wait for this one, because they could
+// hold the very space that it needs.
+func (p *Planner) suspendDependents(current *changeTask) {
 	for _, change := range current.change.Dependents {
 		if dependent := p.admission.changes[change]; dependent != nil && dependent.isStarted {
 			p.suspendChange(dependent, fmt.Sprintf("waiting for change %d, which overlaps it", current.change.ID))

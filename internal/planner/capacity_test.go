@@ -130,3 +130,20 @@ func TestDemandsWithoutRoomDoNotKeepAnotherFromAFullWorker(t *testing.T) {
 	h.SetSetting("pause_rebalance", "false")
 	h.runUntil(100, func() bool { return statetest.GetReplicaState(small, other) == state.Listed })
 }
+
+func TestCorrectionGivesItsSpaceToTheBulkChangeThatItWaitsFor(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(2)
+	h.AddWorkers(1, 10*chunkSize)
+	h.AddWorkers(1, 15*chunkSize/10)
+	h.SetSetting("pause_downloads", "true")
+	status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{h.NewChunk(0, 1, chunkSize)}, Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
+	require.NoError(t, err)
+	backfill := h.PendingChange(status.GetId())
+	h.runCycles(1)
+	correction := h.putChunks(0, 1, chunkSize)
+	h.runCycles(1)
+	require.True(t, backfill.Started && correction.Started)
+	h.SetSetting("pause_downloads", "false")
+	h.runUntilVisible(120, backfill)
+}
