@@ -73,7 +73,7 @@ type replicaKey struct {
 
 // NewPlanner is a value for schedulercore.Config.NewPlanner. It returns a *Planner.
 func (c Config) NewPlanner(current *state.State, _ time.Duration) schedulercore.Planner {
-	p := &Planner{config: c, state: current, ideal: &Ideal{}, isRingStale: true, nodes: map[*state.Worker]*node{}, isDirty: map[*state.Version]bool{}}
+	p := &Planner{config: c, state: current, ideal: &Ideal{ring: &ring{}}, isRingStale: true, nodes: map[*state.Worker]*node{}, isDirty: map[*state.Version]bool{}}
 	for version := range current.Versions() {
 		for _, replica := range version.Replicas {
 			if replica.State == state.Assigned {
@@ -89,7 +89,7 @@ func (c Config) NewPlanner(current *state.State, _ time.Duration) schedulercore.
 // ComputeIdeal returns the placement of the state's live versions on members. A
 // simulation starts from it, as a cluster that has always run this planner would.
 func (p *Planner) ComputeIdeal(members []Member) *Ideal {
-	return computeIdeal(p.state, newRing(members), p.config.LoadFactor)
+	return computeIdeal(p.state, p.ideal.ring.withMembers(members), p.config.LoadFactor)
 }
 
 // ObserveCommit marks what a command changed for review.

@@ -10,9 +10,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// pointsPerMember keeps the deviation of a member's share of the ring below that
-// of the number of chunks that hash into the share.
-const pointsPerMember = 256
+// pointsPerMember is well above the chunks of one worker. The chunks of one arc have
+// the same successor, so with fewer points the repairs after a crash queue up on it.
+const pointsPerMember = 2048
 
 // Member is what the ring knows of a worker.
 type Member struct {
@@ -40,16 +40,37 @@ func hashPair(name string, number uint64) uint64 {
 	return xxhash.Sum64(append(binary.LittleEndian.AppendUint64(buffer[:0], number), name...))
 }
 
-func newRing(members []Member) *ring {
-	r := &ring{members: members, points: make([]point, 0, pointsPerMember*len(members))}
+// withMembers returns the ring of members. The result does not depend on r, whose
+// sorted points it reuses.
+func (r *ring) withMembers(members []Member) *ring {
+	next := &ring{members: members, points: make([]point, 0, pointsPerMember*len(members))}
+	previousIndexes := make(map[string]int, len(r.members))
+	for index, member := range r.members {
+		previousIndexes[member.Name] = index
+	}
+	nextIndexes := slices.Repeat([]int{-1}, len(r.members))
+	var added []point
 	for index, member := range members {
-		r.maxCapacity = max(r.maxCapacity, float64(member.Capacity))
+		next.maxCapacity = max(next.maxCapacity, float64(member.Capacity))
+		if previousIndex, exists := previousIndexes[member.Name]; exists {
+			nextIndexes[previousIndex] = index
+			continue
+		}
 		for number := range uint64(pointsPerMember) {
-			r.points = append(r.points, point{hashPair(member.Name, number), index})
+			added = append(added, point{hashPair(member.Name, number), index})
 		}
 	}
-	r.points = sortByPosition(r.points, func(p *point) uint64 { return p.position })
-	return r
+	added = sortByPosition(added, func(p *point) uint64 { return p.position })
+	for _, kept := range r.points {
+		for ; len(added) > 0 && added[0].position < kept.position; added = added[1:] {
+			next.points = append(next.points, added[0])
+		}
+		if index := nextIndexes[kept.memberIndex]; index >= 0 {
+			next.points = append(next.points, point{kept.position, index})
+		}
+	}
+	next.points = append(next.points, added...)
+	return next
 }
 
 // sortByPosition returns a stably sorted copy of items. It is a bucket sort, which
