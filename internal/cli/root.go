@@ -62,6 +62,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newSimCommand(),
 		newBenchCommand(),
+		newBenchControlCommand(),
 		newCheckCommand(),
 		newVersionCommand(),
 	)

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
 
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/pki"
@@ -37,6 +38,7 @@ const (
 type Client struct {
 	addresses []string
 	transport *http.Transport
+	options   []connecthttp.Option
 	logger    *slog.Logger
 	// heartbeatInterval is the last one that a scheduler sent, in nanoseconds.
 	heartbeatInterval atomic.Int64
@@ -47,14 +49,15 @@ type Client struct {
 }
 
 // NewClient returns a client of credentials.Schedulers. logger may be nil, for
-// slog.Default.
-func NewClient(credentials *pki.Credentials, logger *slog.Logger) (*Client, error) {
+// slog.Default. options apply to every connection.
+func NewClient(credentials *pki.Credentials, logger *slog.Logger, options ...connecthttp.Option) (*Client, error) {
 	if len(credentials.Schedulers()) == 0 {
 		return nil, fmt.Errorf("the credentials of %s have no scheduler address", credentials.Identity())
 	}
 	client := &Client{
 		addresses: credentials.Schedulers(),
 		transport: &http.Transport{TLSClientConfig: credentials.ClientTLS(pki.RoleScheduler, ""), Protocols: new(http.Protocols)},
+		options:   options,
 		logger:    cmp.Or(logger, slog.Default()),
 	}
 	client.transport.Protocols.SetHTTP2(true)
@@ -98,7 +101,7 @@ func (c *Client) dial(ctx context.Context, index int) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	service := chunkschedv1connect.NewNodeServiceClient(httpserver.NewConnectClient(&http.Client{Transport: clientConn}, c.addresses[index]))
+	service := chunkschedv1connect.NewNodeServiceClient(httpserver.NewConnectClient(&http.Client{Transport: clientConn}, c.addresses[index], c.options...))
 	return &connection{ClientConn: clientConn, index: index, service: service}, nil
 }
 

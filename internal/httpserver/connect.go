@@ -14,6 +14,6 @@ func ConnectOptions() []connecthttp.Option {
 }
 
 // NewConnectClient returns a client of the Connect services at https://address.
-func NewConnectClient(httpClient connecthttp.HTTPClient, address string) *connect.Client {
-	return connect.NewClient(connecthttp.NewTransport(httpClient, "https://"+address, ConnectOptions()...))
+func NewConnectClient(httpClient connecthttp.HTTPClient, address string, options ...connecthttp.Option) *connect.Client {
+	return connect.NewClient(connecthttp.NewTransport(httpClient, "https://"+address, append(ConnectOptions(), options...)...))
 }

@@ -37,7 +37,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, nodes ...*Node) error {
 		}
 		var reason error
 		for len(unprobed) > 0 && reason == nil {
-			if reason = probeReadiness(ctx, unprobed[0]); reason == nil {
+			if reason = unprobed[0].ProbeReadiness(ctx); reason == nil {
 				unprobed = unprobed[1:]
 			}
 		}
@@ -57,18 +57,19 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, nodes ...*Node) error {
 // probeClient keeps no connections, which would number one for each node.
 var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: readyProbeTimeout}
 
-func probeReadiness(ctx context.Context, node *Node) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.MetricsAddress+"/readyz", nil)
+// ProbeReadiness returns nil if the node's /readyz succeeds.
+func (n *Node) ProbeReadiness(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.MetricsAddress+"/readyz", nil)
 	if err != nil {
 		return err
 	}
 	response, err := probeClient.Do(request)
 	if err != nil {
-		return fmt.Errorf("%s: %w", node.Name, err)
+		return fmt.Errorf("%s: %w", n.Name, err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: /readyz answers %s", node.Name, response.Status)
+		return fmt.Errorf("%s: /readyz answers %s", n.Name, response.Status)
 	}
 	return nil
 }

@@ -27,8 +27,11 @@ type driver struct {
 
 	startTime time.Time
 	timer     *time.Timer
-	// timerDeadline is when the timer fires.
-	timerDeadline time.Duration
+	// timerDeadline is when the timer fires. It can precede timerSetAt, the start of the event that set it.
+	timerDeadline, timerSetAt time.Duration
+
+	// appliedAt is when the commit of the newest number was passed to the state machine.
+	appliedAt time.Time
 
 	// progress, if not nil, is closed at the next event that can advance a change.
 	progress chan struct{}
@@ -54,7 +57,7 @@ func (s *server) runEvent(event func(now time.Duration)) {
 		s.hasProposedCycle, s.planDuration = false, time.Since(s.startTime)-now
 	}
 	if deadline := s.core.NextDeadline(); deadline < s.timerDeadline {
-		s.timerDeadline = deadline
+		s.timerDeadline, s.timerSetAt = deadline, now
 		s.timer.Reset(deadline - time.Since(s.startTime))
 	}
 }
@@ -77,6 +80,9 @@ func (s *server) runTimers(ctx context.Context) {
 		case <-s.timer.C:
 		}
 		s.runEvent(func(now time.Duration) {
+			if s.leadership != nil && now >= s.timerDeadline {
+				s.metrics.timerDelaySeconds.Observe((now - max(s.timerDeadline, s.timerSetAt)).Seconds())
+			}
 			s.timerDeadline = math.MaxInt64
 			s.core.Tick(now)
 		})

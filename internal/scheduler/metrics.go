@@ -14,6 +14,8 @@ const metricPrefix = "chunksched_"
 type metrics struct {
 	registry          *prometheus.Registry
 	cycleSeconds      prometheus.Histogram
+	timerDelaySeconds prometheus.Histogram
+	checkpoints       prometheus.Counter
 	skippedOperations prometheus.Counter
 	lostBatches       prometheus.Counter
 	fullSnapshots     prometheus.Counter
@@ -28,14 +30,21 @@ func newMetrics(s *server) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
+	// From 10 µs to about 10 s, 20% apart.
+	buckets := prometheus.ExponentialBuckets(10e-6, 1.2, 77)
 	return &metrics{
 		registry: registry,
 		cycleSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: metricPrefix + "cycle_seconds",
-			Help: "Wall time that the leader took to plan and to apply a committed cycle, without its replication.",
-			// From 10 µs to about 10 s, 20% apart.
-			Buckets: prometheus.ExponentialBuckets(10e-6, 1.2, 77),
+			Name:    metricPrefix + "cycle_seconds",
+			Help:    "Wall time that the leader took to plan and to apply a committed cycle, without its replication.",
+			Buckets: buckets,
 		}),
+		timerDelaySeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    metricPrefix + "timer_delay_seconds",
+			Help:    "Time by which the leader started a cycle, a barrier or a batch of reports after its deadline.",
+			Buckets: buckets,
+		}),
+		checkpoints:       newCounter("checkpoints_total", "Checkpoints begun to compact the log."),
 		skippedOperations: newCounter("skipped_operations_total", "Planned operations whose preconditions did not hold when they were applied."),
 		lostBatches:       newCounter("lost_report_batches_total", "Batches of reports that did not reach a leader."),
 		fullSnapshots:     newCounter("full_snapshots_total", "Full snapshots sent to gateways."),
@@ -57,11 +66,14 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	status, err := readAsLeader(c.server, c.core.GetStatus)
 	c.mutex.Lock()
-	number, streamCount := c.machine.State().Number(), len(c.streams)
+	number, appliedAt, streamCount := c.machine.State().Number(), c.appliedAt, len(c.streams)
 	c.mutex.Unlock()
 	emit("scheduler_leader", "1 if this scheduler is the leader.", convertBool(err == nil), nil)
 	emit("scheduler_ready", "1 if this scheduler has recovered.", convertBool(c.checkReady() == nil), nil)
 	emit("scheduler_applied_number", "Newest commit number that this scheduler has applied.", float64(number), nil)
+	if !appliedAt.IsZero() {
+		emit("scheduler_applied_timestamp_seconds", "Unix time at which this scheduler began to apply that commit.", float64(appliedAt.UnixMicro())/1e6, nil)
+	}
 	emit("scheduler_streams", "Streams of workers and gateways on this scheduler.", float64(streamCount), nil)
 	if err != nil {
 		return

@@ -23,7 +23,7 @@ type stateMachine struct{ *server }
 
 // Apply returns a *state.Result, of which only Err and Submissions stay valid.
 func (m stateMachine) Apply(term uint64, data []byte) any {
-	command := &pb.Command{}
+	command, committedAt := &pb.Command{}, time.Now()
 	if err := proto.Unmarshal(data, command); err != nil {
 		// Skipping the entry would make this replica diverge.
 		panic(fmt.Sprintf("decode a committed command of term %d: %v", term, err))
@@ -31,6 +31,9 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 	var commit *schedulercore.Commit
 	m.runEvent(func(now time.Duration) {
 		commit = m.machine.Apply(term, command)
+		if commit.Delta != nil {
+			m.appliedAt = committedAt
+		}
 		m.core.Committed(commit, now)
 		m.notifyProgress()
 		if m.leadership != nil {
@@ -56,7 +59,10 @@ func (m stateMachine) publishSettings() {
 	}
 }
 
-func (m stateMachine) Snapshot() (consensus.Snapshot, error) { return m.beginCheckpoint(), nil }
+func (m stateMachine) Snapshot() (consensus.Snapshot, error) {
+	m.metrics.checkpoints.Inc()
+	return m.beginCheckpoint(), nil
+}
 
 // Restore loads a checkpoint, or a backup. Each replica derives the epoch of a
 // backup from its state at the same log position, so all derive the same one.

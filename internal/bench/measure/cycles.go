@@ -33,7 +33,7 @@ func FollowCycles(ctx context.Context, metricsURL string, interval time.Duration
 			continue // A fault has stopped the scheduler.
 		}
 		if previous != nil {
-			for _, seconds := range subtractHistograms(current, previous) {
+			for _, seconds := range SubtractHistograms(current, previous) {
 				observe(time.Duration(seconds * float64(time.Second)))
 			}
 		}
@@ -42,6 +42,15 @@ func FollowCycles(ctx context.Context, metricsURL string, interval time.Duration
 }
 
 func fetchHistogram(ctx context.Context, client *http.Client, url string) (*dto.Histogram, error) {
+	families, err := FetchMetrics(ctx, client, url)
+	if metrics := families[cycleMetric].GetMetric(); err == nil && len(metrics) > 0 {
+		return metrics[0].GetHistogram(), nil
+	}
+	return nil, fmt.Errorf("%s has no metric %s: %w", url, cycleMetric, err)
+}
+
+// FetchMetrics returns the Prometheus metrics at url, by name.
+func FetchMetrics(ctx context.Context, client *http.Client, url string) (map[string]*dto.MetricFamily, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
@@ -53,16 +62,12 @@ func fetchHistogram(ctx context.Context, client *http.Client, url string) (*dto.
 	}
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	if metrics := families[cycleMetric].GetMetric(); err == nil && len(metrics) > 0 {
-		return metrics[0].GetHistogram(), nil
-	}
-	return nil, fmt.Errorf("%s has no metric %s: %w", url, cycleMetric, err)
+	return parser.TextToMetricFamilies(response.Body)
 }
 
-// subtractHistograms returns the samples that current adds. A single sample is
+// SubtractHistograms returns the samples that current adds. A single sample is
 // exact. Each of several is bounded from above by its bucket and by their sum.
-func subtractHistograms(current, previous *dto.Histogram) (samples []float64) {
+func SubtractHistograms(current, previous *dto.Histogram) (samples []float64) {
 	if current.GetSampleCount() < previous.GetSampleCount() || len(current.Bucket) != len(previous.Bucket) {
 		return nil // The process has restarted.
 	}

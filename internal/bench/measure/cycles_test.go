@@ -20,7 +20,7 @@ func TestSubtractHistogramsBoundsNewSamples(t *testing.T) {
 		return metric.Histogram
 	}
 	first, second, third := observe(0.5), observe(2.5), observe(1.5, 5)
-	assert.Equal(t, []float64{2.5}, subtractHistograms(second, first))
-	assert.Equal(t, []float64{2, 6.5}, subtractHistograms(third, second))
-	assert.Empty(t, subtractHistograms(first, third), "after a restart")
+	assert.Equal(t, []float64{2.5}, SubtractHistograms(second, first))
+	assert.Equal(t, []float64{2, 6.5}, SubtractHistograms(third, second))
+	assert.Empty(t, SubtractHistograms(first, third), "after a restart")
 }
