@@ -125,6 +125,15 @@ func (p *Planner) markDependentsDirty(current *node) {
 	clear(current.waiting[:])
 }
 
+// lacksRoom reports whether the worker has neither a record of the version nor the space for one.
+func (n *node) lacksRoom(version *state.Version) bool {
+	freeBytes := n.worker.Spec.GetCapacity() - n.worker.Usage.UsedBytes
+	for _, entry := range n.proposals {
+		freeBytes -= entry.version.Size
+	}
+	return version.Size > freeBytes && version.FindReplica(n.worker) == nil
+}
+
 // isAvailable reports whether the worker can be expected to download the version soon.
 func (p *Planner) isAvailable(current *node, version *state.Version) bool {
 	if !current.worker.IsConnected() || p.config.UseSubstitutes && current.isLagging {
@@ -134,11 +143,7 @@ func (p *Planner) isAvailable(current *node, version *state.Version) bool {
 	case state.Cancelling, state.Dropping:
 		return false
 	case state.Gone:
-		freeBytes := current.worker.Spec.GetCapacity() - current.worker.Usage.UsedBytes
-		for _, entry := range current.proposals {
-			freeBytes -= entry.version.Size
-		}
-		return version.Size <= freeBytes && p.step.Now >= current.excludedUntil
+		return !current.lacksRoom(version) && p.step.Now >= current.excludedUntil
 	default:
 		return true
 	}

@@ -29,7 +29,8 @@ type Config struct {
 	// a new one. Zero is no limit.
 	MaxDownloads int
 	// UseSubstitutes sends a repair or a change to the next member on the ring while
-	// an ideal holder is silent, lagging, failing or full. The replica moves later.
+	// an ideal holder is silent, lagging or failing. The replica moves later.
+	// A full holder gets a substitute in any case.
 	UseSubstitutes bool
 }
 

@@ -101,10 +101,14 @@ type coverage struct {
 	// operators holds those of the copies that stay.
 	operators     []string
 	drainingCount int
+	// usesSubstitutes lets workers other than the ideal holders meet the floor.
+	usesSubstitutes bool
 }
 
 func (p *Planner) countCopies(version *state.Version, holders []*state.Worker) coverage {
-	c := coverage{version: version}
+	// Changes that each waited for a full holder could deadlock on the space that they hold.
+	lacksRoom := func(worker *state.Worker) bool { return p.getNode(worker).lacksRoom(version) }
+	c := coverage{version: version, usesSubstitutes: p.config.UseSubstitutes || slices.ContainsFunc(holders, lacksRoom)}
 	for _, replica := range version.Replicas {
 		worker, replicaState := replica.Worker, p.getState(version, replica.Worker)
 		isRelisted := replicaState == state.Retired && version.Phase == state.Visible && worker.IsConnected() && slices.Contains(holders, worker)
@@ -150,7 +154,7 @@ func (c *coverage) getDeficit() pb.Reason {
 // addDownload returns the reason for a download by the worker, and counts it if it
 // reduces the deficit. With substitutes, that of an unavailable worker does not.
 func (p *Planner) addDownload(c *coverage, worker *state.Worker) pb.Reason {
-	if c.hasOperator(worker) || p.config.UseSubstitutes && c.getDeficit() != drain && !p.isAvailable(p.getNode(worker), c.version) {
+	if c.hasOperator(worker) || c.usesSubstitutes && c.getDeficit() != drain && !p.isAvailable(p.getNode(worker), c.version) {
 		return balance
 	}
 	reason := c.getDeficit()
@@ -171,7 +175,7 @@ func (p *Planner) updateDownloads(version *state.Version, holders []*state.Worke
 			p.requestDownload(version, p.getNode(worker), p.addDownload(&c, worker))
 		}
 	}
-	for reason := c.getDeficit(); p.config.UseSubstitutes && reason != balance && reason != drain; reason = c.getDeficit() {
+	for reason := c.getDeficit(); c.usesSubstitutes && reason != balance && reason != drain; reason = c.getDeficit() {
 		substitute := p.findSubstitute(&c, reason)
 		if substitute == nil {
 			p.markDirty(version)
@@ -186,7 +190,7 @@ func (p *Planner) updateDownloads(version *state.Version, holders []*state.Worke
 // become more urgent.
 func (p *Planner) reviewDownload(c *coverage, replica state.Replica, isHolder bool) {
 	worker, current := replica.Worker, p.getNode(replica.Worker)
-	if current.downloads[current.findDownload(c.version)].hasFailed || !isHolder && (!p.config.UseSubstitutes || worker.Draining) {
+	if current.downloads[current.findDownload(c.version)].hasFailed || !isHolder && (!c.usesSubstitutes || worker.Draining) {
 		p.emitOperation(state.OpCancel, c.version, worker, noReason)
 		return
 	}
