@@ -50,6 +50,8 @@ type Config struct {
 	AdvertiseWorker func(worker *Node) (string, error)
 	// GetEnvironment returns additional KEY=VALUE variables for a node.
 	GetEnvironment func(node *Node) []string
+	// Niceness lowers the CPU priority of a role's nodes, where the nice program exists.
+	Niceness map[Role]int
 }
 
 // Cluster is safe for concurrent use.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -35,13 +36,26 @@ func (b commandBuilder) configureNode(node *Node) error {
 		b.config.Binary, string(node.Role),
 		"--data-dir", node.DataDirectory, "--listen", node.Address, "--metrics-listen", node.MetricsAddress,
 	}
-	node.Command = slices.Concat(common, arguments, node.Arguments)
+	node.Command = slices.Concat(buildNiceCommand(b.config.Niceness[node.Role]), common, arguments, node.Arguments)
 	var variables []string
 	if b.config.GetEnvironment != nil {
 		variables = b.config.GetEnvironment(node)
 	}
 	node.environment = buildEnvironment(variables)
 	return nil
+}
+
+// buildNiceCommand returns a command prefix. On Linux, a priority that is set after
+// the start would miss the threads that exist by then.
+func buildNiceCommand(niceness int) []string {
+	if niceness == 0 {
+		return nil
+	}
+	path, err := exec.LookPath("nice")
+	if err != nil {
+		return nil
+	}
+	return []string{path, "-n", strconv.Itoa(niceness)}
 }
 
 func (b commandBuilder) buildSchedulerArguments(node *Node) ([]string, error) {
