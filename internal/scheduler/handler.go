@@ -1,7 +1,9 @@
 package scheduler
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"math"
 	"net/http"
 	"time"
@@ -25,8 +27,22 @@ const (
 	stallTimeout = 30 * time.Second
 )
 
-// controllerKey is the context key of a stream's *http.ResponseController.
+// controllerKey is the context key of a stream's *streamController.
 type controllerKey struct{}
+
+// streamController is the HTTP exchange of a node's stream.
+type streamController struct {
+	*http.ResponseController
+	body *bufio.Reader
+}
+
+// awaitMessage returns once the next message has begun to arrive. Connect takes a buffer
+// from a shared pool before it blocks, so without this each idle stream would pin
+// one, and the largest ones would never be collected (journal/control-plane.md).
+func (c *streamController) awaitMessage() error {
+	_, err := c.body.Peek(1)
+	return err
+}
 
 // newHandler returns all routes of the cluster port.
 func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
@@ -99,7 +115,15 @@ func getMessageLimit(procedure string) int {
 
 func exposeController(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))))
+		// The buffer holds an idle node's report. Larger reads bypass it.
+		const bufferBytes = 128
+		controller := &streamController{http.NewResponseController(writer), bufio.NewReaderSize(request.Body, bufferBytes)}
+		request = request.WithContext(context.WithValue(request.Context(), controllerKey{}, controller))
+		request.Body = struct {
+			io.Reader
+			io.Closer
+		}{controller.body, request.Body}
+		next.ServeHTTP(writer, request)
 	})
 }
 

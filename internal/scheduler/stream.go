@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http"
 	"sync"
 	"time"
 
@@ -98,13 +97,13 @@ func (n nodeStream[Message, Update]) serve(ctx context.Context, s *server) error
 	defer cancel(nil)
 	defer context.AfterFunc(s.ctx, func() { cancel(errShuttingDown) })()
 	outbox, hellos, reports := newOutbox(cancel), make(chan *pb.Hello, 1), make(chan Message, 1)
+	controller := ctx.Value(controllerKey{}).(*streamController)
 	var pumps sync.WaitGroup
-	pumps.Go(func() { cancel(n.receiveMessages(hellos, reports)) })
+	pumps.Go(func() { cancel(n.receiveMessages(controller, hellos, reports)) })
 	pumps.Go(func() { cancel(n.sendUpdates(ctx, s, outbox)) })
 	cancel(n.runSession(ctx, s, outbox, hellos, reports))
 
 	// Deadlines are the only way to interrupt Receive and Send. They fail only on a closed stream.
-	controller := ctx.Value(controllerKey{}).(*http.ResponseController)
 	_ = controller.SetReadDeadline(time.Unix(1, 0))
 	_ = controller.SetWriteDeadline(time.Now().Add(closeTimeout))
 	pumps.Wait()
@@ -150,9 +149,12 @@ func (n nodeStream[Message, Update]) runSession(ctx context.Context, s *server, 
 }
 
 // receiveMessages keeps only the newest report, which repeats all that is unresolved.
-func (n nodeStream[Message, Update]) receiveMessages(hellos chan<- *pb.Hello, reports chan Message) error {
+func (n nodeStream[Message, Update]) receiveMessages(controller *streamController, hellos chan<- *pb.Hello, reports chan Message) error {
 	limiter := rate.NewLimiter(maxMessagesPerSecond, maxMessageBurst)
 	for isFirst := true; ; isFirst = false {
+		if err := controller.awaitMessage(); err != nil {
+			return err
+		}
 		message, err := n.receive()
 		switch {
 		case err != nil:
