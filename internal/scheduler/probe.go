@@ -31,7 +31,7 @@ func (s *server) Probe(name, address string, session uint64) {
 			err = fmt.Errorf("%.300s", strings.ToValidUTF8(err.Error(), "?"))
 		}
 		if s.ctx.Err() == nil {
-			s.runEvent(func(now time.Duration) { s.core.ProbeFinished(name, session, err, now) })
+			s.runQueuedEvent(&s.workerQueue, func(now time.Duration) { s.core.ProbeFinished(name, session, err, now) })
 		}
 	})
 }

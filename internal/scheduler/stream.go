@@ -39,7 +39,8 @@ type nodeStream[Message nodeMessage, Update any] struct {
 	send    func(Update) error
 	// emit turns a queued update into calls of send.
 	emit func(ctx context.Context, update queuedUpdate, send func(Update) error) error
-	// open and deliver run as events of the core.
+	// open and deliver run as events of the core, through queue.
+	queue   *sync.Mutex
 	open    func(id schedulercore.StreamID, hello *pb.Hello, now time.Duration) error
 	deliver func(id schedulercore.StreamID, message Message, now time.Duration)
 }
@@ -49,6 +50,7 @@ func (s nodeService) StreamWorker(ctx context.Context, stream chunkschedv1connec
 	return nodeStream[*pb.WorkerMessage, *pb.WorkerUpdate]{
 		receive: stream.Receive,
 		send:    stream.Send,
+		queue:   &s.workerQueue,
 		emit: func(_ context.Context, update queuedUpdate, send func(*pb.WorkerUpdate) error) error {
 			return send(update.worker)
 		},
@@ -70,6 +72,7 @@ func (s nodeService) StreamGateway(ctx context.Context, stream chunkschedv1conne
 	return nodeStream[*pb.GatewayMessage, *pb.GatewayUpdate]{
 		receive: stream.Receive,
 		send:    stream.Send,
+		queue:   &s.gatewayQueue,
 		emit: func(ctx context.Context, update queuedUpdate, send func(*pb.GatewayUpdate) error) error {
 			switch {
 			case update.snapshot != nil:
@@ -125,12 +128,12 @@ func (n nodeStream[Message, Update]) runSession(ctx context.Context, s *server, 
 	case hello = <-hellos:
 	}
 	var id schedulercore.StreamID
-	s.runEvent(func(now time.Duration) {
+	s.runQueuedEvent(n.queue, func(now time.Duration) {
 		s.lastStreamID++
 		id, s.streams[s.lastStreamID] = s.lastStreamID, outbox
 		err = n.open(id, hello, now)
 	})
-	defer s.runEvent(func(time.Duration) {
+	defer s.runQueuedEvent(n.queue, func(time.Duration) {
 		s.core.StreamClosed(id)
 		delete(s.streams, id)
 	})
@@ -142,7 +145,7 @@ func (n nodeStream[Message, Update]) runSession(ctx context.Context, s *server, 
 		select {
 		case <-ctx.Done():
 		case report := <-reports:
-			s.runEvent(func(now time.Duration) { n.deliver(id, report, now) })
+			s.runQueuedEvent(n.queue, func(now time.Duration) { n.deliver(id, report, now) })
 		}
 	}
 	return ctx.Err()
