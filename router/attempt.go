@@ -7,14 +7,22 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
+	"github.com/fathom-archive/chunksched/internal/workerclient"
 )
 
-// maxMessageBytes limits the error text taken from a worker.
-const maxMessageBytes = 1 << 10
+const (
+	// maxMessageBytes limits the error text taken from a worker.
+	maxMessageBytes = 1 << 10
+	// maxDrainBytes is the longest unused answer that is read to keep its
+	// connection. That costs less than the handshake of a new one.
+	maxDrainBytes = 64 << 10
+)
 
 // readTarget is the part of a chunk that a Reader asks for.
 type readTarget struct {
@@ -25,38 +33,46 @@ type readTarget struct {
 	engine   *EngineRequest
 }
 
-// attempt is one request to one worker. Its goroutine sets the result fields,
-// and then passes it to the Reader.
+// attempt is one request to one worker. It starts on the Reader's goroutine or
+// on its own, which sets the result fields and then passes it to the Reader.
 type attempt struct {
-	worker *Worker
-	index  int
-	cancel context.CancelFunc
-	// cancelled belongs to the Reader's goroutine.
-	cancelled bool
+	worker       *Worker
+	index        int
+	buildRequest func() *http.Request
+	// remaining is the expected length of the answer, or negative if unknown.
+	remaining int64
+	// abandon tells the attempt's goroutine that nobody needs its result, and
+	// abort interrupts its I/O. They and cancelled belong to the Reader's goroutine.
+	abandon, abort context.CancelFunc
+	cancelled      bool
+
+	// request has been sent on connection, unless that is nil.
+	request    *http.Request
+	connection *workerclient.Connection
+	response   *http.Response
 
 	outcome gatewaycore.Outcome
-	// response is set if the attempt succeeded. Otherwise cause is one of the
-	// package's errors, and detail describes the failure.
-	response *http.Response
-	cause    error
-	detail   string
+	// cause is nil if the attempt succeeded. Otherwise it is one of the package's
+	// errors, and detail describes the failure.
+	cause  error
+	detail string
 }
 
-// buildRequest asks for the answer from the Reader's current offset on.
-func (r *Reader) buildRequest(ctx context.Context, worker *Worker) *http.Request {
+// buildRequest asks for the answer from offset on. It reads no mutable field of the Reader.
+func (r *Reader) buildRequest(worker *Worker, offset int64) *http.Request {
 	target := &r.target
-	request := newWorkerRequest(ctx, worker, workerapi.GetVersionPath(r.chunk.Version)+target.suffix)
+	request := newWorkerRequest(worker, workerapi.GetVersionPath(r.chunk.Version)+target.suffix)
 	if r.query.stale {
-		request.Header.Set(workerapi.RefuseReplacedHeader, r.query.describeStaleness().String())
+		setHeader(request, workerapi.RefuseReplacedHeader, r.query.describeStaleness().String())
 	}
 	if target.suffix == "" {
-		request.Header.Set("Range", "bytes="+strconv.FormatInt(target.from+r.offset, 10)+"-"+strconv.FormatInt(target.to-1, 10))
+		setHeader(request, "Range", "bytes="+strconv.FormatInt(target.from+offset, 10)+"-"+strconv.FormatInt(target.to-1, 10))
 		return request
 	}
 	request.URL.RawQuery = workerapi.FromParameter + "=" + strconv.FormatInt(target.from, 10) +
 		"&" + workerapi.ToParameter + "=" + strconv.FormatInt(target.to, 10)
-	if r.offset > 0 {
-		request.URL.RawQuery += "&" + workerapi.SkipParameter + "=" + strconv.FormatInt(r.offset, 10)
+	if offset > 0 {
+		request.URL.RawQuery += "&" + workerapi.SkipParameter + "=" + strconv.FormatInt(offset, 10)
 	}
 	if engine := target.engine; engine != nil {
 		request.Method = http.MethodPost
@@ -65,53 +81,117 @@ func (r *Reader) buildRequest(ctx context.Context, worker *Worker) *http.Request
 		}
 		for name, value := range map[string]string{"Content-Type": engine.ContentType, "Accept": engine.Accept} {
 			if value != "" {
-				request.Header.Set(name, value)
+				setHeader(request, name, value)
 			}
 		}
 	}
 	return request
 }
 
-// sendRequest performs the attempt. remaining is the expected length of the answer, or negative if unknown.
-func (a *attempt) sendRequest(transport http.RoundTripper, request *http.Request, remaining int64) {
-	a.cause = ErrUnavailable
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		a.outcome, a.detail = gatewaycore.Broken, err.Error()
-		if _, isDialError := errors.AsType[dialError](err); isDialError {
-			a.outcome = gatewaycore.Unreachable
-		}
-		return
+func (a *attempt) sendRequest(connection *workerclient.Connection) error {
+	a.connection, a.request = connection, a.buildRequest()
+	return connection.Send(a.request)
+}
+
+func (a *attempt) receiveResponse() (err error) {
+	if a.response != nil {
+		return nil
 	}
-	expectedStatus := http.StatusOK
-	if request.Header.Get("Range") != "" {
+	if err = a.connection.AwaitHeader(); err == nil {
+		a.response, err = a.connection.ReadResponse() //nolint:bodyclose // The connection owns the body.
+	}
+	return err
+}
+
+// tryExchange runs the attempt on an idle connection, and reports whether it
+// succeeded before deadline. Otherwise runExchange continues from where it stopped.
+func (a *attempt) tryExchange(pool *workerclient.Pool, deadline time.Time) bool {
+	connection := pool.TakeIdle(getTarget(a.worker))
+	if connection == nil {
+		return false
+	}
+	err := a.sendRequest(connection)
+	if err == nil {
+		connection.SetDeadline(deadline)
+		err = a.receiveResponse()
+		connection.SetDeadline(time.Time{})
+	}
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		a.releaseConnection()
+	}
+	return err == nil && a.checkResponse()
+}
+
+// runExchange sets the result fields. The end of needed stops it before the
+// request is sent, and the end of ctx at any time.
+func (a *attempt) runExchange(needed, ctx context.Context, pool *workerclient.Pool) {
+	for mayRepeat := true; ; mayRepeat = false {
+		var err error
+		if a.connection == nil {
+			connection, dialErr := pool.Acquire(needed, getTarget(a.worker))
+			if dialErr != nil {
+				a.outcome, a.cause, a.detail = gatewaycore.Unreachable, ErrUnavailable, dialErr.Error()
+				return
+			}
+			err = a.sendRequest(connection)
+		}
+		if err == nil {
+			a.connection.AbortOnCancel(ctx)
+			err = a.receiveResponse()
+		}
+		if err == nil {
+			break
+		}
+		mayRepeat = mayRepeat && a.connection.MayBeStale() && needed.Err() == nil
+		if a.releaseConnection(); !mayRepeat {
+			a.outcome, a.cause, a.detail = gatewaycore.Broken, ErrUnavailable, err.Error()
+			return
+		}
+		// The worker has probably restarted, which closed its other connections too.
+		pool.CloseIdle(getTarget(a.worker))
+	}
+	if !a.checkResponse() && a.response.StatusCode >= http.StatusBadRequest {
+		message, _ := io.ReadAll(io.LimitReader(a.connection, maxMessageBytes))
+		a.detail += ": " + string(bytes.TrimSpace(message))
+	}
+	a.connection.StopWatching()
+}
+
+// checkResponse sets the result fields from the header, and reports success.
+func (a *attempt) checkResponse() bool {
+	response, expectedStatus := a.response, http.StatusOK
+	if a.request.Header["Range"] != nil {
 		expectedStatus = http.StatusPartialContent
 	}
+	a.outcome, a.cause = gatewaycore.Missing, ErrUnavailable
 	switch {
 	case response.StatusCode != expectedStatus:
 		a.outcome, a.cause = classifyStatus(response.StatusCode)
 		a.detail = "status " + strconv.Itoa(response.StatusCode)
-		if response.StatusCode >= http.StatusBadRequest {
-			a.detail += ": " + readMessage(response)
-		}
-	case remaining >= 0 && response.ContentLength != remaining:
-		a.outcome, a.detail = gatewaycore.Missing, fmt.Sprintf("Content-Length is %d, expected %d", response.ContentLength, remaining)
-	case response.ContentLength < 0 && (request.Method != http.MethodPost || len(response.TransferEncoding) == 0):
+	case a.remaining >= 0 && response.ContentLength != a.remaining:
+		a.detail = fmt.Sprintf("Content-Length is %d, expected %d", response.ContentLength, a.remaining)
+	case response.ContentLength < 0 && (a.request.Method != http.MethodPost || len(response.TransferEncoding) == 0):
 		// The end of such a body could not be told from a broken connection.
-		a.outcome, a.detail = gatewaycore.Missing, "the answer has no Content-Length"
+		a.detail = "the answer has no Content-Length"
 	default:
-		a.outcome, a.response, a.cause = gatewaycore.Succeeded, response, nil
-		return
+		a.outcome, a.cause = gatewaycore.Succeeded, nil
 	}
-	response.Body.Close()
+	return a.cause == nil
 }
 
-// releaseResources ends the request, and frees its connection.
-func (a *attempt) releaseResources() {
-	if a.response != nil {
-		a.response.Body.Close()
+// drainBody reads a short answer to its end, so that its connection can be reused.
+func (a *attempt) drainBody(ctx context.Context) {
+	if a.response != nil && a.response.ContentLength > 0 && a.response.ContentLength <= maxDrainBytes {
+		a.connection.AbortOnCancel(ctx)
+		_, _ = io.Copy(io.Discard, a.connection) // After an error, the connection is not reused.
 	}
-	a.cancel()
+}
+
+func (a *attempt) releaseConnection() {
+	if a.connection != nil {
+		a.connection.Release()
+	}
+	a.connection, a.response = nil, nil
 }
 
 func classifyStatus(status int) (outcome gatewaycore.Outcome, cause error) {
@@ -133,9 +213,4 @@ func classifyStatus(status int) (outcome gatewaycore.Outcome, cause error) {
 		return gatewaycore.Broken, ErrUnavailable
 	}
 	return gatewaycore.Missing, ErrUnavailable
-}
-
-func readMessage(response *http.Response) string {
-	message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes))
-	return string(bytes.TrimSpace(message))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -12,31 +13,55 @@ import (
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
 )
 
+// maxInlineWait limits how long the Reader's goroutine itself waits for the first
+// attempt. It does not notice a cancellation meanwhile.
+const maxInlineWait = 50 * time.Millisecond
+
 // readDriver is the Reader as the output of its state machine.
 type readDriver Reader
 
-// StartAttempt implements gatewaycore.ReadOutput.
+// StartAttempt implements gatewaycore.ReadOutput. The first attempt is left to awaitFirstAnswer.
 func (d *readDriver) StartAttempt(index int, worker *Worker, kind gatewaycore.AttemptKind) {
-	router := d.query.router
-	router.metrics.attempts[kind].Inc()
-	ctx, cancel := context.WithCancel(d.ctx)
-	started := &attempt{worker: worker, index: index, cancel: cancel}
-	d.attempts = append(d.attempts, started)
-	request, remaining, results := (*Reader)(d).buildRequest(ctx, worker), d.size-d.offset, d.results
+	r, offset := (*Reader)(d), d.offset
+	r.query.router.metrics.attempts[kind].Inc()
+	started := &attempt{worker: worker, index: index, remaining: r.size - offset}
+	started.buildRequest = func() *http.Request { return r.buildRequest(worker, offset) }
+	if r.attempts = append(r.attempts, started); index > 0 {
+		r.startGoroutine(started)
+	}
+}
+
+func (r *Reader) startGoroutine(started *attempt) {
+	if r.results == nil {
+		r.results = make(chan *attempt)
+	}
+	ctx, abort := context.WithCancel(context.Background())
+	needed, abandon := context.WithCancel(ctx)
+	started.abandon, started.abort = abandon, abort
 	go func() {
-		started.sendRequest(router.transport, request, remaining)
+		defer abort()
+		started.runExchange(needed, ctx, r.query.router.pool)
 		select {
-		case results <- started:
-		case <-ctx.Done():
-			started.releaseResources()
+		case r.results <- started:
+		case <-needed.Done():
+			started.drainBody(ctx)
+			started.releaseConnection()
 		}
 	}()
 }
 
-// CancelAttempt implements gatewaycore.ReadOutput.
+// CancelAttempt implements gatewaycore.ReadOutput. An attempt that has lost to
+// another may finish for one heartbeat interval, to keep its connection: under
+// load, a handshake for each hedge would cause more hedges.
 func (d *readDriver) CancelAttempt(index int) {
-	d.attempts[index].cancelled = true
-	d.attempts[index].cancel()
+	cancelled := d.attempts[index]
+	cancelled.cancelled = true
+	if d.ctx.Err() != nil || d.target.engine != nil {
+		cancelled.abort()
+		return
+	}
+	cancelled.abandon()
+	time.AfterFunc(d.query.router.selector.Snapshot().Settings().HeartbeatInterval, cancelled.abort)
 }
 
 // FailRead implements gatewaycore.ReadOutput.
@@ -83,6 +108,22 @@ func (r *Reader) recordFailure(worker *Worker, cause error, detail string) {
 	r.failures[worker.Name] = failure{cause, detail}
 }
 
+// awaitFirstAnswer is awaitAnswer for a new read. In the common case, a prompt
+// answer on an idle connection, it starts no goroutine.
+func (r *Reader) awaitFirstAnswer() {
+	if r.err != nil {
+		return
+	}
+	first, router := r.attempts[0], r.query.router
+	deadline := min(r.read.NextDeadline(), router.getTime()+maxInlineWait)
+	if r.target.engine == nil && r.ctx.Err() == nil && first.tryExchange(router.pool, router.startedAt.Add(deadline)) {
+		r.acceptResult(first)
+		return
+	}
+	r.startGoroutine(first)
+	r.awaitAnswer()
+}
+
 // awaitAnswer runs the state machine until it sets r.winner or r.err.
 func (r *Reader) awaitAnswer() {
 	getTime := r.query.router.getTime
@@ -98,7 +139,7 @@ func (r *Reader) awaitAnswer() {
 			r.read.Tick(getTime())
 		case <-r.ctx.Done():
 			r.read.Cancel()
-			r.err = r.getContextError()
+			r.err = r.ctx.Err()
 		}
 		timer.Reset(r.read.NextDeadline() - getTime())
 	}
@@ -106,18 +147,23 @@ func (r *Reader) awaitAnswer() {
 
 // handleResult reports whether the attempt has won.
 func (r *Reader) handleResult(finished *attempt) bool {
-	// A failure that the caller's cancellation caused says nothing about the worker.
-	if r.ctx.Err() == nil && !finished.cancelled {
-		router := r.query.router
-		router.metrics.outcomes[finished.outcome].Inc()
-		if finished.cause != nil {
-			r.recordFailure(finished.worker, finished.cause, finished.detail)
-		}
-		if r.read.AttemptFinished(finished.index, finished.outcome, router.getTime()) {
-			r.winner, r.resumedAt = finished, r.offset
-			return true
-		}
+	if !finished.cancelled && r.acceptResult(finished) {
+		return true
 	}
-	finished.releaseResources()
+	finished.releaseConnection()
 	return false
+}
+
+// acceptResult passes the outcome to the state machine, and reports whether the attempt has won.
+func (r *Reader) acceptResult(finished *attempt) bool {
+	router := r.query.router
+	router.metrics.outcomes[finished.outcome].Inc()
+	if finished.cause != nil {
+		r.recordFailure(finished.worker, finished.cause, finished.detail)
+	}
+	hasWon := r.read.AttemptFinished(finished.index, finished.outcome, router.getTime())
+	if hasWon {
+		r.winner, r.resumedAt = finished, r.offset
+	}
+	return hasWon
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
@@ -18,20 +19,18 @@ type Reader struct {
 	query  *Query
 	chunk  *Chunk
 	target readTarget
-	// ctx is the caller's context, limited to the query's deadline.
 	ctx    context.Context
-	cancel context.CancelFunc
 
 	read     *gatewaycore.Read
 	attempts []*attempt
+	// results is created with the first goroutine.
 	results  chan *attempt
 	failures map[string]failure
 	// winner is the attempt being streamed, which started at the offset resumedAt.
 	winner    *attempt
 	resumedAt int64
 	// winnerErr is an error that came with bytes, and is handled by the next Read.
-	winnerErr  error
-	stallTimer *time.Timer
+	winnerErr error
 
 	// offset counts the bytes returned. size is negative while it is unknown.
 	offset, size int64
@@ -44,17 +43,15 @@ func (q *Query) openReader(ctx context.Context, chunk *Chunk, target readTarget)
 	if err := q.checkChunk(chunk); err != nil {
 		return nil, err
 	}
-	r := &Reader{query: q, chunk: chunk, target: target, size: -1, results: make(chan *attempt)}
+	r := &Reader{query: q, chunk: chunk, target: target, size: -1, ctx: ctx}
 	if target.suffix == "" {
 		r.size = target.to - target.from
 	}
-	r.ctx, r.cancel = context.WithDeadlineCause(ctx, q.Deadline(), ErrQueryTimeout)
 	q.router.reads.countRead(chunk.Version)
 	request := q.newReadRequest(chunk)
 	request.Engine = target.engine != nil
 	r.read = q.router.selector.StartRead(request, (*readDriver)(r), q.router.getTime())
-	if r.awaitAnswer(); r.err != nil {
-		r.cancel()
+	if r.awaitFirstAnswer(); r.err != nil {
 		return nil, r.err
 	}
 	r.contentType = r.winner.response.Header.Get("Content-Type")
@@ -77,6 +74,7 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 		r.offset += int64(byteCount)
 		switch {
 		case r.offset == r.size || r.size < 0 && err == io.EOF: //nolint:errorlint // A wrapped EOF is a broken connection.
+			r.winner.releaseConnection()
 			r.err = io.EOF
 			return byteCount, io.EOF
 		case byteCount > 0 || err == nil:
@@ -88,30 +86,30 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 	return 0, r.err
 }
 
-// readFromWinner runs the stall timer only while it waits for the worker, so
-// the time that a slow caller spends between reads is never a stall.
+// readFromWinner measures only the time that it waits for the worker, so the
+// time that a slow caller spends between reads is never a stall.
 func (r *Reader) readFromWinner(buffer []byte) (int, error) {
-	if r.ctx.Err() != nil {
-		return 0, r.ctx.Err()
-	}
-	if r.winnerErr != nil {
+	router, connection := r.query.router, r.winner.connection
+	startedAt := router.getTime()
+	switch err := r.checkQueryEnd(startedAt); {
+	case err != nil:
+		return 0, err
+	case r.winnerErr != nil:
 		return 0, r.winnerErr
-	}
-	if r.query.router.selector.Snapshot().IsRevoked(r.winner.worker.Name) {
+	case router.selector.Snapshot().IsRevoked(r.winner.worker.Name):
 		return 0, errors.New("the worker is revoked")
+	case connection.HasBufferedBody():
+		return connection.Read(buffer)
 	}
-	if r.target.engine != nil {
-		// An engine may compute for any time between two writes.
-		return r.winner.response.Body.Read(buffer)
+	// An engine may compute for any time between two writes.
+	deadline, timeout := r.query.deadline, r.read.StallTimeout()
+	if r.target.engine == nil {
+		deadline = min(deadline, startedAt+timeout)
 	}
-	timeout := r.read.StallTimeout()
-	if r.stallTimer == nil {
-		r.stallTimer = time.AfterFunc(timeout, r.winner.cancel)
-	} else {
-		r.stallTimer.Reset(timeout)
-	}
-	byteCount, err := r.winner.response.Body.Read(buffer)
-	if stalled := !r.stallTimer.Stop(); stalled && err != nil {
+	connection.AbortOnCancel(r.ctx)
+	connection.SetDeadline(router.startedAt.Add(deadline))
+	byteCount, err := connection.Read(buffer)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = fmt.Errorf("no data for %s", timeout)
 	}
 	return byteCount, err
@@ -120,10 +118,9 @@ func (r *Reader) readFromWinner(buffer []byte) (int, error) {
 // resumeAnswer replaces the winner after its failure, or sets r.err.
 func (r *Reader) resumeAnswer(cause error) {
 	broken := r.winner
-	broken.releaseResources()
-	r.winner, r.winnerErr, r.stallTimer = nil, nil, nil
-	if r.ctx.Err() != nil {
-		r.err = r.getContextError()
+	broken.releaseConnection()
+	r.winner, r.winnerErr = nil, nil
+	if r.err = r.checkQueryEnd(r.query.router.getTime()); r.err != nil {
 		return
 	}
 	detail := fmt.Sprintf("the answer broke at offset %d: %v", r.offset, cause)
@@ -137,8 +134,9 @@ func (r *Reader) resumeAnswer(cause error) {
 	r.awaitAnswer()
 }
 
-func (r *Reader) getContextError() error {
-	if errors.Is(context.Cause(r.ctx), ErrQueryTimeout) {
+// checkQueryEnd returns an error once the query's deadline has passed or the caller has cancelled it.
+func (r *Reader) checkQueryEnd(now time.Duration) error {
+	if now >= r.query.deadline {
 		return r.newTimeoutError()
 	}
 	return r.ctx.Err()
@@ -151,9 +149,8 @@ func (r *Reader) newTimeoutError() error {
 // Close abandons the rest of the answer. It always returns nil.
 func (r *Reader) Close() error {
 	if r.winner != nil {
-		r.winner.releaseResources()
+		r.winner.releaseConnection()
 	}
-	r.cancel()
 	r.winner, r.err = nil, fs.ErrClosed
 	return nil
 }

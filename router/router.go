@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +22,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
+	"github.com/fathom-archive/chunksched/internal/workerclient"
 )
 
 // The routing state. Values of these types are shared, and must not be modified.
@@ -66,8 +66,7 @@ type Router struct {
 	logger    *slog.Logger
 	startedAt time.Time
 	selector  *gatewaycore.Selector
-	transport *http.Transport
-	dials     dialLimiter
+	pool      *workerclient.Pool
 	metrics   *metrics
 	reads     readCounters
 	// published is the only state that a query reads from the control stream.
@@ -99,7 +98,7 @@ func New(config Config) (*Router, error) {
 	r.core = gatewaycore.New(gatewaycore.Config{Seed: rand.Uint64()}, (*subscription)(r), 0)
 	r.selector = r.core.Selector()
 	r.published.Store(&publishedView{r.core.View(), make(chan struct{})})
-	r.transport = r.newTransport()
+	r.pool = workerclient.NewPool(cmp.Or(config.MaxIdleConnections, DefaultMaxIdleConnections), r.dialWorker)
 	var err error
 	if r.metrics, err = r.newMetrics(); err != nil {
 		return nil, err
@@ -140,16 +139,17 @@ func (r *Router) Run(ctx context.Context) error {
 	r.timer = time.AfterFunc(0, (*subscription)(r).runTimers)
 	r.mutex.Unlock()
 
-	var renewal sync.WaitGroup
-	renewal.Go(func() { credentials.RunRenewal(ctx, r.logger) })
+	var tasks sync.WaitGroup
+	tasks.Go(func() { credentials.RunRenewal(ctx, r.logger) })
+	tasks.Go(func() { r.sweepConnections(ctx) })
 	stream.Run(ctx)
-	renewal.Wait()
+	tasks.Wait()
 
 	r.mutex.Lock()
 	r.timer.Stop()
 	r.mutex.Unlock()
 	r.probes.Wait()
-	r.transport.CloseIdleConnections()
+	r.pool.Close()
 	return nil
 }
 

@@ -1,81 +1,50 @@
 package router
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
-	"net"
 	"net/http"
 	"net/url"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
+	"github.com/fathom-archive/chunksched/internal/workerclient"
 )
 
 const (
-	maxIdleConnectionsPerWorker = 128
-	// idleTimeout is below the workers' own, so that the gateway closes first.
-	idleTimeout            = 90 * time.Second
-	maxResponseHeaderBytes = 32 << 10
-	// dialSilenceTimeouts limits a dial, which outlives a cancelled attempt and then fills the pool.
+	// idleTimeout plus sweepInterval is below the workers' own timeout, so that the gateway closes first.
+	idleTimeout   = 90 * time.Second
+	sweepInterval = 10 * time.Second
+	// dialSilenceTimeouts limits a dial.
 	dialSilenceTimeouts = 2
 )
 
-// dialKey is the context key of a request's *dialTarget.
-type dialKey struct{}
+// commonHeader is shared by the requests that add no field. It omits the default User-Agent.
+var commonHeader = http.Header{"User-Agent": nil}
 
-// dialTarget is what a dial needs of its request, whose cancellation the transport hides from it.
-type dialTarget struct {
-	worker      *Worker
-	requestDone <-chan struct{}
+func getTarget(worker *Worker) workerclient.Target {
+	return workerclient.Target{Name: worker.Name, Address: worker.Address}
 }
 
-// dialError is a failure to connect to a worker or to authenticate it.
-type dialError struct{ error }
-
-// newTransport uses HTTP/1.1 only: each read has its own connection, so a slow
+// newWorkerRequest uses HTTP/1.1: each read has its own connection, so a slow
 // client applies backpressure to its own read alone.
-func (r *Router) newTransport() *http.Transport {
-	return &http.Transport{
-		DialTLSContext:         r.dialWorker,
-		MaxIdleConns:           cmp.Or(r.config.MaxIdleConnections, DefaultMaxIdleConnections),
-		MaxIdleConnsPerHost:    maxIdleConnectionsPerWorker,
-		IdleConnTimeout:        idleTimeout,
-		MaxResponseHeaderBytes: maxResponseHeaderBytes,
-		DisableCompression:     true,
-		WriteBufferSize:        1 << 10,
-	}
+func newWorkerRequest(worker *Worker, path string) *http.Request {
+	return &http.Request{Method: http.MethodGet, URL: &url.URL{Scheme: "https", Host: worker.Name, Path: path}, Header: commonHeader}
 }
 
-// newWorkerRequest uses the worker's name as the host. The pool is then keyed
-// by the identity that the handshake verified, not by an address that another
-// worker may take over.
-func newWorkerRequest(ctx context.Context, worker *Worker, path string) *http.Request {
-	request := http.Request{
-		Method: http.MethodGet,
-		URL:    &url.URL{Scheme: "https", Host: worker.Name, Path: path},
-		Header: http.Header{"User-Agent": nil},
-	}
-	return request.WithContext(context.WithValue(ctx, dialKey{}, &dialTarget{worker, ctx.Done()}))
+func setHeader(request *http.Request, name, value string) {
+	request.Header = request.Header.Clone()
+	request.Header.Set(name, value)
 }
 
-func (r *Router) dialWorker(ctx context.Context, network, _ string) (net.Conn, error) {
-	target := ctx.Value(dialKey{}).(*dialTarget)
-	worker := target.worker
-	releaseSlot, isAcquired := r.dials.acquireSlot(worker.Address, target.requestDone)
-	if !isAcquired {
-		return nil, context.Canceled
-	}
-	defer releaseSlot()
-	ctx, cancel := context.WithTimeout(ctx, dialSilenceTimeouts*r.selector.Snapshot().Settings().SilenceTimeout())
+func (r *Router) dialWorker(target workerclient.Target) (*workerclient.Connection, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), dialSilenceTimeouts*r.selector.Snapshot().Settings().SilenceTimeout())
 	defer cancel()
-	dialer := tls.Dialer{Config: r.credentials.ClientTLS(pki.RoleWorker, worker.Name)}
-	connection, err := dialer.DialContext(ctx, network, worker.Address)
+	connection, err := workerclient.Dial(ctx, target.Address, r.credentials.ClientTLS(pki.RoleWorker, target.Name))
 	if err != nil {
-		return nil, dialError{err}
+		return nil, err
 	}
-	if connection.(*tls.Conn).ConnectionState().DidResume {
+	if connection.DidResume() {
 		r.metrics.resumedHandshakes.Inc()
 	} else {
 		r.metrics.fullHandshakes.Inc()
@@ -83,15 +52,25 @@ func (r *Router) dialWorker(ctx context.Context, network, _ string) (net.Conn, e
 	return connection, nil
 }
 
+// sweepConnections closes expired idle connections until ctx ends.
+func (r *Router) sweepConnections(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(sweepInterval):
+			r.pool.CloseExpired(idleTimeout)
+		}
+	}
+}
+
 // probeWorker reports whether the worker answers its health endpoint.
 func (r *Router) probeWorker(ctx context.Context, worker *Worker) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.selector.Snapshot().Settings().SilenceTimeout())
 	defer cancel()
-	response, err := r.transport.RoundTrip(newWorkerRequest(ctx, worker, workerapi.ProbePath))
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	readMessage(response) // Reading to the end keeps the connection.
-	return response.StatusCode == http.StatusOK
+	probe := attempt{worker: worker, remaining: -1, buildRequest: func() *http.Request { return newWorkerRequest(worker, workerapi.ProbePath) }}
+	probe.runExchange(ctx, ctx, r.pool)
+	defer probe.releaseConnection()
+	probe.drainBody(ctx)
+	return probe.response != nil && probe.response.StatusCode == http.StatusOK
 }
