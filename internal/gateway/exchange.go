@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/router"
 )
 
@@ -19,8 +20,8 @@ const (
 	staleHeader    = "Chunksched-Stale"
 )
 
-// copyBuffer holds one TLS record, which is the most that a read from a worker returns.
-type copyBuffer [16 << 10]byte
+// copyBuffer takes eight TLS records. Only the part that an answer uses is ever touched.
+type copyBuffer [128 << 10]byte
 
 var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
 
@@ -83,10 +84,10 @@ func (e *exchange) sendHeader() {
 	e.writer.WriteHeader(e.status)
 }
 
-// Write sends body bytes, and before the first ones the header.
+// Write sends body bytes at once, and before the first ones the header.
 func (e *exchange) Write(data []byte) (int, error) {
 	e.sendHeader()
-	byteCount, err := e.writer.Write(data)
+	byteCount, err := httpserver.WriteAndFlush(e.writer, e.request, data)
 	e.sentBytes += int64(byteCount)
 	return byteCount, e.convertWriteError(err)
 }

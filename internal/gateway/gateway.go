@@ -129,7 +129,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return chunkRouter.Run(ctx) })
 	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
 	group.Go(func() error {
-		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: handler, TLS: clientTLS, Logger: config.Logger})
+		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: handler, TLS: clientTLS, BatchWrites: true, Logger: config.Logger})
 	})
 	return group.Wait()
 }

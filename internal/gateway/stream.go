@@ -82,22 +82,11 @@ func serveEngineQuery(e *exchange) error {
 		if contentType := reader.ContentType(); !e.headerSent && contentType != "" {
 			e.writer.Header().Set("Content-Type", contentType)
 		}
-		if err := copyAnswer(flushingWriter{e}, reader); err != nil {
+		if err := copyAnswer(e, reader); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// flushingWriter passes on each write at once, because an engine's next one can be far off.
-type flushingWriter struct{ exchange *exchange }
-
-func (w flushingWriter) Write(data []byte) (int, error) {
-	byteCount, err := w.exchange.Write(data)
-	if err != nil {
-		return byteCount, err
-	}
-	return byteCount, w.exchange.flush()
 }
 
 func (e *exchange) readBody() ([]byte, error) {

@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/socket"
 )
 
 // Defaults of Config.
@@ -50,6 +52,9 @@ type Config struct {
 	ShutdownTimeout time.Duration
 	// Logger receives connection errors at the debug level. Nil selects slog.Default.
 	Logger *slog.Logger
+	// BatchWrites enables the single system call of WriteAndFlush, and full-size TLS
+	// records from the first byte on. It hides the *net.TCPConn, and so disables sendfile.
+	BatchWrites bool
 	// Configure may adjust the server before it starts, for example to set TLSNextProto.
 	Configure func(*http.Server)
 }
@@ -70,6 +75,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	defer listener.Close()
 	server := newServer(config)
 	defer server.Close()
+	if config.BatchWrites {
+		listener = socket.Listener{Listener: listener}
+	}
 	stopped := make(chan error, 1)
 	go func() {
 		if server.TLSConfig != nil {
@@ -111,6 +119,12 @@ func newServer(config Config) *http.Server {
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
+	if config.BatchWrites {
+		server.ConnContext = attachSocket
+		if server.TLSConfig != nil {
+			server.TLSConfig.DynamicRecordSizingDisabled = true
+		}
+	}
 	if config.Configure != nil {
 		config.Configure(server)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunkstore"
+	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
 )
 
@@ -87,10 +88,6 @@ func (r *response) Write(data []byte) (int, error) {
 			count, err = r.sendBytes(data[sentCount : sentCount+count])
 			sentCount += count
 		}
-		if err == nil {
-			// Buffered bytes would leave later than they were charged.
-			err = http.NewResponseController(r.writer).Flush()
-		}
 		if err != nil {
 			return sentCount, err
 		}
@@ -114,9 +111,10 @@ func (r *response) waitForAllowance(ctx context.Context, count int) (int, error)
 	return count, nil
 }
 
+// sendBytes buffers nothing, because buffered bytes would leave later than they were charged.
 func (r *response) sendBytes(data []byte) (int, error) {
 	r.sendHeader()
-	count, err := r.writer.Write(data)
+	count, err := httpserver.WriteAndFlush(r.writer, r.request, data)
 	if r.isPeer {
 		r.server.counters.peerBytes.Add(uint64(count))
 	} else {

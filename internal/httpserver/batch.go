@@ -1,0 +1,36 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+
+	"github.com/fathom-archive/chunksched/internal/socket"
+)
+
+// socketKey is the context key of a request's *socket.Conn.
+type socketKey struct{}
+
+func attachSocket(ctx context.Context, connection net.Conn) context.Context {
+	if secured, ok := connection.(*tls.Conn); ok {
+		connection = secured.NetConn()
+	}
+	return context.WithValue(ctx, socketKey{}, connection)
+}
+
+// WriteAndFlush sends data, and the header if it is still buffered. On an
+// HTTP/1.1 connection of a server with Config.BatchWrites that takes one system
+// call, and wakes the client once.
+func WriteAndFlush(writer http.ResponseWriter, request *http.Request, data []byte) (byteCount int, err error) {
+	// HTTP/2 shares the connection among requests.
+	if connection, ok := request.Context().Value(socketKey{}).(*socket.Conn); ok && request.ProtoMajor == 1 && len(data) <= socket.MaxBatchSize {
+		connection.BeginBatch()
+		defer func() { err = errors.Join(err, connection.EndBatch()) }()
+	}
+	if byteCount, err = writer.Write(data); err != nil {
+		return byteCount, err
+	}
+	return byteCount, http.NewResponseController(writer).Flush()
+}
