@@ -20,9 +20,9 @@ There is a second, smaller window. A gateway counts from when it sent its last a
 | Refuse a version only W after it was replaced | keeps P1, but a gateway cut off for hours serves each corrected-away version for W more |
 | Refuse a replaced version once the worker knows that the query's *snapshot* was superseded more than W before the query started | chosen; the first three were not built |
 
-The stale gateway sends its snapshot number and a horizon: the query's age, plus W, plus a cycle for the request's transit. The worker samples when it applied each number, 32 times in W. It applies a number no earlier than its commit, so it errs only toward serving.
+The stale gateway sends its snapshot number and a horizon: the query's age, plus W, plus the attempt timeout for the request's transit (one cycle at first, which was too little: [chaos.md](chaos.md)). The worker samples when it applied each number, 32 times in W. It applies a number no earlier than its commit, so it errs only toward serving.
 
 ## What it costs
 
-- In a quiet cluster no newer snapshot would exist, and an isolated gateway would get W more after the first correction. So a barrier that drops a silent gateway takes a number. Refusals then begin about W plus five heartbeats after the cut.
+- In a quiet cluster no newer snapshot would exist, and an isolated gateway would get W more after the first correction. So a barrier that drops a silent gateway takes a number. Refusals then begin about W plus twenty heartbeats after the cut.
 - A restarted worker has no samples, and serves replaced versions to a stale gateway for W after its start. Those answers are complete, from one snapshot, and marked stale.

@@ -8,13 +8,9 @@ import (
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 )
 
-// The timeouts of a read, in heartbeat intervals.
-const (
-	// retryHeartbeats is how long a read starts new rounds after transient failures.
-	retryHeartbeats = 3
-	// attemptHeartbeats is how long one attempt may wait for its first byte.
-	attemptHeartbeats = 15
-)
+// retryHeartbeats is the number of heartbeat intervals for which a read starts new
+// rounds after transient failures.
+const retryHeartbeats = 3
 
 // Outcome is the result of an attempt, known at the first byte of the answer.
 type Outcome uint8
@@ -132,12 +128,12 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	}
 	// While an attempt is pending the read waits anyway, so the others keep being
 	// retried: a hung replica must not use up their retry period.
-	isWaiting, retryPeriod := r.hasCandidate(candidatePending), time.Duration(retryHeartbeats)
+	isWaiting, retryPeriod := r.hasCandidate(candidatePending), retryHeartbeats*r.selector.getHeartbeatInterval()
 	if isWaiting {
-		retryPeriod = attemptHeartbeats
+		retryPeriod = r.selector.Snapshot().Settings().AttemptTimeout()
 	}
 	switch {
-	case r.hasCandidate(candidateFailed) && now-r.failingSince < retryPeriod*r.selector.getHeartbeatInterval():
+	case r.hasCandidate(candidateFailed) && now-r.failingSince < retryPeriod:
 		if r.retryAt == Never {
 			backoff := r.selector.getHeartbeatInterval() / 256 << min(r.roundCount, 6)
 			r.retryAt = now + backoff/2 + time.Duration(r.drawFraction()*float64(backoff))
@@ -263,7 +259,7 @@ func (r *Read) getAttemptDeadline(entry *candidate) time.Duration {
 	if entry.state != candidatePending || r.request.Engine {
 		return Never
 	}
-	return entry.startedAt + attemptHeartbeats*r.selector.getHeartbeatInterval()
+	return entry.startedAt + r.selector.Snapshot().Settings().AttemptTimeout()
 }
 
 // NextDeadline returns the time at which Tick is next due, or Never.

@@ -51,6 +51,9 @@ func (s Settings) Retention() time.Duration { return s.GraceWindow + s.MaxQueryD
 // that has left a number unapplied is lagging.
 func (s Settings) SilenceTimeout() time.Duration { return 3 * s.HeartbeatInterval }
 
+// AttemptTimeout is how long a gateway waits for a worker's first byte, the dial included.
+func (s Settings) AttemptTimeout() time.Duration { return 15 * s.HeartbeatInterval }
+
 // field converts one setting to and from text.
 type field struct {
 	parse  func(text string) error

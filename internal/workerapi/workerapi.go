@@ -44,10 +44,11 @@ type StaleQuery struct {
 	Horizon  time.Duration
 }
 
-// NewStaleQuery describes a query that started queryAge ago. One cycle of the
-// horizon allows for the request's transit.
+// NewStaleQuery describes a query that started queryAge ago. The worker counts
+// back from the request's arrival, so the horizon includes the longest transit
+// after which the gateway still takes the answer.
 func NewStaleQuery(snapshot uint64, current settings.Settings, queryAge time.Duration) StaleQuery {
-	return StaleQuery{snapshot, queryAge + current.GraceWindow + current.Cycle}
+	return StaleQuery{snapshot, queryAge + current.GraceWindow + current.AttemptTimeout()}
 }
 
 const staleQueryFormat = "snapshot=%d horizon-ns=%d"

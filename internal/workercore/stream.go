@@ -139,7 +139,7 @@ func (c *Core) setApplied(number uint64, now time.Duration) {
 		const samplesPerGraceWindow = 32
 		c.sampleAt = now + c.settings.GraceWindow/samplesPerGraceWindow
 		c.appliedTimes.Record(number, now)
-		c.appliedTimes.Trim(now - c.settings.Retention())
+		c.appliedTimes.Trim(now - c.settings.Retention() - c.settings.AttemptTimeout())
 	}
 }
 
