@@ -152,11 +152,12 @@ func (p *Planner) findStartObstacle(current *changeTask) string {
 	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(getFootprint(change)), change.Dataset.Replicas)
 }
 
-// hasBlockedDependency reports whether a dependency is unstarted or lacks disk space.
+// hasBlockedDependency reports whether a dependency is unstarted, lacks disk space, or
+// has a lower priority, so that the change would take the space that it waits for.
 func (p *Planner) hasBlockedDependency(change *state.Change) bool {
 	return change.HasPendingDependency(func(other *state.Change) bool {
 		dependency := p.admission.changes[other]
-		return !dependency.isStarted || dependency.noRoomSince != 0
+		return !dependency.isStarted || dependency.noRoomSince != 0 || (other.IsBulk() && !change.IsBulk())
 	})
 }
 
@@ -269,7 +270,6 @@ func (p *Planner) resolveStarvation(current *changeTask) {
 		p.suspendMisfit(current, "no capacity: the free disk space is too fragmented for its chunks")
 		return
 	}
-	// A dependent of a bulk change can outrank it, and still cannot finish before it.
 	p.suspendDependents(current)
 	if a.setStarved(current); a.starved != current {
 		return

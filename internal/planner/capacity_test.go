@@ -131,7 +131,7 @@ func TestDemandsWithoutRoomDoNotKeepAnotherFromAFullWorker(t *testing.T) {
 	h.runUntil(100, func() bool { return statetest.GetReplicaState(small, other) == state.Listed })
 }
 
-func TestCorrectionGivesItsSpaceToTheBulkChangeThatItWaitsFor(t *testing.T) {
+func TestCorrectionLeavesSpaceToTheBulkChangeThatItWaitsFor(t *testing.T) {
 	h := newHarness(t)
 	h.setFloor(2)
 	h.AddWorkers(1, 10*chunkSize)
@@ -143,7 +143,8 @@ func TestCorrectionGivesItsSpaceToTheBulkChangeThatItWaitsFor(t *testing.T) {
 	h.runCycles(1)
 	correction := h.putChunks(0, 1, chunkSize)
 	h.runCycles(1)
-	require.True(t, backfill.Started && correction.Started)
+	require.True(t, backfill.Started)
+	assert.False(t, correction.Started)
 	h.SetSetting("pause_downloads", "false")
-	h.runUntilVisible(120, backfill)
+	h.runUntilVisible(15, backfill)
 }
