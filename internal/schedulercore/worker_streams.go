@@ -92,13 +92,6 @@ func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
 func (c *Core) pushAssignments(commit *Commit) {
 	// maxDeltaEntries keeps a delta below the message limit.
 	const maxDeltaEntries = 1024
-	if commit.SettingsChanged {
-		// A full assignment carries the settings, and they change rarely.
-		for _, stream := range c.workers.all {
-			c.synchronizeWorker(stream)
-		}
-		return
-	}
 	for _, delta := range commit.Assignments {
 		stream := c.workers.byName[delta.Worker.Name]
 		switch {
@@ -109,6 +102,22 @@ func (c *Core) pushAssignments(commit *Commit) {
 		default:
 			c.synchronizeWorker(stream)
 		}
+	}
+	if commit.SettingsChanged {
+		c.pushSettings(commit.Delta)
+	}
+}
+
+// pushSettings follows the commit's other assignments, because its deltas have no
+// entries and the checksum after the commit.
+func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
+	for _, stream := range c.workers.all {
+		if !stream.isSynchronized {
+			continue
+		}
+		message := c.state.BuildAssignment(c.state.WorkerByName(stream.name), nil)
+		message.Settings, message.RevokedNodes = delta.GetSettings(), delta.GetRevokedNodes()
+		c.sendAssignment(stream, message)
 	}
 }
 
