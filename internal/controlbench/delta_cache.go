@@ -89,7 +89,7 @@ func (c *cachingCodec) applyDelta(base *snapshot.Snapshot, delta *pb.SnapshotDel
 		if err != nil {
 			return nil, err
 		}
-		entry.result, entry.baseChecksum, delta.Chunks = result, baseChecksum, nil
+		entry.result, entry.baseChecksum, delta.Chunks, delta.ChunkColumns = result, baseChecksum, nil, nil
 	case baseChecksum != entry.baseChecksum || !delta.Full && base.Number() != delta.Base:
 		return nil, fmt.Errorf("delta %d does not continue snapshot %d with checksum %x", delta.Number, base.Number(), baseChecksum)
 	}

@@ -131,7 +131,7 @@ func (c *Core) StreamOpened(now time.Duration) {
 	c.StreamClosed()
 	c.connected, c.contactAt, c.acknowledgedAt = true, now, now
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{
-		ProtocolVersion: assignment.ProtocolVersion, ClusterId: c.clusterID, Applied: c.head.Number(),
+		ProtocolVersion: assignment.ProtocolVersion, ClusterId: c.clusterID, Applied: c.head.Number(), AcceptsColumns: true,
 	}}})
 	c.sendReport(now)
 }

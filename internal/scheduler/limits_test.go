@@ -1,8 +1,10 @@
 package scheduler
 
 import (
+	"bufio"
 	"context"
 	"io"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -60,11 +62,11 @@ func TestStalledGatewayReleasesPageSlot(t *testing.T) {
 		s.pageSlots = semaphore.NewWeighted(1)
 		disconnected := make(chan struct{})
 		go func() {
-			assert.ErrorIs(t, s.sendPages(t.Context(), snapshot.Empty(), func(*pb.GatewayUpdate) error { <-disconnected; return io.ErrClosedPipe }), io.ErrClosedPipe)
+			assert.ErrorIs(t, s.sendPages(t.Context(), transferKey{full: snapshot.Empty()}, func(*pb.GatewayUpdate) error { <-disconnected; return io.ErrClosedPipe }), io.ErrClosedPipe)
 		}()
 		synctest.Wait()
 		require.False(t, s.pageSlots.TryAcquire(1))
-		assert.NoError(t, s.sendPages(t.Context(), snapshot.Empty(), func(*pb.GatewayUpdate) error { return nil }))
+		assert.NoError(t, s.sendPages(t.Context(), transferKey{full: snapshot.Empty()}, func(*pb.GatewayUpdate) error { return nil }))
 		close(disconnected)
 		synctest.Wait()
 		assert.True(t, s.pageSlots.TryAcquire(1))
@@ -81,7 +83,7 @@ func TestFloodOfReportsIsCoalescedAndRefused(t *testing.T) {
 			return &pb.GatewayMessage{Message: &pb.GatewayMessage_Report{Report: &pb.GatewayReport{Sequence: sequence}}}, nil
 		}}
 		reports := make(chan *pb.GatewayMessage, 1)
-		assert.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(stream.receiveMessages(make(chan *pb.Hello, 1), reports)))
+		assert.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(stream.receiveMessages(&streamController{body: bufio.NewReader(strings.NewReader("message"))}, make(chan *pb.Hello, 1), reports)))
 		assert.EqualValues(t, maxMessageBurst, (<-reports).GetReport().GetSequence())
 	})
 }

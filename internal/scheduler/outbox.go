@@ -3,7 +3,6 @@ package scheduler
 import (
 	"context"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -13,14 +12,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const (
-	// maxQueuedUpdates is the backlog at which a node is disconnected.
-	maxQueuedUpdates = 8192
-	// pageSlotTimeout is how long one page keeps its slot while it is being sent,
-	// so that slow gateways cannot occupy all slots.
-	pageSlotTimeout = 100 * time.Millisecond
-	maxPageSlots    = 8
-)
+// maxQueuedUpdates is the backlog at which a node is disconnected.
+const maxQueuedUpdates = 8192
 
 var errSlowNode = connect.NewError(connect.CodeResourceExhausted, "the node does not read its stream fast enough")
 
@@ -37,20 +30,24 @@ type queuedUpdate struct {
 type sharedUpdate struct {
 	update  *pb.GatewayUpdate
 	once    sync.Once
-	encoded pb.GatewayUpdate
+	encoded *pb.GatewayUpdate
 }
 
-// getEncoded returns a message that holds the update's wire format as unknown
-// fields, which the binary codec copies verbatim.
 func (u *sharedUpdate) getEncoded() *pb.GatewayUpdate {
-	u.once.Do(func() {
-		if data, err := proto.Marshal(u.update); err == nil {
-			u.encoded.ProtoReflect().SetUnknown(data)
-		} else {
-			u.encoded.Update = u.update.GetUpdate() // Send reports the error.
-		}
-	})
-	return &u.encoded
+	u.once.Do(func() { u.encoded = encodeUpdate(u.update) })
+	return u.encoded
+}
+
+// encodeUpdate returns a message that holds the update's wire format as unknown
+// fields, which the binary codec copies verbatim.
+func encodeUpdate(update *pb.GatewayUpdate) *pb.GatewayUpdate {
+	data, err := proto.Marshal(update)
+	if err != nil {
+		return update // Send reports the error.
+	}
+	encoded := &pb.GatewayUpdate{}
+	encoded.ProtoReflect().SetUnknown(data)
+	return encoded
 }
 
 // outbox is the bounded queue of one stream. Adding to it never blocks.
@@ -133,28 +130,4 @@ func (d *driver) SendSnapshot(stream schedulercore.StreamID, full *snapshot.Snap
 // CloseStream implements schedulercore.Output.
 func (d *driver) CloseStream(stream schedulercore.StreamID, reason error) {
 	d.streams[stream].addUpdate(queuedUpdate{closeReason: convertError(reason)})
-}
-
-// sendPages sends a full snapshot. Each page is built in one of a few slots, which
-// bounds the CPU time of a mass reconnect and lets all its transfers progress.
-func (s *server) sendPages(ctx context.Context, full *snapshot.Snapshot, send func(*pb.GatewayUpdate) error) error {
-	s.metrics.fullSnapshots.Inc()
-	if err := s.pageSlots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	for page := range full.Pages() {
-		timer := time.AfterFunc(pageSlotTimeout, func() { s.pageSlots.Release(1) })
-		err := send(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}})
-		if timer.Stop() {
-			s.pageSlots.Release(1)
-		}
-		if err != nil || !page.GetMorePages() {
-			return err
-		}
-		if err := s.pageSlots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-	}
-	s.pageSlots.Release(1)
-	return nil
 }

@@ -77,6 +77,7 @@ type server struct {
 	router      leaderRouter
 	metrics     *metrics
 	events      chan event
+	transfers   transferTable
 
 	// settings and isInitialized follow the committed state.
 	settings      atomic.Pointer[settings.Settings]

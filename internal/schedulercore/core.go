@@ -91,6 +91,9 @@ type Core struct {
 	workers   streamSet[*workerStream]
 	gateways  streamSet[*gatewayStream]
 	forwarder forwarder
+	// sharedSnapshot, if not nil, is the recent snapshot that gateways get in full,
+	// followed by deltas, so that the driver encodes it once for a mass restart.
+	sharedSnapshot *snapshot.Snapshot
 	// leader is nil on a follower.
 	leader *leader
 }
@@ -111,7 +114,7 @@ func New(config Config, machine *Machine, output Output, now time.Duration) *Cor
 // ReplaceMachine follows the installation of a checkpoint. It closes every stream,
 // restarts every retention, and restarts the leader's term state if there is one.
 func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
-	c.machine, c.state = machine, machine.state
+	c.machine, c.state, c.sharedSnapshot = machine, machine.state, nil
 	c.commitTimes, c.barrierTimes, c.suspectedAt = timeline.Timeline{}, timeline.Timeline{}, map[*state.Worker]time.Duration{}
 	c.commitTimes.Record(c.state.Number(), now)
 	c.closeStreams(func(string) error { return state.Errorf(state.Unavailable, "the scheduler's state was replaced") })

@@ -10,6 +10,9 @@ import (
 // maxUnacknowledged limits the reports that a stream remembers while there is no leader.
 const maxUnacknowledged = 16
 
+// maxSharedSnapshotAge is the number of deltas that may follow Core.sharedSnapshot.
+const maxSharedSnapshotAge = 64
+
 type gatewayStream struct {
 	streamHeader
 	// isSynchronized means that the gateway has been sent the newest snapshot.
@@ -62,14 +65,28 @@ func (c *Core) synchronizeGateway(stream *gatewayStream) {
 	stream.isSynchronized = true
 	deltas, found := c.machine.findDeltas(stream.applied)
 	if !found {
-		c.output.SendSnapshot(stream.id, c.machine.routing)
+		if c.expireSharedSnapshot(); c.sharedSnapshot == nil || c.sharedSnapshot.Number() < stream.applied {
+			c.sharedSnapshot = c.machine.routing
+		}
+		c.output.SendSnapshot(stream.id, c.sharedSnapshot)
+		deltas, _ = c.machine.findDeltas(c.sharedSnapshot.Number())
 	}
 	for _, delta := range deltas {
 		c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}})
 	}
 }
 
+func (c *Core) expireSharedSnapshot() {
+	if c.sharedSnapshot == nil {
+		return
+	}
+	if deltas, found := c.machine.findDeltas(c.sharedSnapshot.Number()); !found || len(deltas) > maxSharedSnapshotAge {
+		c.sharedSnapshot = nil
+	}
+}
+
 func (c *Core) pushDelta(commit *Commit) {
+	c.expireSharedSnapshot()
 	update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: commit.Delta}}
 	for _, stream := range c.gateways.all {
 		switch {

@@ -59,6 +59,8 @@ func (s *Snapshot) checkSequence(delta *pb.SnapshotDelta) error {
 		return fmt.Errorf("received an update for snapshot %d, expected the next page of full snapshot %d", delta.Number, s.number)
 	case delta.Full:
 		return nil
+	case len(delta.ChunkColumns) > 0:
+		return fmt.Errorf("delta for snapshot %d sets chunk_columns without full", delta.Number)
 	case delta.MorePages:
 		return fmt.Errorf("delta for snapshot %d sets more_pages without full", delta.Number)
 	case delta.Base != s.number:

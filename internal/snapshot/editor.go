@@ -133,6 +133,11 @@ func (e *editor) updateChunks(delta *pb.SnapshotDelta) error {
 			return fmt.Errorf("version %d: %w", message.GetVersion(), err)
 		}
 	}
+	for _, columns := range delta.ChunkColumns {
+		if err := readColumns(columns, e.insertChunk); err != nil {
+			return err
+		}
+	}
 	for _, version := range delta.ExpiredVersions {
 		chunk := e.removeChunk(version)
 		if chunk == nil {

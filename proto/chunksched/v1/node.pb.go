@@ -82,9 +82,11 @@ type Hello struct {
 	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The highest number that the node has applied. The scheduler sends no state
 	// until it has reached that number itself.
-	Applied       uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Gateways only: a full snapshot may use SnapshotDelta.chunk_columns.
+	AcceptsColumns bool `protobuf:"varint,4,opt,name=accepts_columns,json=acceptsColumns,proto3" json:"accepts_columns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -136,6 +138,13 @@ func (x *Hello) GetApplied() uint64 {
 		return x.Applied
 	}
 	return 0
+}
+
+func (x *Hello) GetAcceptsColumns() bool {
+	if x != nil {
+		return x.AcceptsColumns
+	}
+	return false
 }
 
 // Welcome is the first message of a scheduler on every stream.
@@ -1726,7 +1735,9 @@ type SnapshotDelta struct {
 	// All revoked node names. Set whenever settings is set.
 	RevokedNodes []string `protobuf:"bytes,13,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
 	// The highest version ID issued, which tells an expired ID from an unknown one.
-	LastVersion   uint64 `protobuf:"varint,14,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	LastVersion uint64 `protobuf:"varint,14,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// Further chunks of a page of a full snapshot, after Hello.accepts_columns.
+	ChunkColumns  []*ChunkColumns `protobuf:"bytes,15,rep,name=chunk_columns,json=chunkColumns,proto3" json:"chunk_columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1859,6 +1870,129 @@ func (x *SnapshotDelta) GetLastVersion() uint64 {
 	return 0
 }
 
+func (x *SnapshotDelta) GetChunkColumns() []*ChunkColumns {
+	if x != nil {
+		return x.ChunkColumns
+	}
+	return nil
+}
+
+// ChunkColumns holds RoutingChunks of one dataset in a third of their bytes. Each
+// list but replicas has one element for each chunk. A difference wraps around at
+// 64 bits, and the first chunk follows one whose fields are all zero.
+type ChunkColumns struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// The version minus the previous chunk's.
+	VersionDifferences []int64 `protobuf:"zigzag64,2,rep,packed,name=version_differences,json=versionDifferences,proto3" json:"version_differences,omitempty"`
+	// The start minus the previous chunk's end.
+	Gaps []int64 `protobuf:"zigzag64,3,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
+	// end - start, minus the same of the previous chunk.
+	LengthDifferences []int64 `protobuf:"zigzag64,4,rep,packed,name=length_differences,json=lengthDifferences,proto3" json:"length_differences,omitempty"`
+	Sizes             []int64 `protobuf:"varint,5,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// visible_from minus the previous chunk's.
+	VisibleFromDifferences []int64  `protobuf:"zigzag64,6,rep,packed,name=visible_from_differences,json=visibleFromDifferences,proto3" json:"visible_from_differences,omitempty"`
+	ReplacedAt             []uint64 `protobuf:"varint,7,rep,packed,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
+	ReplicaCounts          []uint32 `protobuf:"varint,8,rep,packed,name=replica_counts,json=replicaCounts,proto3" json:"replica_counts,omitempty"`
+	// The replicas of all chunks, concatenated.
+	Replicas      []uint32 `protobuf:"varint,9,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkColumns) Reset() {
+	*x = ChunkColumns{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkColumns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkColumns) ProtoMessage() {}
+
+func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
+func (*ChunkColumns) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ChunkColumns) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *ChunkColumns) GetVersionDifferences() []int64 {
+	if x != nil {
+		return x.VersionDifferences
+	}
+	return nil
+}
+
+func (x *ChunkColumns) GetGaps() []int64 {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *ChunkColumns) GetLengthDifferences() []int64 {
+	if x != nil {
+		return x.LengthDifferences
+	}
+	return nil
+}
+
+func (x *ChunkColumns) GetSizes() []int64 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+func (x *ChunkColumns) GetVisibleFromDifferences() []int64 {
+	if x != nil {
+		return x.VisibleFromDifferences
+	}
+	return nil
+}
+
+func (x *ChunkColumns) GetReplacedAt() []uint64 {
+	if x != nil {
+		return x.ReplacedAt
+	}
+	return nil
+}
+
+func (x *ChunkColumns) GetReplicaCounts() []uint32 {
+	if x != nil {
+		return x.ReplicaCounts
+	}
+	return nil
+}
+
+func (x *ChunkColumns) GetReplicas() []uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 type RoutingWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never reused within an epoch.
@@ -1872,7 +2006,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2018,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2031,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -1948,7 +2082,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2094,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2107,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -2044,7 +2178,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2190,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2203,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -2104,7 +2238,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2250,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2263,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -2154,7 +2288,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2300,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,19 +2313,20 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"k\n" +
+	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\x94\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\x04R\aapplied\"\x88\x01\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12'\n" +
+	"\x0faccepts_columns\x18\x04 \x01(\bR\x0eacceptsColumns\"\x88\x01\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -2302,7 +2437,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x02 \x01(\rR\treadCount\"\xa1\x04\n" +
+	"read_count\x18\x02 \x01(\rR\treadCount\"\xe3\x04\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -2319,7 +2454,19 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x10expired_versions\x18\v \x03(\x04R\x0fexpiredVersions\x12#\n" +
 	"\rhistory_start\x18\f \x01(\x04R\fhistoryStart\x12#\n" +
 	"\rrevoked_nodes\x18\r \x03(\tR\frevokedNodes\x12!\n" +
-	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\x82\x01\n" +
+	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\x12@\n" +
+	"\rchunk_columns\x18\x0f \x03(\v2\x1b.chunksched.v1.ChunkColumnsR\fchunkColumns\"\xd0\x02\n" +
+	"\fChunkColumns\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12/\n" +
+	"\x13version_differences\x18\x02 \x03(\x12R\x12versionDifferences\x12\x12\n" +
+	"\x04gaps\x18\x03 \x03(\x12R\x04gaps\x12-\n" +
+	"\x12length_differences\x18\x04 \x03(\x12R\x11lengthDifferences\x12\x14\n" +
+	"\x05sizes\x18\x05 \x03(\x03R\x05sizes\x128\n" +
+	"\x18visible_from_differences\x18\x06 \x03(\x12R\x16visibleFromDifferences\x12\x1f\n" +
+	"\vreplaced_at\x18\a \x03(\x04R\n" +
+	"replacedAt\x12%\n" +
+	"\x0ereplica_counts\x18\b \x03(\rR\rreplicaCounts\x12\x1a\n" +
+	"\breplicas\x18\t \x03(\rR\breplicas\"\x82\x01\n" +
 	"\rRoutingWorker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2368,7 +2515,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: chunksched.v1.FailureKind
 	(*Hello)(nil),                   // 1: chunksched.v1.Hello
@@ -2394,23 +2541,24 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*GatewayReport)(nil),           // 21: chunksched.v1.GatewayReport
 	(*VersionReads)(nil),            // 22: chunksched.v1.VersionReads
 	(*SnapshotDelta)(nil),           // 23: chunksched.v1.SnapshotDelta
-	(*RoutingWorker)(nil),           // 24: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 25: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 26: chunksched.v1.ReportBatch
-	(*BatchID)(nil),                 // 27: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 28: chunksched.v1.ForwardReportsResponse
-	(*Settings)(nil),                // 29: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 30: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 31: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 32: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 33: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 34: chunksched.v1.WorkerSpec
-	(*durationpb.Duration)(nil),     // 35: google.protobuf.Duration
-	(*Dataset)(nil),                 // 36: chunksched.v1.Dataset
-	(Liveness)(0),                   // 37: chunksched.v1.Liveness
+	(*ChunkColumns)(nil),            // 24: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 25: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 26: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 27: chunksched.v1.ReportBatch
+	(*BatchID)(nil),                 // 28: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 29: chunksched.v1.ForwardReportsResponse
+	(*Settings)(nil),                // 30: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 31: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 32: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 33: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 34: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 35: chunksched.v1.WorkerSpec
+	(*durationpb.Duration)(nil),     // 36: google.protobuf.Duration
+	(*Dataset)(nil),                 // 37: chunksched.v1.Dataset
+	(Liveness)(0),                   // 38: chunksched.v1.Liveness
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	29, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	30, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	1,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	10, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	2,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -2418,18 +2566,18 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	3,  // 5: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	6,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	8,  // 7: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	30, // 8: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	29, // 9: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	31, // 10: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	31, // 8: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	30, // 9: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	32, // 10: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	9,  // 11: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	32, // 12: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	33, // 13: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	34, // 14: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	33, // 12: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	34, // 13: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	35, // 14: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	11, // 15: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	12, // 16: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	13, // 17: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
 	0,  // 18: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	24, // 19: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	25, // 19: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	18, // 20: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	9,  // 21: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
 	1,  // 22: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
@@ -2438,30 +2586,31 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	23, // 25: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
 	3,  // 26: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	22, // 27: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	35, // 28: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	29, // 29: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	36, // 30: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	24, // 31: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	25, // 32: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	37, // 33: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	27, // 34: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	10, // 35: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	21, // 36: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	4,  // 37: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	19, // 38: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	14, // 39: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	16, // 40: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	26, // 41: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	5,  // 42: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	20, // 43: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	15, // 44: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	17, // 45: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	28, // 46: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	42, // [42:47] is the sub-list for method output_type
-	37, // [37:42] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	36, // 28: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	30, // 29: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	37, // 30: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	25, // 31: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	26, // 32: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	24, // 33: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	38, // 34: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	28, // 35: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	10, // 36: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	21, // 37: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	4,  // 38: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	19, // 39: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	14, // 40: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	16, // 41: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	27, // 42: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	5,  // 43: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	20, // 44: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	15, // 45: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	17, // 46: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	29, // 47: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	43, // [43:48] is the sub-list for method output_type
+	38, // [38:43] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -2495,7 +2644,7 @@ func file_chunksched_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,0 +1,113 @@
+package scheduler
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/snapshot"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// pageSlotTimeout is how long one page keeps its slot while it is being sent,
+	// so that slow gateways cannot occupy all slots.
+	pageSlotTimeout = 100 * time.Millisecond
+	maxPageSlots    = 8
+)
+
+// pageFormat is what a gateway's stream accepts.
+type pageFormat struct{ isBinary, useColumns bool }
+
+type transferKey struct {
+	full   *snapshot.Snapshot
+	format pageFormat
+}
+
+// transfer holds the pages of a full snapshot. They are built on demand, once for
+// all the streams that send it concurrently.
+type transfer struct {
+	// streamCount is guarded by the table's mutex.
+	streamCount int
+	isBinary    bool
+
+	mutex      sync.Mutex
+	pages      []*pb.GatewayUpdate
+	isComplete bool
+	next       func() (*pb.SnapshotDelta, bool)
+	stop       func()
+}
+
+// getPage takes an index at most one above any earlier one.
+func (t *transfer) getPage(index int) (page *pb.GatewayUpdate, isLast bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if index == len(t.pages) {
+		delta, _ := t.next()
+		update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}}
+		if t.isBinary {
+			update = encodeUpdate(update)
+		}
+		t.pages, t.isComplete = append(t.pages, update), !delta.GetMorePages()
+	}
+	return t.pages[index], t.isComplete && index == len(t.pages)-1
+}
+
+// transferTable holds the transfers that some stream is sending.
+type transferTable struct {
+	mutex     sync.Mutex
+	transfers map[transferKey]*transfer
+}
+
+func (t *transferTable) acquireTransfer(key transferKey) *transfer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.transfers == nil {
+		t.transfers = map[transferKey]*transfer{}
+	}
+	shared := t.transfers[key]
+	if shared == nil {
+		pages := key.full.Pages()
+		if key.format.useColumns {
+			pages = key.full.ColumnPages()
+		}
+		shared = &transfer{isBinary: key.format.isBinary}
+		shared.next, shared.stop = iter.Pull(pages)
+		t.transfers[key] = shared
+	}
+	shared.streamCount++
+	return shared
+}
+
+func (t *transferTable) releaseTransfer(key transferKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	shared := t.transfers[key]
+	if shared.streamCount--; shared.streamCount == 0 {
+		shared.stop()
+		delete(t.transfers, key)
+	}
+}
+
+// sendPages sends a full snapshot. Each page is sent in one of a few slots, which
+// bounds the CPU time of a mass reconnect and lets all its transfers progress.
+func (s *server) sendPages(ctx context.Context, key transferKey, send func(*pb.GatewayUpdate) error) error {
+	s.metrics.fullSnapshots.Inc()
+	shared := s.transfers.acquireTransfer(key)
+	defer s.transfers.releaseTransfer(key)
+	for index := 0; ; index++ {
+		if err := s.pageSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		page, isLast := shared.getPage(index)
+		timer := time.AfterFunc(pageSlotTimeout, func() { s.pageSlots.Release(1) })
+		err := send(page)
+		if timer.Stop() {
+			s.pageSlots.Release(1)
+		}
+		if err != nil || isLast {
+			return err
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package snapshot
+
+import (
+	"fmt"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// columnWriter appends chunks to the last pb.ChunkColumns of a page.
+type columnWriter struct{ previous *Chunk }
+
+func (w *columnWriter) appendChunk(page *pb.SnapshotDelta, chunk *Chunk) {
+	if len(page.ChunkColumns) == 0 || w.previous.dataset != chunk.dataset {
+		page.ChunkColumns, w.previous = append(page.ChunkColumns, &pb.ChunkColumns{Dataset: chunk.Dataset()}), &Chunk{}
+	}
+	c, previous := page.ChunkColumns[len(page.ChunkColumns)-1], w.previous
+	c.VersionDifferences = append(c.VersionDifferences, int64(chunk.Version-previous.Version))
+	c.Gaps = append(c.Gaps, chunk.Start-previous.End)
+	c.LengthDifferences = append(c.LengthDifferences, (chunk.End-chunk.Start)-(previous.End-previous.Start))
+	c.Sizes = append(c.Sizes, chunk.Size)
+	c.VisibleFromDifferences = append(c.VisibleFromDifferences, int64(chunk.VisibleFrom-previous.VisibleFrom))
+	c.ReplacedAt = append(c.ReplacedAt, chunk.ReplacedAt)
+	c.ReplicaCounts = append(c.ReplicaCounts, uint32(len(chunk.Replicas)))
+	c.Replicas = append(c.Replicas, chunk.Replicas...)
+	w.previous = chunk
+}
+
+// readColumns passes each chunk to insert, which must not keep the message.
+func readColumns(c *pb.ChunkColumns, insert func(*pb.RoutingChunk) error) error {
+	chunkCount, replicas := len(c.GetSizes()), c.GetReplicas()
+	for _, length := range []int{
+		len(c.GetVersionDifferences()), len(c.GetGaps()), len(c.GetLengthDifferences()),
+		len(c.GetVisibleFromDifferences()), len(c.GetReplacedAt()), len(c.GetReplicaCounts()),
+	} {
+		if length != chunkCount {
+			return fmt.Errorf("a column of dataset %q has %d elements, expected %d", c.GetDataset(), length, chunkCount)
+		}
+	}
+	chunk := &pb.RoutingChunk{Dataset: c.GetDataset()}
+	for index := range chunkCount {
+		length, replicaCount := chunk.End-chunk.Start+c.LengthDifferences[index], c.ReplicaCounts[index]
+		chunk.Version += uint64(c.VersionDifferences[index])
+		chunk.Start = chunk.End + c.Gaps[index]
+		chunk.End, chunk.Size, chunk.ReplacedAt = chunk.Start+length, c.Sizes[index], c.ReplacedAt[index]
+		chunk.VisibleFrom += uint64(c.VisibleFromDifferences[index])
+		if uint64(replicaCount) > uint64(len(replicas)) {
+			return fmt.Errorf("version %d has %d replicas, but the column has %d left", chunk.Version, replicaCount, len(replicas))
+		}
+		chunk.Replicas, replicas = replicas[:replicaCount], replicas[replicaCount:]
+		if err := insert(chunk); err != nil {
+			return fmt.Errorf("version %d: %w", chunk.Version, err)
+		}
+	}
+	if len(replicas) > 0 {
+		return fmt.Errorf("the columns of dataset %q have %d replicas of no chunk", c.GetDataset(), len(replicas))
+	}
+	return nil
+}
