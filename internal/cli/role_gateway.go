@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/internal/gateway"
+	"github.com/fathom-archive/chunksched/internal/gctuner"
 	"github.com/fathom-archive/chunksched/internal/units"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -34,6 +35,7 @@ func newGatewayCommand() *cobra.Command {
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger
+		go gctuner.Run(ctx)
 		return gateway.Run(ctx, config)
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/internal/gctuner"
 	"github.com/fathom-archive/chunksched/internal/scheduler"
 )
 
@@ -42,6 +43,7 @@ An s3:// origin takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCE
 			return fmt.Errorf("--set: %w", err)
 		}
 		config.Logger = logger
+		go gctuner.Run(ctx)
 		return scheduler.Run(ctx, config)
 	})
 }

@@ -1,0 +1,47 @@
+// Package gctuner limits the garbage that a process with a large heap keeps.
+//
+// Go's default lets the heap grow to twice its live size. The heap of a scheduler
+// or a gateway is mostly the catalog, which is long-lived, so at 5 million chunks
+// that would be gigabytes of garbage (journal/control-plane.md).
+package gctuner
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	defaultPercent = 100
+	minPercent     = 30
+	// headroomBytes is the growth between collections, as far as the percentages allow.
+	headroomBytes = 200 << 20
+	// checkInterval is short enough to follow the receipt of a full snapshot.
+	checkInterval = 250 * time.Millisecond
+)
+
+// Run adjusts the process's GC percentage until ctx ends. It does nothing if GOGC is set.
+func Run(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, defaultPercent
+	for ticks := time.Tick(checkInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		metrics.Read(samples)
+		if next := selectPercent(samples[0].Value.Uint64()); next != percent {
+			percent = next
+			debug.SetGCPercent(percent)
+		}
+	}
+}
+
+func selectPercent(liveBytes uint64) int {
+	return int(min(max(100*headroomBytes/max(liveBytes, 1), minPercent), defaultPercent))
+}
