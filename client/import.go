@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -20,6 +21,8 @@ const (
 	maxChunksPerChange = 256
 	// maxBatchBytes keeps a request well below the scheduler's message limit.
 	maxBatchBytes = 1 << 20
+	// maxConcurrentValidations overlaps the round trips of a dry run.
+	maxConcurrentValidations = 8
 )
 
 // ImportOptions are the optional parts of an import.
@@ -53,7 +56,7 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 	if err != nil {
 		return nil, err
 	}
-	changes, err := c.submitBatches(ctx, batches, true, nil)
+	changes, err := c.validateBatches(ctx, batches)
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +90,22 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 		batches[len(batches)-1] = append(batches[len(batches)-1], request)
 	}
 	return batches, nil
+}
+
+// validateBatches is a dry run of the batches, several at a time. Its error is that
+// of the first batch with a refused change.
+func (c *Client) validateBatches(ctx context.Context, batches [][]*pb.ChangeRequest) ([]*pb.Change, error) {
+	results, failures := make([][]*pb.Change, len(batches)), make([]error, len(batches))
+	group, active := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentValidations)
+	for index := 0; index < len(batches) && active.Err() == nil; index++ {
+		group.Go(func() error {
+			results[index], failures[index] = c.submitBatches(ctx, batches[index:index+1], true, nil)
+			return failures[index]
+		})
+	}
+	_ = group.Wait() // failures has the errors, in key order.
+	return slices.Concat(results...), cmp.Or(cmp.Or(failures...), ctx.Err())
 }
 
 // submitBatches stops after the first batch that has a refused change.

@@ -65,7 +65,10 @@ func validateKey(key string) error {
 		return errors.New("its path must be UTF-8 without control characters")
 	}
 	for segment := range strings.SplitSeq(key, "/") {
-		decoded := separatorDecoder.Replace(strings.ToLower(segment))
+		decoded := segment
+		if strings.Contains(segment, "%") {
+			decoded = separatorDecoder.Replace(strings.ToLower(segment))
+		}
 		name, _, _ := strings.Cut(decoded, ";")
 		if name == "" || name == "." || name == ".." || strings.ContainsAny(decoded, `/\`) {
 			return fmt.Errorf("its path must not contain the segment %q", segment)
