@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -96,6 +97,8 @@ func (c *Client) dial(ctx context.Context, index int) (*connection, error) {
 	// A lost machine resets no connection. A ping, sent only when a heartbeat is
 	// overdue, finds that out in half of the three intervals that the core waits.
 	transport, interval := c.transport.Clone(), max(c.getHeartbeatInterval(), 2*minTimeout)
+	// The clones would otherwise append to one array.
+	transport.TLSClientConfig.NextProtos = slices.Clip(transport.TLSClientConfig.NextProtos)
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: interval + interval/16, PingTimeout: interval / 2}
 	clientConn, err := transport.NewClientConn(ctx, "https", c.addresses[index])
 	if err != nil {
