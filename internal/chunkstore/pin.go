@@ -165,6 +165,21 @@ func (p *Pin) WriteRange(output io.Writer, offset, end int64) error {
 	}))
 }
 
+// MaxViewSize is the longest range of View.
+const MaxViewSize = maxBlockSize
+
+// View calls use once with the bytes [offset, end), which are valid during the call.
+func (p *Pin) View(offset, end int64, use func(data []byte) error) error {
+	switch {
+	case end-offset > MaxViewSize:
+		return fmt.Errorf("range [%d, %d) is longer than the %d bytes of a view", offset, end, MaxViewSize)
+	case offset == end:
+		return use(nil)
+	}
+	// The range touches two blocks of the largest size at most, which fit one readBuffer.
+	return p.store.recordCorruption(p.entry, p.reader.readRange(offset, end, use))
+}
+
 // ReadAt implements io.ReaderAt.
 func (p *Pin) ReadAt(destination []byte, offset int64) (count int, err error) {
 	if offset >= p.Size() {

@@ -72,6 +72,15 @@ func serveRows(response *response, pin *chunkstore.Pin, version uint64) error {
 	if index == nil {
 		return newStatusError(workerapi.StatusNotRows, "version %d is not in the JSON Lines format", version)
 	}
+	// A short answer takes one read of the file.
+	if window := index.FindWindow(from, to); index.Normalized && skip == 0 && window.Size() <= chunkstore.MaxViewSize {
+		return pin.View(window.Start.FileOffset, window.End.FileOffset, func(data []byte) (err error) {
+			if data, err = index.TrimWindow(data, from, to); err == nil && response.describeBody(rowsContentType, int64(len(data))) {
+				_, err = response.Write(data)
+			}
+			return err
+		})
+	}
 	span, err := index.Locate(pin, from, to)
 	if err != nil {
 		return err

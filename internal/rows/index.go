@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"sort"
 	"sync"
 )
 
@@ -68,7 +67,7 @@ func (x *Index) findFirstRow(file io.ReaderAt, key int64) (Position, error) {
 	if len(x.Entries) == 0 || key > x.LastKey {
 		return x.End, nil
 	}
-	next := sort.Search(len(x.Entries), func(i int) bool { return x.Entries[i].Key >= key })
+	next := x.findEntry(key)
 	if next == 0 {
 		return x.Entries[0].Position, nil
 	}
