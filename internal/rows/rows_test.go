@@ -93,6 +93,10 @@ func readRows(t require.TestingT, index *rows.Index, file []byte, from, to, skip
 	require.EqualValues(t, span.Size()-skip, output.Len())
 	if index.Normalized {
 		require.Equal(t, output.String(), string(file[span.Start.FileOffset+skip:span.End.FileOffset]))
+		window := index.FindWindow(from, to)
+		trimmed, err := index.TrimWindow(file[window.Start.FileOffset:window.End.FileOffset], from, to)
+		require.NoError(t, err)
+		require.Equal(t, string(file[span.Start.FileOffset:span.End.FileOffset]), string(trimmed))
 	}
 	return output.String()
 }
