@@ -8,6 +8,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/gateway"
 	"github.com/fathom-archive/chunksched/internal/gctuner"
+	"github.com/fathom-archive/chunksched/internal/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/units"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -36,6 +37,7 @@ func newGatewayCommand() *cobra.Command {
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger
 		go gctuner.Run(ctx)
+		go runtimetuner.AdaptParallelism(ctx)
 		return gateway.Run(ctx, config)
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/internal/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/units"
 	"github.com/fathom-archive/chunksched/internal/worker"
 )
@@ -36,6 +37,7 @@ func newWorkerCommand() *cobra.Command {
 	command.AddCommand(newWorkerStatusCommand(), newWorkerLeaveCommand(), newWorkerSetCommand())
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger
+		go runtimetuner.AdaptParallelism(ctx)
 		return worker.Run(ctx, config)
 	})
 }

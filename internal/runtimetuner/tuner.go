@@ -1,0 +1,67 @@
+// Package runtimetuner adapts settings of the Go runtime, which affect the whole
+// process, to its load. journal/data-path.md has the measurements.
+package runtimetuner
+
+import (
+	"context"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	sampleInterval = 500 * time.Millisecond
+	// The process is busy from busyCores on, and idle after idleSamples samples
+	// below idleCores. One processor does the same work in less time, which widens the gap.
+	busyCores   = 0.6
+	idleCores   = 0.45
+	idleSamples = 6
+)
+
+// parallelismPolicy decides whether a process needs more than one processor. The zero value does.
+type parallelismPolicy struct{ idleCount int }
+
+func (p *parallelismPolicy) observeLoad(usedCores float64) (isParallel bool) {
+	switch {
+	case usedCores < idleCores:
+		p.idleCount = min(p.idleCount+1, idleSamples)
+	case usedCores >= busyCores || p.idleCount < idleSamples:
+		p.idleCount = 0
+	}
+	return p.idleCount < idleSamples
+}
+
+// AdaptParallelism lowers GOMAXPROCS to one while the process is lightly loaded, and
+// restores it within a sample interval under load, until ctx ends. With a second
+// processor, every goroutine that becomes runnable wakes another thread, which
+// costs a mostly idle server more than its requests do.
+func AdaptParallelism(ctx context.Context) {
+	maxProcessors := runtime.GOMAXPROCS(0)
+	if maxProcessors == 1 {
+		return
+	}
+	var policy parallelismPolicy
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	for sampledAt, cpuTime := time.Now(), readCPUTime(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		previousAt, previousTime := sampledAt, cpuTime
+		sampledAt, cpuTime = time.Now(), readCPUTime()
+		// Setting the current value again costs nothing.
+		if policy.observeLoad(float64(cpuTime-previousTime) / float64(sampledAt.Sub(previousAt))) {
+			runtime.GOMAXPROCS(maxProcessors)
+		} else {
+			runtime.GOMAXPROCS(1)
+		}
+	}
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
