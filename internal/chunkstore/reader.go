@@ -10,6 +10,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"github.com/fathom-archive/chunksched/internal/rawio"
 )
 
 // readBuffer holds a whole number of blocks of any size.
@@ -72,8 +74,10 @@ func (r *reader) readRange(offset, end int64, consume func(data []byte) error) e
 }
 
 func (r *reader) readBlocks(data []byte, offset int64) error {
-	if _, err := r.file.ReadAt(data, offset); err != nil {
-		return classifyReadError(r.Version, err)
+	if !rawio.ReadCached(r.file, data, offset) {
+		if _, err := r.file.ReadAt(data, offset); err != nil {
+			return classifyReadError(r.Version, err)
+		}
 	}
 	for index := offset / r.blockSize; len(data) > 0; index++ {
 		size := min(int64(len(data)), r.blockSize)

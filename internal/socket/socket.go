@@ -5,6 +5,8 @@ package socket
 import (
 	"net"
 	"sync"
+
+	"github.com/fathom-archive/chunksched/internal/rawio"
 )
 
 const (
@@ -18,6 +20,7 @@ const (
 var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
 // Conn can merge writes, and read ahead. It does neither until it is asked to.
+// Neither Read nor Write may be called concurrently with itself.
 type Conn struct {
 	net.Conn
 
@@ -32,7 +35,7 @@ type Conn struct {
 }
 
 // Wrap takes ownership of connection.
-func Wrap(connection net.Conn) *Conn { return &Conn{Conn: connection} }
+func Wrap(connection net.Conn) *Conn { return &Conn{Conn: rawio.WrapConn(connection)} }
 
 // BeginBatch makes Write buffer its bytes until EndBatch. Only one goroutine may use batches.
 func (c *Conn) BeginBatch() {

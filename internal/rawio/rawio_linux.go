@@ -1,0 +1,111 @@
+//go:build !race && (amd64 || arm64)
+
+package rawio
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReadCached reads from the page cache alone, and reports whether that has filled data.
+func ReadCached(file *os.File, data []byte, offset int64) (isComplete bool) {
+	descriptor, err := file.SyscallConn()
+	if err != nil || len(data) > maxSize {
+		return false
+	}
+	vector := unix.Iovec{Base: unsafe.SliceData(data), Len: uint64(len(data))}
+	_ = descriptor.Control(func(fd uintptr) { // A closed file leaves isComplete false.
+		count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+		isComplete = errno == 0 && int(count) == len(data)
+	})
+	return isComplete
+}
+
+// WrapConn returns a connection with the same behavior as a *net.TCPConn's Read
+// and Write, neither of which may be called concurrently with itself. It returns
+// other connections unchanged.
+func WrapConn(connection net.Conn) net.Conn {
+	tcp, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
+		return connection
+	}
+	descriptor, err := tcp.SyscallConn()
+	if err != nil {
+		return connection
+	}
+	c := &conn{TCPConn: tcp, descriptor: descriptor}
+	c.reading.prepare(unix.SYS_RECVFROM, 0)
+	c.writing.prepare(unix.SYS_SENDTO, unix.MSG_NOSIGNAL)
+	return c
+}
+
+type conn struct {
+	*net.TCPConn
+	descriptor       syscall.RawConn
+	reading, writing operation
+}
+
+// operation holds the arguments and results of tryOnce, so that a call allocates no closure.
+type operation struct {
+	// tryOnce returns false if the socket is not ready.
+	tryOnce func(fd uintptr) bool
+	data    []byte
+	count   int
+	errno   syscall.Errno
+}
+
+func (o *operation) prepare(number, flags uintptr) {
+	o.tryOnce = func(fd uintptr) bool {
+		for {
+			count, _, errno := unix.RawSyscall6(number, fd, uintptr(unsafe.Pointer(&o.data[0])), uintptr(len(o.data)), flags|unix.MSG_DONTWAIT, 0, 0)
+			if o.count, o.errno = int(count), errno; errno != unix.EINTR {
+				return errno != unix.EAGAIN
+			}
+		}
+	}
+}
+
+// runOperation waits in the runtime's poller, which applies the deadlines.
+func (c *conn) runOperation(name string, o *operation, poll func(func(uintptr) bool) error, data []byte) (int, error) {
+	o.data = data
+	err := poll(o.tryOnce)
+	o.data = nil
+	if wrapped, ok := err.(*net.OpError); ok { //nolint:errorlint // The outermost error is renamed.
+		wrapped.Op = name
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case o.errno != 0:
+		return 0, &net.OpError{Op: name, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(name, o.errno)}
+	}
+	return o.count, nil
+}
+
+func (c *conn) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 || len(buffer) > maxSize {
+		return c.TCPConn.Read(buffer)
+	}
+	count, err := c.runOperation("read", &c.reading, c.descriptor.Read, buffer)
+	if count == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return count, err
+}
+
+func (c *conn) Write(data []byte) (sentCount int, err error) {
+	if len(data) > maxSize {
+		return c.TCPConn.Write(data)
+	}
+	for sentCount < len(data) && err == nil {
+		var count int
+		count, err = c.runOperation("write", &c.writing, c.descriptor.Write, data[sentCount:])
+		sentCount += count
+	}
+	return sentCount, err
+}
