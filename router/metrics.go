@@ -46,7 +46,7 @@ func (r *Router) newMetrics() (*metrics, error) {
 	m := &metrics{
 		fullHandshakes:    handshakes.WithLabelValues("false"),
 		resumedHandshakes: handshakes.WithLabelValues("true"),
-		resumes:           addCounters("read_resumes_total", "Answers of workers that broke or stalled in mid-stream.").WithLabelValues(),
+		resumes:           addCounters("read_resumes_total", "Answers of workers that broke, stalled or were too slow in mid-stream.").WithLabelValues(),
 		reconnects:        addCounters("scheduler_switches_total", "Streams abandoned after lost contact or an invalid update.").WithLabelValues(),
 	}
 	attempts := addCounters("read_attempts_total", "Requests sent to workers, by cause.", "kind")

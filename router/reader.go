@@ -12,8 +12,10 @@ import (
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
 )
 
-// Reader streams one chunk's part of an answer. If the worker fails or stalls,
-// Read continues on another replica at the same offset. A Reader is not safe for
+var errSlowWorker = errors.New("the worker is much slower than another replica")
+
+// Reader streams one chunk's part of an answer. If the worker fails, stalls or is
+// much slower than others, Read continues on another replica at the same offset. A Reader is not safe for
 // concurrent use, and must be closed.
 type Reader struct {
 	query  *Query
@@ -112,6 +114,11 @@ func (r *Reader) readFromWinner(buffer []byte) (int, error) {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = fmt.Errorf("no data for %s", timeout)
 	}
+	if remaining := r.size - r.offset - int64(byteCount); err == nil && remaining > 0 {
+		if now := router.getTime(); r.read.ObserveTransfer(byteCount, now-startedAt, remaining, now) {
+			err = errSlowWorker
+		}
+	}
 	return byteCount, err
 }
 
@@ -129,8 +136,12 @@ func (r *Reader) resumeAnswer(cause error) {
 		return
 	}
 	r.query.router.metrics.resumes.Inc()
-	r.recordFailure(broken.worker, ErrUnavailable, detail)
-	r.read.Resume(r.offset > r.resumedAt, r.query.router.getTime())
+	if now := r.query.router.getTime(); errors.Is(cause, errSlowWorker) {
+		r.read.ReplaceSlowWinner(now)
+	} else {
+		r.recordFailure(broken.worker, ErrUnavailable, detail)
+		r.read.Resume(r.offset > r.resumedAt, now)
+	}
 	r.awaitAnswer()
 }
 

@@ -25,7 +25,9 @@ type candidate struct {
 	worker    *snapshot.Worker
 	startedAt time.Duration
 	attempt   int
-	state     candidateState
+	// throughput is the latest sample of this read, in bytes per second, or zero.
+	throughput float64
+	state      candidateState
 }
 
 // refreshCandidates adds the version's replicas in the pinned and the newest

@@ -92,6 +92,9 @@ type Read struct {
 	active bool
 	// winner is the index of the candidate that last succeeded.
 	winner int
+	// sampleBytes of its answer have taken sampleTime since the last throughput sample.
+	sampleBytes int64
+	sampleTime  time.Duration
 
 	// Each timer is Never unless it is running.
 	hedgeAt, bypassAt, retryAt time.Duration
@@ -184,7 +187,7 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 }
 
 func (r *Read) acceptWinner(index int, now time.Duration) {
-	r.winner = index
+	r.winner, r.sampleBytes, r.sampleTime = index, 0, 0
 	winner := &r.candidates[index]
 	var latency time.Duration
 	if !r.request.Engine {

@@ -49,11 +49,12 @@ type healthShard struct {
 // worker's health, the latency distribution and the hedge budget. It is safe for
 // concurrent use, and a read of a healthy worker takes no global lock.
 type Selector struct {
-	newest    atomic.Pointer[snapshot.Snapshot]
-	shards    [shardCount]healthShard
-	latencies latencyHistogram
-	budget    hedgeBudget
-	ejections ejectionList
+	newest     atomic.Pointer[snapshot.Snapshot]
+	shards     [shardCount]healthShard
+	latencies  latencyHistogram
+	throughput throughputAverage
+	budget     hedgeBudget
+	ejections  ejectionList
 }
 
 // NewSelector returns a selector without observations.

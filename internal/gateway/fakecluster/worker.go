@@ -26,6 +26,8 @@ type Fault struct {
 	BreakAfter int
 	// Stall keeps the connection open and silent instead of aborting it.
 	Stall bool
+	// TrickleInterval, if not zero, precedes each byte of the body.
+	TrickleInterval time.Duration
 }
 
 // Worker implements package workerapi for the versions of the newest snapshot.
@@ -116,6 +118,16 @@ type faultyWriter struct {
 }
 
 func (w *faultyWriter) Write(data []byte) (int, error) {
+	if w.fault.TrickleInterval > 0 {
+		for index := range data {
+			time.Sleep(w.fault.TrickleInterval)
+			_, _ = w.ResponseWriter.Write(data[index : index+1])
+			if err := http.NewResponseController(w.ResponseWriter).Flush(); err != nil {
+				return index, err
+			}
+		}
+		return len(data), nil
+	}
 	if w.fault.BreakAfter == 0 {
 		return w.ResponseWriter.Write(data)
 	}
