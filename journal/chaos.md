@@ -3,3 +3,50 @@
 ## Criterion
 
 Fixed before the first run: `scenarios/chaos.yaml`, unchanged, under `bench` with seeds 1 to 20. A run passes with no violation, no wrong answer, no avoidable failure and nothing unfinished. Every run is recorded here. After the last fix, all 20 seeds run again on one commit.
+
+## What the runs found
+
+The machine had 32 virtual cores, shared with other work, at load averages of 130 to 780. A healthy run took about six of them.
+
+**A handshake storm.** The first five runs started together. Three died because `bench`, whose proxies hold two descriptors for each connection from a gateway to a worker, reached its limit of 20,000. `http.Transport` dials for every request that finds no idle connection, and finishes the dial even if the request has ended. So each read that waited during a stall cost a handshake, which prolonged the stall. A gateway now has at most four handshakes in progress with one worker, and drops a queued dial when its request ends. Under the same overload `bench` then stayed below 11,000 descriptors. This alone made no run pass.
+
+**Starved proxies.** Raft reached term 30 in a minute, and no change finished. The kernel shares a busy machine by thread, so 80 workers starved the one process that carries every link. Setting the workers' niceness to 10 in a live run lowered the median of 15 sample queries from 412 ms to 13 ms; a run beside it stayed at 411 ms. `bench` now does that itself. Two wrong guesses came first: `GOMAXPROCS=4`, and pinning a run to six or eight cores. Neither helped.
+
+**A covered query was refused.** In seed 3, snapshot 139 was superseded at 15.6 s, so P1 covered it until 21.6 s. A query sent at 20.6 s reached its worker about 2 s later, and got `stale_snapshot`. The worker counts back from the request's arrival, and the [stale rule](stale-rule.md) allowed one cycle for the transit. It now allows the attempt timeout, after which the gateway takes no answer. Refusals therefore start 15 heartbeats after W, not one cycle: 30 s at the defaults.
+
+Every other avoidable failure that I examined was overload: `unsent_queries` and timeouts, in periods without an idle core.
+
+## Runs before the last fix
+
+No finished run had a violation, a wrong answer or anything unfinished. From the third row on, the runs had sessions of their own (`setsid`), so that the kernel weighed them as a group against the other work.
+
+| commit | seeds | conditions | result |
+| --- | --- | --- | --- |
+| f6802b4 | 1 to 5 | five at once | 1, 2 and 5 ran out of descriptors; 3 and 4 interrupted, as overloaded |
+| 27e1c4c | 1 to 3 | three at once | interrupted after 2 minutes, as overloaded |
+| 27e1c4c | 1 to 4 | four at once, then two | 48,054 and 55,691 avoidable failures; 3 and 4 interrupted |
+| 27e1c4c | 3 | pinned to six cores | 7,808 avoidable failures |
+| 27e1c4c | 1, 2 | `GOMAXPROCS=4`, 2 pinned to eight cores | interrupted, as overloaded |
+| 1a4cedd | 1, 2 | `GOMAXPROCS=4`, four at once | interrupted, as overloaded |
+| 1a4cedd | 1 to 4 | four at once, 3 and 4 with `GOMAXPROCS=8` | 40,031, 17,780, 34,099 and 45,902 avoidable failures |
+
+`scenarios/extra/remaining-faults.yaml` has the actions and keys that chaos.yaml lacks. It passed its first run, on 27e1c4c: 68,610 queries, 438 unavoidable failures.
+
+## Can the checks fail?
+
+Each build below had one deliberate fault, and ran a 20 s scenario of eight workers with corrections, three corrupt copies, an origin outage and a crash. The unchanged build had no violation.
+
+| fault | reported |
+| --- | --- |
+| the retention is W / 2 | P1, 57: `deleted_in_grace_window`, `probe_missed` |
+| a change is published one replica below its floor | P3, 7: `visible_below_floor` |
+| the budget is 25% too large | P5, 16; peak use 1.22 |
+| only transfers from peers ignore the budget | P5, 5: `budget_exceeded_on_disk`; the origin's log showed 0.97 |
+| the retention is 1.25 W | P6, 17: `deleted_in_retention` |
+| reads skip the block checksums | P6, 7: `wrong_bytes` |
+| a scan ends cleanly after its first chunk | P6, 37: `incomplete_answer` |
+
+The review found no rule that accuses a correct cluster. `budget_exceeded_on_disk` is new, because nothing had checked transfers from peers. Two rules excuse more than they must:
+
+- A restarted node counts as down until `/readyz` succeeds. A worker that restarts while the schedulers are down serves for up to 20 s before that, and a node that never became ready would go unreported.
+- A failed scan is excused if each copy of one chunk was unusable at some moment of the scan, even at different moments.
