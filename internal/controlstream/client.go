@@ -38,6 +38,7 @@ const (
 // Client reaches the schedulers of one cluster. It is safe for concurrent use.
 type Client struct {
 	addresses []string
+	role      pki.Role
 	transport *http.Transport
 	options   []connecthttp.Option
 	logger    *slog.Logger
@@ -57,6 +58,7 @@ func NewClient(credentials *pki.Credentials, logger *slog.Logger, options ...con
 	}
 	client := &Client{
 		addresses: credentials.Schedulers(),
+		role:      credentials.Identity().Role,
 		transport: &http.Transport{TLSClientConfig: credentials.ClientTLS(pki.RoleScheduler, ""), Protocols: new(http.Protocols)},
 		options:   options,
 		logger:    cmp.Or(logger, slog.Default()),
@@ -93,13 +95,23 @@ type connection struct {
 	service chunkschedv1connect.NodeServiceClient
 }
 
+// getPingConfig bounds the time to detect a lost machine, which resets no connection.
+// Workers are many, so they ping only when a heartbeat is overdue. Gateways ping
+// between heartbeats too, because no change is served until they have reconnected.
+func getPingConfig(role pki.Role, heartbeatInterval time.Duration) *http.HTTP2Config {
+	interval := max(heartbeatInterval, 2*minTimeout)
+	idleTimeout := interval
+	if role == pki.RoleGateway {
+		idleTimeout /= 2
+	}
+	return &http.HTTP2Config{SendPingTimeout: idleTimeout + interval/16, PingTimeout: interval / 2}
+}
+
 func (c *Client) dial(ctx context.Context, index int) (*connection, error) {
-	// A lost machine resets no connection. A ping, sent only when a heartbeat is
-	// overdue, finds that out in half of the three intervals that the core waits.
-	transport, interval := c.transport.Clone(), max(c.getHeartbeatInterval(), 2*minTimeout)
+	transport := c.transport.Clone()
 	// The clones would otherwise append to one array.
 	transport.TLSClientConfig.NextProtos = slices.Clip(transport.TLSClientConfig.NextProtos)
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: interval + interval/16, PingTimeout: interval / 2}
+	transport.HTTP2 = getPingConfig(c.role, c.getHeartbeatInterval())
 	clientConn, err := transport.NewClientConn(ctx, "https", c.addresses[index])
 	if err != nil {
 		return nil, err

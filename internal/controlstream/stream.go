@@ -87,7 +87,11 @@ func (s *Stream[Message, Update]) Run(ctx context.Context) {
 	// retryCount and timeoutCount count since the last stream that lasted.
 	retryCount, timeoutCount := 0, 0
 	loggedErrors := make([]string, len(addresses))
-	for index := rand.IntN(len(addresses)); ; index = (index + 1) % len(addresses) {
+	// With one order for all nodes, restarting each scheduler in turn would leave
+	// every node on the same one.
+	order := rand.Perm(len(addresses))
+	for attempt := 0; ; attempt++ {
+		index := order[attempt%len(order)]
 		establishedAt, err := s.runConnection(ctx, index, s.client.getTimeout(timeoutCount))
 		if ctx.Err() != nil {
 			return

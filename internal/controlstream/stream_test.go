@@ -22,6 +22,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
+	"github.com/fathom-archive/chunksched/internal/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -239,6 +240,27 @@ func TestFailoverVisitsEveryScheduler(t *testing.T) {
 	assert.ErrorContains(t, receiveValue(t, f.errors), "shutting down")
 	assert.Empty(t, f.errors)
 	assert.Empty(t, f.timeouts)
+}
+
+func TestNodesOfOneSchedulerSpreadOverTheOthers(t *testing.T) {
+	f := newFixture(t, 3)
+	transitions := map[[2]string]bool{}
+	// One order for all nodes gives at most three distinct transitions.
+	for nodeCount := 0; len(transitions) <= 3; nodeCount++ {
+		require.Less(t, nodeCount, 64, "each scheduler has one successor: %v", transitions)
+		f.startWorker()
+		first := f.establishStream()
+		f.stream.Reconnect()
+		transitions[[2]string{first.scheduler, f.establishStream().scheduler}] = true
+	}
+}
+
+func TestDefaultPingsLeaveGatewaysTimeToReconnectAndIdleWorkersQuiet(t *testing.T) {
+	const publicationDeadline, reconnectAllowance = 3 * time.Second, 750 * time.Millisecond
+	interval := settings.Default().HeartbeatInterval
+	gateway := getPingConfig(pki.RoleGateway, interval)
+	assert.LessOrEqual(t, gateway.SendPingTimeout+gateway.PingTimeout+reconnectAllowance, publicationDeadline)
+	assert.Greater(t, getPingConfig(pki.RoleWorker, interval).SendPingTimeout, interval)
 }
 
 func TestUnresponsiveSchedulersAreSkipped(t *testing.T) {
