@@ -39,12 +39,14 @@ type server struct {
 	router     *router.Router
 	metrics    *metrics
 	queryCount atomic.Int64
+	querySlots *httpserver.ClientLimit
 	// failureLog keeps an outage from logging every query.
 	failureLog rate.Sometimes
 }
 
 func newServer(config Config, chunkRouter *router.Router, registry prometheus.Registerer) *server {
 	s := &server{config: config, router: chunkRouter, failureLog: rate.Sometimes{Interval: time.Second}}
+	s.querySlots = httpserver.NewClientLimit(config.MaxConcurrentQueries)
 	s.metrics = newMetrics(registry, &s.queryCount)
 	return s
 }
@@ -111,10 +113,13 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 }
 
 func (s *server) serveExchange(route endpoint, current *exchange) error {
-	defer s.queryCount.Add(-1)
-	if s.queryCount.Add(1) > int64(s.config.MaxConcurrentQueries) {
-		return newProblem(codeTooManyQueries, "the gateway is at its limit of %d concurrent queries", s.config.MaxConcurrentQueries)
+	client := httpserver.ParseClient(current.request.RemoteAddr)
+	if !s.querySlots.Acquire(client) {
+		return newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d concurrent queries", s.config.MaxConcurrentQueries)
 	}
+	defer s.querySlots.Release(client)
+	s.queryCount.Add(1)
+	defer s.queryCount.Add(-1)
 	if err := current.parseParameters(route.parameters); err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/socket"
@@ -43,6 +43,7 @@ type Config struct {
 	// TLS selects HTTPS with HTTP/1.1 and HTTP/2. Nil selects plain HTTP/1.1.
 	TLS *tls.Config
 	// MaxConnections is the number above which new connections are closed at once.
+	// Clients share it as in ClientLimit.
 	MaxConnections int
 	// ReadHeaderTimeout limits the TLS handshake and each request's header, and an
 	// HTTP/1.1 body unless its handler sets a read deadline. There is no limit on a
@@ -134,15 +135,20 @@ func newServer(config Config) *http.Server {
 // limitConnections closes excess connections instead of leaving them in the
 // accept queue, so that their clients fail over without waiting for a timeout.
 func limitConnections(limit int) func(net.Conn, http.ConnState) {
-	var connectionCount atomic.Int64
+	slots := NewClientLimit(limit)
+	var admitted sync.Map
 	return func(connection net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:
-			if connectionCount.Add(1) > int64(limit) {
+			if client := ParseClient(connection.RemoteAddr().String()); slots.Acquire(client) {
+				admitted.Store(connection, client)
+			} else {
 				connection.Close()
 			}
 		case http.StateClosed, http.StateHijacked:
-			connectionCount.Add(-1)
+			if client, found := admitted.LoadAndDelete(connection); found {
+				slots.Release(client.(Client))
+			}
 		}
 	}
 }
