@@ -149,7 +149,8 @@ func (p *Planner) findStartObstacle(current *changeTask) string {
 	} else if waited > p.state.Retention() {
 		a.setStarved(current)
 	}
-	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(getFootprint(change)), change.Dataset.Replicas)
+	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(getFootprint(change)), change.Dataset.Replicas) +
+		p.describeUnusableWorkers()
 }
 
 // hasBlockedDependency reports whether a dependency is unstarted, lacks disk space, or

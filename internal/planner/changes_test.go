@@ -131,3 +131,11 @@ func TestCorrectionOvertakesABurstOfAppends(t *testing.T) {
 	h.runCycles(1)
 	assert.Len(t, listWorkers(correction.Adds[0], state.Assigned), 3)
 }
+
+func TestWaitingReasonNamesUnusableWorkers(t *testing.T) {
+	h := newHarness(t)
+	h.SetLiveness(h.AddWorkers(3, 10*chunkSize)[0], state.Suspect)
+	change := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runCycles(1)
+	assert.Contains(t, h.getWaitingReason(change), "1 of 3 workers take no downloads")
+}

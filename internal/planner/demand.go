@@ -134,7 +134,7 @@ func (p *Planner) handleNoRoom(task *task, request *request) {
 	if len(request.excludedOperators) > 0 {
 		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(request.excludedOperators)))
 	}
-	p.backOff(task, reason)
+	p.backOff(task, reason+p.describeUnusableWorkers())
 	// A slow download that no worker can replace still has its space, and may finish.
 	if task.change != nil && !request.isExtra && !request.isReplacement {
 		p.resolveStarvation(task.change)

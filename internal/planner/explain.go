@@ -97,3 +97,13 @@ func (p *Planner) findDownload(version *state.Version, worker *state.Worker) *do
 	}
 	return nil
 }
+
+// describeUnusableWorkers names the other cause of a lack of room, if there is one.
+func (p *Planner) describeUnusableWorkers() string {
+	count := p.fleet.members.Len() - p.fleet.usable.Len()
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d of %d workers take no downloads, because they are starting, silent, unreachable, lagging or had a disk error (see `node list`)",
+		count, p.fleet.members.Len())
+}

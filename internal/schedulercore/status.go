@@ -39,13 +39,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		status.OldestChangeSeconds = (now - cmp.Or(l.submittedAt[oldest.ID], l.startedAt)).Seconds()
 		break
 	}
-	switches := map[string]bool{"rebalance": l.settings.PauseRebalance, "deletions": l.settings.PauseDeletions, "downloads": l.settings.PauseDownloads}
-	for name, isPaused := range switches {
-		if isPaused {
-			status.Paused = append(status.Paused, name)
-		}
-	}
-	slices.Sort(status.Paused)
+	status.Paused = l.settings.ListPaused()
 	return status, nil
 }
 
