@@ -3,11 +3,13 @@ package scheduler
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"io"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/stretchr/testify/assert"
@@ -116,4 +118,24 @@ func TestMergeBatchesKeepsOrderAndNewestID(t *testing.T) {
 		expected.Workers = append(expected.Workers, report)
 	}
 	assert.True(t, proto.Equal(expected, mergeBatches(<-queue, queue)))
+}
+
+func TestHandshakeSlotIsReleasedByItsEndOrByTimeout(t *testing.T) {
+	s := newUnstartedServer(t)
+	synctest.Test(t, func(t *testing.T) {
+		s.handshakeSlots = semaphore.NewWeighted(1)
+		ctx, finishHandshake := context.WithCancel(t.Context())
+		startedAt := time.Now()
+		require.NoError(t, s.acquireHandshakeSlot(ctx))
+		finishHandshake()
+		require.NoError(t, s.acquireHandshakeSlot(t.Context()))
+		assert.Zero(t, time.Since(startedAt))
+		require.NoError(t, s.acquireHandshakeSlot(t.Context()))
+		assert.Equal(t, handshakeSlotTimeout, time.Since(startedAt))
+
+		require.NoError(t, s.handshakeSlots.Acquire(t.Context(), 1))
+		require.ErrorContains(t, s.acquireHandshakeSlot(t.Context()), "no TLS handshake slot")
+		_, err := s.admitHandshake(&tls.ClientHelloInfo{ServerName: s.name + ".scheduler"})
+		assert.NoError(t, err, "a peer must not wait for a slot")
+	})
 }

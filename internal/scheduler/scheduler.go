@@ -83,7 +83,7 @@ type server struct {
 	settings      atomic.Pointer[settings.Settings]
 	isInitialized atomic.Bool
 
-	pageSlots, probeSlots, scanSlots, restoreSlots *semaphore.Weighted
+	handshakeSlots, pageSlots, probeSlots, scanSlots, restoreSlots *semaphore.Weighted
 
 	// ctx ends at shutdown, and with it every task.
 	ctx   context.Context
@@ -118,7 +118,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s.tasks.Go(func() { s.credentials.RunRenewal(ctx, s.logger) })
 	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
 	group.Go(func() error {
-		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: s.newHandler(monitoring), TLS: s.credentials.PublicServerTLS(), Logger: s.logger})
+		serverTLS := s.credentials.PublicServerTLS()
+		serverTLS.GetConfigForClient = s.admitHandshake
+		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: s.newHandler(monitoring), TLS: serverTLS, Logger: s.logger})
 	})
 	group.Go(func() error {
 		// Closing the node first ends the calls that wait for a commit.
@@ -152,16 +154,17 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		return nil, err
 	}
 	s := &server{
-		name:         identity.Name,
-		logger:       cmp.Or(config.Logger, slog.Default()),
-		credentials:  credentials,
-		origins:      origins,
-		events:       make(chan event, maxQueuedEvents),
-		pageSlots:    semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxPageSlots))),
-		probeSlots:   semaphore.NewWeighted(maxConcurrentProbes),
-		scanSlots:    semaphore.NewWeighted(1),
-		restoreSlots: semaphore.NewWeighted(1),
-		ctx:          ctx,
+		name:           identity.Name,
+		logger:         cmp.Or(config.Logger, slog.Default()),
+		credentials:    credentials,
+		origins:        origins,
+		events:         make(chan event, maxQueuedEvents),
+		pageSlots:      semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxPageSlots))),
+		handshakeSlots: semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),
+		probeSlots:     semaphore.NewWeighted(maxConcurrentProbes),
+		scanSlots:      semaphore.NewWeighted(1),
+		restoreSlots:   semaphore.NewWeighted(1),
+		ctx:            ctx,
 	}
 	s.settings.Store(&initial)
 	s.metrics = newMetrics(s)
