@@ -1,6 +1,7 @@
 package schedulercore_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -39,6 +40,7 @@ type scriptedWorker struct {
 	isSilent, isFrozen, isUnreachable       bool
 	isUnregistered                          bool
 	unknown                                 []*pb.UnknownCopy
+	lastAssignment                          *pb.Assignment
 }
 
 const gatewayStream = 1000
@@ -72,6 +74,7 @@ func (h *harness) Forward(*pb.ReportBatch) {}
 func (h *harness) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerUpdate) {
 	worker := h.workers[stream]
 	worker.isUnregistered = worker.isUnregistered || update.GetUnregistered() != nil
+	worker.lastAssignment = cmp.Or(update.GetAssignment(), worker.lastAssignment)
 	if !worker.isFrozen {
 		worker.incarnation = max(worker.incarnation, update.GetAssignment().GetIncarnation())
 		worker.applied = max(worker.applied, update.GetAssignment().GetNumber(), update.GetHeartbeat().GetNumber())

@@ -87,3 +87,34 @@ func TestSupersededSessionIsUnregisteredAndItsReportsAreIgnored(t *testing.T) {
 	assert.EqualValues(t, 2, h.getRecord(0).Session)
 	assert.False(t, h.getRecord(0).Reconciled)
 }
+
+func TestRestartingGatewaysShareARecentSnapshot(t *testing.T) {
+	h := newHarness(t, 0)
+	openStream := func() {
+		h.gatewayUpdates, h.fullSnapshots = nil, nil
+		require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
+	}
+	shared := h.commitNumber()
+	openStream()
+	next := h.commitNumber()
+	openStream()
+	assert.Equal(t, []uint64{shared}, h.fullSnapshots)
+	require.Len(t, h.gatewayUpdates, 2)
+	assert.Equal(t, next, h.gatewayUpdates[1].GetDelta().GetNumber())
+
+	for range 100 {
+		next = h.commitNumber()
+	}
+	openStream()
+	assert.Equal(t, []uint64{next}, h.fullSnapshots)
+}
+
+func TestSettingsReachWorkersAsADelta(t *testing.T) {
+	h := newHarness(t, 2)
+	h.apply(&pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: "worker-0"}}})
+	received := h.workers[1].lastAssignment
+	assert.False(t, received.GetFull())
+	assert.Equal(t, h.machine.State().Number(), received.GetNumber())
+	assert.Equal(t, []string{"worker-0"}, received.GetRevokedNodes())
+	assert.NotEmpty(t, received.GetSettings().GetValues())
+}
