@@ -20,7 +20,7 @@ import (
 
 func TestRunningClusterIsCheckedWithOutsideFaults(t *testing.T) {
 	options := newOptions(t)
-	s, err := scenario.Parse([]byte(`
+	const text = `
 duration: 2s
 settle: 1s
 config: {cycle: 100ms, grace_window: 4s, heartbeat_interval: 250ms, repair_delay: 3s, max_query_duration: 6s}
@@ -28,7 +28,8 @@ gateways: 2
 workers: [{name: w, count: 3, capacity: 10MB, download_budget: 5MB/s}]
 datasets: [{name: d, chunks: 4, chunk_size: 100kB}]
 queries: {rate: 100/s}
-events: [{at: 0s, action: correct_chunks, count: 2}]`))
+events: [{at: 0s, action: correct_chunks, count: 2}]`
+	s, err := scenario.Parse([]byte(text))
 	require.NoError(t, err)
 	// The cluster must know the origin's port before the benchmark listens on it.
 	reservation, err := net.Listen("tcp", "127.0.0.1:0")
@@ -50,9 +51,18 @@ events: [{at: 0s, action: correct_chunks, count: 2}]`))
 	require.NoError(t, err)
 	external.ObserverTokens = []string{token}
 
+	// An earlier run leaves a dataset whose versions belong to no change of this one.
+	earlier, err := scenario.Parse([]byte(strings.Replace(text, "name: d,", "name: earlier,", 1)))
+	require.NoError(t, err)
+	options.External = external
+	require.NoError(t, os.WriteFile(external.FaultsPath, nil, 0o600))
+	require.NoError(t, reservation.Close())
+	_, err = bench.Run(t.Context(), earlier, options)
+	require.NoError(t, err)
+
 	// The last status line of the measured period follows the corrections.
 	statusLineCount := 0
-	options.External, options.Progress = external, lineWriter(func(line string) {
+	options.Progress = lineWriter(func(line string) {
 		if strings.Contains(line, "so far") {
 			if statusLineCount++; statusLineCount == 5 {
 				fault := fmt.Sprintf(`{"node": %q, "effect": "down", "from": %d}`, nodes[0].URL(), time.Now().Unix())
@@ -61,7 +71,6 @@ events: [{at: 0s, action: correct_chunks, count: 2}]`))
 			}
 		}
 	})
-	require.NoError(t, reservation.Close())
 	result, err := bench.Run(t.Context(), s, options)
 	require.NoError(t, err)
 	assert.NoError(t, result.Verdict.Err())

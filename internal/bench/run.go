@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -99,6 +100,10 @@ func newRun(ctx context.Context, s *scenario.Scenario, options Options) (_ *run,
 		r.deployment = &externalDeployment{run: r, External: *options.External, isRecorded: map[string]bool{}}
 	}
 	r.observer = observer.New(r.log, s.Settings, r.observeUpdate)
+	if options.External != nil {
+		// The history has no submissions for the datasets of other publishers.
+		r.observer.SelectDatasets(slices.Collect(maps.Keys(header.Floors)))
+	}
 	r.transfers = measure.NewTransfers(s, r.store, r.observer, r.recorder, r.deployment.HasFault)
 	r.scanner = disk.NewScanner(r.log, r.transfers.AddCompleteFile)
 	ctx, r.cancel = context.WithCancel(ctx)

@@ -39,6 +39,8 @@ type Observer struct {
 	log      *eventlog.Log
 	settings settings.Settings
 	onUpdate func(Update)
+	// datasets is nil if every dataset is observed.
+	datasets []string
 
 	// updateMutex orders the updates, and is held during onUpdate.
 	updateMutex sync.Mutex
@@ -64,6 +66,13 @@ func New(log *eventlog.Log, clusterSettings settings.Settings, onUpdate func(Upd
 		workers: map[uint32]*pb.RoutingWorker{}, addresses: map[string]string{}, visible: map[uint64]*checker.Chunk{},
 		byStart: map[string]*btree.Map[int64, *checker.Chunk]{}, isListed: map[Replica]bool{},
 	}
+}
+
+// SelectDatasets hides the chunks of every other dataset. Call it before Subscribe.
+func (o *Observer) SelectDatasets(names []string) { o.datasets = names }
+
+func (o *Observer) isHidden(chunk *pb.RoutingChunk) bool {
+	return o.datasets != nil && !slices.Contains(o.datasets, chunk.Dataset)
 }
 
 // Subscribe follows the schedulers of one gateway identity until ctx ends.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -132,8 +133,12 @@ func (s *subscription) Received(update *pb.GatewayUpdate) {
 	if sequence := update.GetHeartbeat().GetAcknowledgedSequence(); sequence > 0 && sequence <= uint64(len(s.sendTimes)) {
 		s.observer.confirmNewest(update.GetHeartbeat().Number, s.sendTimes[sequence-1])
 	}
-	switch delta := update.GetDelta(); {
-	case delta == nil:
+	delta := update.GetDelta()
+	if delta == nil {
+		return
+	}
+	delta.Chunks = slices.DeleteFunc(delta.Chunks, s.observer.isHidden)
+	switch {
 	case !s.table.applyDelta(delta):
 		s.stream.Reconnect()
 	case !s.table.isPaging:
