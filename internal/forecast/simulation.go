@@ -162,7 +162,7 @@ func (s *simulation) runWorkers(interval time.Duration, step *planner.Step) {
 			worker.transfer(interval, s.result)
 			s.lastDownloadAt = s.now
 		}
-		s.planner.ObserveReport(worker.record, worker.buildReport(s.state.Number(), &step.Operations), false, s.now)
+		s.planner.ObserveReport(worker.record, worker.buildReport(s.state.Number(), &step.Operations), planner.Lag{}, s.now)
 		return !worker.isActive
 	})
 }

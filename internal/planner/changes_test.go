@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -138,4 +139,13 @@ func TestWaitingReasonNamesUnusableWorkers(t *testing.T) {
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(1)
 	assert.Contains(t, h.getWaitingReason(change), "1 of 3 workers take no downloads")
+}
+
+func TestCorrectionAvoidsAWorkerWhoseAssignmentsArriveLate(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(4, 10*chunkSize)
+	h.delays = map[*state.Worker]time.Duration{workers[0]: 5 * time.Second}
+	change := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runCycles(1)
+	assert.ElementsMatch(t, workers[1:], listWorkers(change.Adds[0], state.Assigned))
 }

@@ -215,7 +215,7 @@ func (p *Planner) canStart(r *request, current rung, candidate *node, deadline f
 	if current.preempts && r.reason == smallChange && p.hasOverdueRepair(candidate) {
 		return false
 	}
-	return backlog+float64(r.version.Size)/candidate.getRate() <= deadline
+	return max(backlog, candidate.delay.Seconds())+float64(r.version.Size)/candidate.getRate() <= deadline
 }
 
 func (p *Planner) hasOverdueRepair(candidate *node) bool {

@@ -28,6 +28,7 @@ type harness struct {
 	massFailure bool
 	// stalled workers receive no bytes, and lagging ones are reported as lagging.
 	stalled, lagging map[*state.Worker]bool
+	delays           map[*state.Worker]time.Duration
 	// failure, if set, makes every download fail.
 	failure  *pb.DownloadFailure
 	reports  map[*state.Worker]*pb.WorkerReport
@@ -104,7 +105,7 @@ func (h *harness) runWorker(worker *state.Worker, step *planner.Step) {
 		}
 	}
 	h.reports[worker] = report
-	h.planner.ObserveReport(worker, report, h.lagging[worker], h.now)
+	h.planner.ObserveReport(worker, report, planner.Lag{IsLagging: h.lagging[worker], Delay: h.delays[worker]}, h.now)
 }
 
 func (h *harness) planCycle() *planner.Step {

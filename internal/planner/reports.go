@@ -31,14 +31,27 @@ type throughput struct {
 	slowCount int
 }
 
+// Lag is how far a worker is behind the commits, at one report.
+type Lag struct {
+	// IsLagging is the protocol's verdict, which excludes the worker from downloads.
+	IsLagging bool
+	// Delay is a lower bound of the time that an assignment takes to reach the
+	// worker. It adds to the expected finish time.
+	Delay time.Duration
+}
+
 // ObserveReport takes an accepted report of the worker's current incarnation.
-func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, isLagging bool, now time.Duration) {
+func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, lag Lag, now time.Duration) {
 	p.now = now
 	current := p.fleet.getNode(worker)
-	if !current.isHeard || current.isLagging != isLagging {
-		current.isHeard, current.isLagging = true, isLagging
+	if !current.isHeard || current.isLagging != lag.IsLagging {
+		current.isHeard, current.isLagging = true, lag.IsLagging
 		p.fleet.markStale(current)
 		p.reviewDownloads(current)
+	}
+	// A report shows no delay while there are no commits, so the highest is kept for a while.
+	if lag.Delay >= current.delay || now >= current.delayUntil {
+		current.delay, current.delayUntil = lag.Delay, now+2*p.settings.SilenceTimeout()
 	}
 	if current.excludedUntil != 0 && now >= current.excludedUntil {
 		current.excludedUntil = 0

@@ -38,15 +38,15 @@ type Output interface {
 	SendSnapshot(stream StreamID, full *snapshot.Snapshot)
 	// CloseStream ends a stream that the core has already forgotten.
 	CloseStream(stream StreamID, reason error)
-	// Probe checks that the named worker answers at address. The driver always
-	// follows it with ProbeFinished.
+	// Probe checks that the named worker answers at address. The driver follows
+	// it with ProbeFinished, unless StepDown comes first.
 	Probe(name, address string, session uint64)
 }
 
 // Planner is the placement policy; see planner.Planner.
 type Planner interface {
 	ObserveCommit(result *state.Result, now time.Duration)
-	ObserveReport(worker *state.Worker, report *pb.WorkerReport, isLagging bool, now time.Duration)
+	ObserveReport(worker *state.Worker, report *pb.WorkerReport, lag planner.Lag, now time.Duration)
 	ObserveReads(report *pb.GatewayReport, now time.Duration)
 	Plan(step *planner.Step)
 	IsIdle() bool

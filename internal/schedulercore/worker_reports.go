@@ -40,7 +40,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, expectedNumber uin
 		tracker.laggingUntil = now + l.settings.SilenceTimeout()
 	}
 	tracker.isLagging = now < tracker.laggingUntil
-	l.planner.ObserveReport(worker, report, tracker.isLagging, now)
+	l.planner.ObserveReport(worker, report, planner.Lag{IsLagging: tracker.isLagging, Delay: l.core.barrierTimes.GetAgeAbove(tracker.applied, now)}, now)
 
 	tracker.report = nil
 	hasDifferences := len(report.GetComplete())+len(report.GetAbsent())+len(report.GetUnknown()) > 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/planner"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -99,10 +100,10 @@ func (p *Planner) observeAssignment(delta state.WorkerAssignment) {
 }
 
 // ObserveReport takes an accepted report of the worker's current incarnation.
-func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, isLagging bool, now time.Duration) {
+func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, lag planner.Lag, now time.Duration) {
 	current := p.getNode(worker)
-	isChanged := current.isLagging != isLagging
-	current.isLagging = isLagging
+	isChanged := current.isLagging != lag.IsLagging
+	current.isLagging = lag.IsLagging
 	for _, failure := range report.GetFailures() {
 		version := p.state.Version(failure.GetVersion())
 		if index := current.findDownload(version); index >= 0 && report.GetApplied() >= version.FindReplica(worker).Since {
