@@ -39,6 +39,12 @@ func (w *worker) runCompletions(now time.Duration) {
 	w.completions = nil
 }
 
+// isStarting reports whether the worker is running, and no scheduler has reached it yet.
+func (w *worker) isStarting() (isStarting bool) {
+	w.runEvent(func(time.Duration) { isStarting = !w.logic.GetStatus().Worker.GetReachable() })
+	return isStarting
+}
+
 // isDrained reports whether a leaving worker can be switched off.
 func (w *worker) isDrained() (isDrained bool) {
 	w.runEvent(func(time.Duration) {

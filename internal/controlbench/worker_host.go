@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,7 +22,12 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const drainCheckInterval = time.Second
+const (
+	drainCheckInterval = time.Second
+	// maxStartingWorkers paces a fleet's start, because all handshakes, of both
+	// sides, use the cores of one machine.
+	maxStartingWorkers = 400
+)
 
 type workerAction string
 
@@ -50,6 +56,8 @@ type workerHost struct {
 	// credentials maps the name of each running worker to its *pki.Credentials.
 	credentials      sync.Map
 	workers, leaving map[string]*worker
+	// starting holds the workers that may not be connected yet.
+	starting []*worker
 }
 
 // RunWorkerHost is the child process of Run. It runs the workers that input
@@ -106,7 +114,7 @@ func (h *workerHost) runCommands(ctx context.Context, input io.Reader) error {
 		select {
 		case <-ctx.Done():
 		case command := <-commands:
-			if err := h.runCommand(command); err != nil {
+			if err := h.runCommand(ctx, command); err != nil {
 				cancel(err)
 			}
 		case <-ticks:
@@ -120,11 +128,11 @@ func (h *workerHost) runCommands(ctx context.Context, input io.Reader) error {
 	return context.Cause(ctx)
 }
 
-func (h *workerHost) runCommand(command workerCommand) error {
+func (h *workerHost) runCommand(ctx context.Context, command workerCommand) error {
 	target := h.workers[command.Name]
 	switch {
 	case command.Action == actionStart:
-		return h.startWorker(command)
+		return h.startWorker(ctx, command)
 	case target == nil:
 		return fmt.Errorf("action %q names the unknown worker %q", command.Action, command.Name)
 	case command.Action == actionDrain:
@@ -136,7 +144,13 @@ func (h *workerHost) runCommand(command workerCommand) error {
 	return nil
 }
 
-func (h *workerHost) startWorker(command workerCommand) error {
+func (h *workerHost) startWorker(ctx context.Context, command workerCommand) error {
+	for len(h.starting) >= maxStartingWorkers {
+		if err := sleep(ctx, statusPollInterval); err != nil {
+			return err
+		}
+		h.starting = slices.DeleteFunc(h.starting, func(started *worker) bool { return !started.isStarting() })
+	}
 	spec := &pb.WorkerSpec{Address: h.address, Capacity: command.Capacity, DownloadBudget: command.DownloadBudget}
 	target := h.workers[command.Name]
 	if target != nil {
@@ -154,6 +168,7 @@ func (h *workerHost) startWorker(command workerCommand) error {
 	}
 	h.credentials.Store(command.Name, target.credentials)
 	target.start()
+	h.starting = append(h.starting, target)
 	return nil
 }
 

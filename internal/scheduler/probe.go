@@ -18,10 +18,18 @@ const (
 	maxProbeHeaderBytes = 4 << 10
 )
 
-// Probe implements schedulercore.Output.
+// Probe implements schedulercore.Output. A probe that is still queued at the end of
+// its period of leadership is dropped, as is the core's record of it.
 func (s *server) Probe(name, address string, session uint64) {
+	period := s.leadership
 	s.tasks.Go(func() {
 		if s.probeSlots.Acquire(s.ctx, 1) != nil {
+			return
+		}
+		var isCurrent bool
+		s.runQueuedEvent(&s.workerQueue, func(time.Duration) { isCurrent = s.leadership == period })
+		if !isCurrent {
+			s.probeSlots.Release(1)
 			return
 		}
 		err := s.probeWorker(name, address)
