@@ -61,9 +61,18 @@ func (p *Planner) startChanges() {
 	}
 	for i, reason := range []pb.Reason{smallChange, largeChange, bulkChange} {
 		versionsLeft := maxReviewsPerStep/2 - len(p.queues[reason].tasks)
+		// The queue does not drain while downloads are paused, but adoption must go on.
+		adoptsOnly := versionsLeft <= 0 && p.settings.PauseDownloads
+		if p.settings.PauseDownloads {
+			versionsLeft = maxReviewsPerStep / 2
+		}
 		for a.waiting[i].Len() > 0 && versionsLeft > 0 && p.visitsLeft > maxVisitsPerStep/2 && !p.step.IsFull() {
 			_, current, _ := a.waiting[i].PopMin()
 			versionsLeft--
+			if adoptsOnly && len(current.change.Adds) > 0 && countHeldBytes(current.change) == 0 {
+				p.postponeChange(current, "queued behind changes that wait for downloads", p.settings.SilenceTimeout())
+				continue
+			}
 			if reason := p.findStartObstacle(current); reason != "" {
 				p.postponeChange(current, reason, p.settings.HeartbeatInterval)
 				continue
