@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -26,6 +28,8 @@ type Adopter struct {
 	filesBySize map[int64][]*foreignFile
 	// mutex guards the hashes, and lets only one file be read at a time.
 	mutex sync.Mutex
+	// filesByHash keeps an adoption from visiting every file of the same size.
+	filesByHash map[string][]*foreignFile
 }
 
 type foreignFile struct {
@@ -36,7 +40,7 @@ type foreignFile struct {
 
 // NewAdopter lists the regular files below directory, except those of the store.
 func (s *Store) NewAdopter(directory string) (*Adopter, error) {
-	adopter := &Adopter{store: s, filesBySize: map[int64][]*foreignFile{}}
+	adopter := &Adopter{store: s, filesBySize: map[int64][]*foreignFile{}, filesByHash: map[string][]*foreignFile{}}
 	if err := adopter.listFiles(directory); err != nil {
 		return nil, fmt.Errorf("list directory to adopt %s: %w", directory, err)
 	}
@@ -81,7 +85,7 @@ func (a *Adopter) Adopt(ctx context.Context, version uint64, chunk *pb.ChunkSpec
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for _, file := range a.listCandidates(chunk) {
+	for file := range a.listCandidates(chunk) {
 		digest := newDigest(chunk, keyField)
 		if err := digestFile(ctx, file.path, digest); err != nil {
 			if ctx.Err() != nil {
@@ -89,7 +93,7 @@ func (a *Adopter) Adopt(ctx context.Context, version uint64, chunk *pb.ChunkSpec
 			}
 			continue
 		}
-		if file.sha256 = digest.getSHA256(); !strings.EqualFold(file.sha256, chunk.GetSha256()) {
+		if a.setHash(file, digest.getSHA256()); !strings.EqualFold(file.sha256, chunk.GetSha256()) {
 			continue
 		}
 		metadata, err := digest.buildMetadata(version)
@@ -128,27 +132,41 @@ func (a *Adopter) hashFile(ctx context.Context, file *foreignFile, size int64) s
 	if file.sha256 == "" {
 		digest := newDigest(&pb.ChunkSpec{Size: size, Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}, "")
 		if digestFile(ctx, file.path, digest) == nil {
-			file.sha256 = digest.getSHA256()
+			a.setHash(file, digest.getSHA256())
 		}
 	}
 	return file.sha256
 }
 
-// listCandidates returns the files that can match chunk, the likely ones first.
-func (a *Adopter) listCandidates(chunk *pb.ChunkSpec) []*foreignFile {
-	var likely, others []*foreignFile
-	hash := strings.ToLower(chunk.GetSha256())
-	for _, file := range a.filesBySize[chunk.GetSize()] {
-		name := filepath.Base(file.path)
-		switch {
-		case file.sha256 != "" && file.sha256 != hash:
-		case file.sha256 == hash || name == path.Base(chunk.GetUrl()) || strings.Contains(name, hash):
-			likely = append(likely, file)
-		default:
-			others = append(others, file)
-		}
+func (a *Adopter) setHash(file *foreignFile, hash string) {
+	if file.sha256 != hash {
+		file.sha256, a.filesByHash[hash] = hash, append(a.filesByHash[hash], file)
 	}
-	return append(likely, others...)
+}
+
+// listCandidates yields the files that have had the hash of chunk, and then the
+// unread files of its size, those with a likely name first.
+func (a *Adopter) listCandidates(chunk *pb.ChunkSpec) iter.Seq[*foreignFile] {
+	hash := strings.ToLower(chunk.GetSha256())
+	return func(yield func(*foreignFile) bool) {
+		for _, file := range a.filesByHash[hash] {
+			if !yield(file) {
+				return
+			}
+		}
+		var likely, others []*foreignFile
+		for _, file := range a.filesBySize[chunk.GetSize()] {
+			if file.sha256 != "" {
+				continue
+			}
+			if name := filepath.Base(file.path); name == path.Base(chunk.GetUrl()) || strings.Contains(name, hash) {
+				likely = append(likely, file)
+			} else {
+				others = append(others, file)
+			}
+		}
+		slices.Values(append(likely, others...))(yield)
+	}
 }
 
 func digestFile(ctx context.Context, path string, digest *digest) error {

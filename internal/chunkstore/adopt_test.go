@@ -47,6 +47,23 @@ func TestAdoptLeavesOriginalIntact(t *testing.T) {
 	assert.False(t, reopenStore(t, store).HasCopy(2))
 }
 
+func TestAdoptUsesADuplicateOfAChangedFile(t *testing.T) {
+	directory, data := t.TempDir(), generateRows(100)
+	for _, name := range []string{"a", "b"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), data, 0o600))
+	}
+	store := openStore(t, t.TempDir())
+	adopter, err := store.NewAdopter(directory)
+	require.NoError(t, err)
+	adopter.HashFiles(t.Context(), func(string) {})
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "a"), bytes.ToUpper(data), 0o600))
+
+	adopted, err := adopter.Adopt(t.Context(), 1, describeChunk(data), "")
+	require.NoError(t, err)
+	require.True(t, adopted)
+	requireCopy(t, store, 1, data)
+}
+
 func TestNewAdopterRefusesInvalidDirectory(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	_, err := store.NewAdopter(filepath.Join(store.directory, chunksDirectory))
