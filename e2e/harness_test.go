@@ -55,11 +55,13 @@ func buildAndRun(m *testing.M) error {
 type workspace struct {
 	t         *testing.T
 	directory string
+	// environment holds additional KEY=VALUE variables.
+	environment []string
 }
 
 func newWorkspace(t *testing.T) workspace {
 	t.Parallel()
-	return workspace{t, t.TempDir()}
+	return workspace{t: t, directory: t.TempDir()}
 }
 
 func (w workspace) getPath(elements ...string) string {
@@ -69,7 +71,7 @@ func (w workspace) getPath(elements ...string) string {
 func (w workspace) newCommand(ctx context.Context, argv ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	command.Dir = w.directory
-	command.Env = []string{"HOME=" + w.directory, "TMPDIR=" + w.directory}
+	command.Env = append([]string{"HOME=" + w.directory, "TMPDIR=" + w.directory}, w.environment...)
 	return command
 }
 

@@ -1,0 +1,159 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/localcluster"
+)
+
+// migration is an existing fleet. Object i has the one row with key i, and each
+// of the first heldCount objects is a file on replicaCount consecutive workers.
+type migration struct {
+	objectCount, heldCount, workerCount, replicaCount int
+	settings                                          map[string]string
+	// startDelay separates the starts of two workers.
+	startDelay time.Duration
+}
+
+// The planner starts about 2,048 versions that lack copies, and then waits for downloads.
+func TestMigrationAdoptsMoreVersionsThanThePlannerQueues(t *testing.T) {
+	runMigration(newWorkspace(t), migration{objectCount: 3000, heldCount: 2997, workerCount: 3, replicaCount: 1})
+}
+
+// Each worker starts more than one retention after the previous one.
+func TestMigrationKeepsCopiesBetweenTheStartsOfWorkers(t *testing.T) {
+	runMigration(newWorkspace(t), migration{objectCount: 40, heldCount: 38, workerCount: 4, replicaCount: 3, startDelay: 5 * time.Second,
+		settings: map[string]string{"cycle": "100ms", "heartbeat_interval": "1s", "grace_window": "3s", "max_query_duration": "1s"}})
+}
+
+func TestMigrationAtFullSize(t *testing.T) {
+	if os.Getenv("CHUNKSCHED_FULL_MIGRATION") != "1" {
+		t.Skip("it creates two million directory entries; set CHUNKSCHED_FULL_MIGRATION=1")
+	}
+	runMigration(newWorkspace(t), migration{objectCount: 200_000, heldCount: 199_990, workerCount: 12, replicaCount: 3, settings: map[string]string{}})
+}
+
+func (m migration) listPaths(w workspace, key int) (paths []string) {
+	for replica := range m.replicaCount {
+		paths = append(paths, w.getPath("old", strconv.Itoa((key+replica)%m.workerCount), strconv.Itoa(key)+".data"))
+	}
+	return paths
+}
+
+// writeInputs writes the workers' files and manifest.csv, and returns the total size of the files.
+func (m migration) writeInputs(w workspace, originURL string) (heldBytes int) {
+	for index := range m.workerCount {
+		require.NoError(w.t, os.MkdirAll(w.getPath("old", strconv.Itoa(index)), 0o700))
+	}
+	var manifest strings.Builder
+	manifest.WriteString("start,end,url,size,sha256\n")
+	for key := range m.objectCount {
+		content := []byte(buildRows(key, key+1, 0))
+		fmt.Fprintf(&manifest, "%d,%d,%s/%d.jsonl,%d,%x\n", key, key+1, originURL, key, len(content), sha256.Sum256(content))
+		if key < m.heldCount {
+			paths := m.listPaths(w, key)
+			require.NoError(w.t, os.WriteFile(paths[0], content, 0o400))
+			for _, path := range paths[1:] {
+				require.NoError(w.t, os.Link(paths[0], path))
+			}
+			heldBytes += len(content) * len(paths)
+		}
+	}
+	w.writeFile("manifest.csv", manifest.String())
+	return heldBytes
+}
+
+// runMigration follows docs/migration.md.
+func runMigration(w workspace, m migration) {
+	t := w.t
+	var heldRequestCount, otherRequestCount atomic.Int64
+	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		key, err := strconv.Atoi(strings.TrimSuffix(request.URL.Path[1:], ".jsonl"))
+		assert.NoError(t, err)
+		if key < m.heldCount {
+			heldRequestCount.Add(1)
+		} else {
+			otherRequestCount.Add(1)
+		}
+		http.ServeContent(writer, request, "", time.Time{}, strings.NewReader(buildRows(key, key+1, 0)))
+	}))
+	t.Cleanup(origin.Close)
+	heldBytes := m.writeInputs(w, origin.URL)
+	cluster, _ := w.openCluster(localcluster.Config{OriginURL: origin.URL, Settings: m.settings})
+	startedAt := time.Now()
+	logProgress := func(step string) { t.Logf("%.1f s: %s", time.Since(startedAt).Seconds(), step) }
+
+	for _, name := range []string{"downloads", "deletions", "rebalance"} {
+		w.runCommand("pause %s", name)
+	}
+	w.runCommand("dataset create events --replicas %d", m.replicaCount)
+	w.runCommand("chunk import events manifest.csv --priority bulk")
+	logProgress("imported")
+	var workers []node
+	for index := range m.workerCount {
+		workers = append(workers, addNode(t, cluster, newWorkerSpec("--adopt", w.getPath("old", strconv.Itoa(index)))))
+		time.Sleep(m.startDelay)
+	}
+	logProgress("started the workers")
+	sumWorkerMetric := func(name string) (sum int) {
+		for _, worker := range workers {
+			sum += int(sumMetric(t, worker, name))
+		}
+		return sum
+	}
+	waitForCount(t, "adopted bytes", heldBytes, func() int { return sumWorkerMetric("worker_adopted_bytes_total") })
+	logProgress("adopted")
+	countVisible := func() int {
+		return runJSONCommand[struct {
+			VisibleChunks int `json:"visible_chunks"`
+		}](w, "status").VisibleChunks
+	}
+	// A change of the import has about a thousandth of its chunks, and waits for all of them.
+	waitForCount(t, "visible chunks", m.heldCount-m.objectCount/1000, countVisible)
+	logProgress("published the adopted chunks")
+	assert.Zero(t, heldRequestCount.Load()+otherRequestCount.Load(), "origin requests while downloads are paused")
+
+	w.runCommand("resume downloads")
+	waitForCount(t, "visible chunks", m.objectCount, countVisible)
+	logProgress("published every chunk")
+	rows := w.runCommand("query events --from 0 --to %d --min-snapshot %d", m.objectCount, w.getStatus().Snapshot)
+	assert.True(t, rows == buildRows(0, m.objectCount, 0), "the rows differ from the objects")
+	logProgress(fmt.Sprintf("read every row; origin requests: %d for held objects, %d for others", heldRequestCount.Load(), otherRequestCount.Load()))
+
+	assert.Zero(t, heldRequestCount.Load())
+	assert.Equal(t, m.replicaCount*len(buildRows(m.heldCount, m.objectCount, 0)), sumWorkerMetric("worker_downloaded_bytes_total"))
+	assert.Equal(t, heldBytes, sumWorkerMetric("worker_adopted_bytes_total"))
+	assert.Equal(t, m.replicaCount*len(rows), sumWorkerMetric("worker_used_bytes"), "no copy is deleted")
+	for key := range m.heldCount {
+		for _, path := range m.listPaths(w, key) {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, buildRows(key, key+1, 0), string(content))
+		}
+	}
+}
+
+// waitForCount waits until getCount reaches expected. It fails once the count has not risen for testTimeout.
+func waitForCount(t *testing.T, description string, expected int, getCount func() int) {
+	t.Helper()
+	for count := getCount(); count < expected; {
+		previous := count
+		waitUntil(t, fmt.Sprintf("the %s rise from %d toward %d", description, count, expected), func() bool {
+			time.Sleep(10 * pollInterval)
+			count = getCount()
+			return count > previous
+		})
+	}
+}
