@@ -33,6 +33,8 @@ An s3:// origin takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCE
 	flags.StringArrayVar(&config.Origins, "origin", nil, "s3://, https:// or http:// `URL` below which chunks lie, or FORMER=CURRENT for one that moved; repeatable")
 	flags.StringVar(&config.S3.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible service (default: AWS_ENDPOINT_URL, or Amazon S3)")
 	flags.StringVar(&config.S3.Region, "s3-region", "", "`REGION` of the bucket (default: AWS_REGION, or us-east-1)")
+	flags.DurationVar(&config.S3.URLLifetime, "s3-url-lifetime", 0, "`DURATION` for which a presigned download URL is valid (default: 1h)")
+	addParsedFlag(flags, &config.S3.PartSize, parsePositiveSize, "s3-part-size", "", "`SIZE` above which an upload is multipart (default: 64MiB)")
 	addSettingsFlag(flags, &assignments, "setting `KEY=VALUE` of a new cluster; repeatable")
 	markRequired(command, "credentials", "data-dir", "peers", "origin")
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) (err error) {

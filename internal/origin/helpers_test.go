@@ -6,9 +6,7 @@ import (
 	"encoding/hex"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,19 +28,6 @@ func getDigest(content []byte) string {
 
 func newUploadRequest(dataset string, content []byte) *pb.CreateUploadRequest {
 	return &pb.CreateUploadRequest{Dataset: dataset, Size: int64(len(content)), Sha256: getDigest(content)}
-}
-
-// findFreeAddresses avoids the ephemeral ports, one of which any outgoing
-// connection could take before the server binds it.
-func findFreeAddresses(t *testing.T, count int) (addresses []string) {
-	for attempt := 0; len(addresses) < count; attempt++ {
-		require.Less(t, attempt, 1000, "no free port")
-		if listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(2000+rand.IntN(8000))); err == nil {
-			defer listener.Close()
-			addresses = append(addresses, listener.Addr().String())
-		}
-	}
-	return addresses
 }
 
 type httpResult struct {

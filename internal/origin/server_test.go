@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/origin/origintest"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
 )
@@ -27,7 +28,7 @@ const waitTimeout = 2 * time.Minute
 
 // startOrigin runs a file origin until stop is called or the test ends.
 func startOrigin(t *testing.T, config origin.Config) (address string, stop func()) {
-	config.ListenAddress, config.Logger = findFreeAddresses(t, 1)[0], slog.New(slog.DiscardHandler)
+	config.ListenAddress, config.Logger = origintest.FindFreeAddresses(t, 1)[0], slog.New(slog.DiscardHandler)
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error, 1)
 	go func() { stopped <- origin.Run(ctx, config) }()

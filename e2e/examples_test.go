@@ -1,0 +1,139 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/localcluster"
+)
+
+// startExample builds and starts a Go example, and returns its URL.
+func (w workspace) startExample(name string, arguments ...string) string {
+	w.t.Helper()
+	source, binary := "../examples/"+name, w.getPath("example-"+name)
+	imports, err := exec.Command("go", "list", "-f", "{{.Imports}}", source).CombinedOutput()
+	require.NoError(w.t, err, "%s", imports)
+	require.NotContains(w.t, string(imports), "/internal/", "another module must be able to build the example")
+	output, err := exec.Command("go", "build", "-o", binary, source).CombinedOutput()
+	require.NoError(w.t, err, "%s", output)
+	started := w.startProcess(append([]string{binary, "--listen", "127.0.0.1:0"}, arguments...)...)
+	var match [][]byte
+	waitUntil(w.t, "the example listens", func() bool {
+		started.requireRunning(w.t)
+		output, _ := os.ReadFile(started.outputPath)
+		match = regexp.MustCompile(`listening on (\S+)\n`).FindSubmatch(output)
+		return match != nil
+	})
+	return string(match[1])
+}
+
+// putChunk publishes the keys [start, end) of "events".
+func (w workspace) putChunk(start, end, revision int) {
+	w.t.Helper()
+	w.writeFile("rows.jsonl", buildRows(start, end, revision))
+	w.runCommand("chunk put events rows.jsonl --range %d:%d --wait", start, end)
+}
+
+func requireResponse(t *testing.T, method, url, body string, expectedStatus int) string {
+	t.Helper()
+	request, err := http.NewRequest(method, url, strings.NewReader(body))
+	require.NoError(t, err)
+	response, err := httpClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, expectedStatus, response.StatusCode, "%s", content)
+	return string(content)
+}
+
+func TestExampleEngineAnswersThroughAGateway(t *testing.T) {
+	w := newWorkspace(t)
+	cluster, gateway := w.openCluster(localcluster.Config{})
+	engineURL := w.startExample("engine", "--data-dir", w.getPath("cluster", "data"))
+	addNode(t, cluster, newWorkerSpec("--engine-url", engineURL))
+	w.runCommand("dataset create events --replicas 1")
+	w.putChunk(0, 100, 1)
+	w.putChunk(100, 200, 2)
+
+	url := gateway.URL + "/v1/datasets/events/query?from=90&to=105"
+	const expected = `{"from":90,"to":100,"row_count":10,"sum":10}` + "\n" + `{"from":100,"to":105,"row_count":5,"sum":%d}` + "\n"
+	assert.Equal(t, fmt.Sprintf(expected, 10), requireResponse(t, "POST", url, `{"field":"revision"}`, 200))
+	w.putChunk(100, 200, 7)
+	assert.Equal(t, fmt.Sprintf(expected, 35), requireResponse(t, "POST", url, `{"field":"revision"}`, 200))
+	assert.Contains(t, requireResponse(t, "POST", url, `{"field":"price"}`, 400), "missing or not an integer")
+	assert.Contains(t, requireResponse(t, "POST", url, `{`, 400), "invalid query")
+	requireResponse(t, "POST", engineURL+"?from=0&to=1&path="+w.getPath("rows.jsonl"), `{"field":"revision"}`, 403)
+}
+
+func TestExampleGatewayCountsRowsWithFailover(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(2, 2, "cycle=100ms")
+	// The last row has no line end.
+	w.writeFile("rows.jsonl", strings.TrimSpace(buildRows(100, 150, 0)))
+	w.runCommand("chunk put events rows.jsonl --range 100:200 --wait")
+	token := w.runCommand("token create --dir cluster/pki --role gateway --name custom-1")
+	w.environment = append(w.environment, "CHUNKSCHED_JOIN="+strings.TrimSpace(token))
+	url := w.startExample("gateway") + "/count/"
+
+	assert.Contains(t, requireResponse(t, "GET", url+"events?from=90&to=200", "", 200), `"row_count":60,`)
+	assert.Contains(t, requireResponse(t, "GET", url+"events?from=0&to=300", "", 404), "[200, 300)")
+	requireResponse(t, "GET", url+"other?from=0&to=1", "", 404)
+	requireResponse(t, "GET", url+"events?from=0", "", 400)
+	w.putChunk(100, 200, 1)
+	killNode(t, dev.getNode("worker-1"))
+	assert.Contains(t, requireResponse(t, "GET", url+"events?from=90&to=200", "", 200), `"row_count":110,`)
+	killNode(t, dev.getNode("worker-2"))
+	requireResponse(t, "GET", url+"events?from=90&to=200", "", 503)
+}
+
+func TestExampleParquetReaderNeverMixesVersions(t *testing.T) {
+	w := newWorkspace(t)
+	output, err := exec.Command("python3", "-c", "import aiohttp, fsspec, pyarrow.parquet, sys; print(sys.executable)").CombinedOutput()
+	if err != nil && os.Getenv("CHUNKSCHED_REQUIRE_PROGRAMS") != "1" {
+		t.Skip("python3 with pyarrow, fsspec and aiohttp is not on PATH")
+	}
+	require.NoError(t, err, "%s", output)
+	repository, err := filepath.Abs("..")
+	require.NoError(t, err)
+	exampleDirectory, objectDirectory := filepath.Join(repository, "examples", "parquet"), t.TempDir()
+	origin := httptest.NewServer(http.FileServer(http.Dir(objectDirectory)))
+	t.Cleanup(origin.Close)
+	cluster, gateway := w.openCluster(localcluster.Config{OriginURL: origin.URL})
+	addNode(t, cluster, newWorkerSpec())
+	addNode(t, cluster, newWorkerSpec())
+	w.runCommand("dataset create events --replicas 2")
+	w.environment = append(w.environment, "PYTHONPATH="+exampleDirectory, "PYTHONDONTWRITEBYTECODE=1")
+	runPython := func(arguments ...string) []byte {
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		var stderr strings.Builder
+		command := w.newCommand(ctx, append([]string{strings.TrimSpace(string(output))}, arguments...)...)
+		command.Stderr = &stderr
+		stdout, err := command.Output()
+		require.NoError(t, err, stderr.String())
+		return stdout
+	}
+
+	var revisions []int
+	script := filepath.Join(repository, "e2e", "testdata", "correct_parquet.py")
+	require.NoError(t, json.Unmarshal(runPython(script, binaryPath, gateway.URL, origin.URL, objectDirectory), &revisions))
+	t.Logf("revisions read: %v", revisions)
+	assert.IsNonDecreasing(t, revisions)
+	assert.Equal(t, 6, revisions[len(revisions)-1])
+	rows := runPython(filepath.Join(exampleDirectory, "read_parquet.py"), gateway.URL, "events", "--from", "29998", "--to", "30002")
+	assert.Equal(t, buildRows(29998, 30002, 6), string(rows))
+}

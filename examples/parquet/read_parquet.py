@@ -1,0 +1,76 @@
+"""Reads a key range of Parquet chunks through a gateway, from one snapshot."""
+
+import argparse
+import json
+import sys
+from dataclasses import dataclass
+from urllib.error import HTTPError
+from urllib.parse import quote, urlencode
+from urllib.request import urlopen
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from fsspec.implementations.http import HTTPFileSystem
+
+TIMEOUT_SECONDS = 60
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """One immutable version. A correction gets another url."""
+
+    url: str
+    size: int
+
+
+def list_chunks(
+    gateway_url: str, dataset: str, start: int, end: int, page_size: int = 1000
+) -> list[Chunk]:
+    """Lists the chunks that overlap [start, end). All pages have one snapshot."""
+    url = f"{gateway_url}/v1/datasets/{quote(dataset, safe='')}/chunks"
+    parameters = {"from": start, "to": end, "limit": page_size}
+    chunks: list[Chunk] = []
+    while True:
+        with urlopen(f"{url}?{urlencode(parameters)}", timeout=TIMEOUT_SECONDS) as body:
+            page = json.load(body)
+        chunks += [Chunk(chunk["url"], chunk["size"]) for chunk in page["chunks"]]
+        if "next_cursor" not in page:
+            return chunks
+        parameters = {"cursor": page["next_cursor"], "limit": page_size}
+
+
+def read_chunks(chunks: list[Chunk], key_field: str, start: int, end: int) -> pa.Table:
+    """Reads the rows with keys in [start, end), by ranged requests.
+
+    Raises an error if a version has expired. Then list again and discard any rows.
+    """
+    filesystem = HTTPFileSystem()
+    filters = [(key_field, ">=", start), (key_field, "<", end)]
+    tables = []
+    for chunk in chunks:
+        with filesystem.open(chunk.url, size=chunk.size, cache_type="none") as file:
+            tables.append(pq.read_table(file, filters=filters))
+    return pa.concat_tables(tables)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("gateway_url")
+    parser.add_argument("dataset")
+    parser.add_argument("--from", dest="start", type=int, required=True)
+    parser.add_argument("--to", dest="end", type=int, required=True)
+    parser.add_argument("--key-field", default="key")
+    options = parser.parse_args()
+    start, end = options.start, options.end
+    if start >= end:
+        parser.error(f"--from {start} must be below --to {end}")
+    try:
+        chunks = list_chunks(options.gateway_url, options.dataset, start, end)
+    except HTTPError as error:
+        sys.exit(f"{error}: {error.read().decode()}")
+    for row in read_chunks(chunks, options.key_field, start, end).to_pylist():
+        print(json.dumps(row, separators=(",", ":"), default=str))
+
+
+if __name__ == "__main__":
+    main()
