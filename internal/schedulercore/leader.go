@@ -45,7 +45,7 @@ type leader struct {
 type batchSource struct {
 	id         *pb.BatchID
 	receivedAt time.Duration
-	hasWorkers bool
+	hasNodes   bool
 }
 
 const never = time.Duration(1<<63 - 1)
@@ -207,7 +207,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	if batch.GetId().GetSequence() >= source.id.GetSequence() {
 		source.id = batch.GetId()
 	}
-	source.receivedAt, source.hasWorkers = now, source.hasWorkers || len(batch.GetWorkers()) > 0
+	source.receivedAt, source.hasNodes = now, source.hasNodes || len(batch.GetWorkers())+len(batch.GetGateways()) > 0
 
 	// A worker without a delta learns a number from the next heartbeat.
 	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
@@ -227,12 +227,21 @@ func (l *leader) observeNumber(number uint64) {
 	}
 }
 
-// expireSources forgets the schedulers that have gone silent. Their workers are
+// observeStoredEpoch covers a worker that remembers an epoch but no number in it.
+// Until the worker has registered, this restore cannot be where it saw that epoch.
+func (l *leader) observeStoredEpoch(registration *pb.WorkerReport) {
+	worker := l.state.WorkerByName(registration.GetName())
+	if (worker == nil || worker.Session == 0) && state.GetEpoch(registration.GetApplied()) == state.GetEpoch(l.state.Number()) {
+		l.observeNumber(state.GetLastNumber(state.GetEpoch(l.state.Number())))
+	}
+}
+
+// expireSources forgets the schedulers that have gone silent. Their nodes are
 // silent through no fault of their own.
 func (l *leader) expireSources(now time.Duration) {
 	l.sources = slices.DeleteFunc(l.sources, func(source *batchSource) bool {
 		isSilent := now-source.receivedAt > l.settings.HeartbeatInterval*3/2
-		if isSilent && source.hasWorkers {
+		if isSilent && source.hasNodes {
 			l.extendGrace(now)
 		}
 		return isSilent

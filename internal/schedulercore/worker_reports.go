@@ -18,6 +18,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, expectedNumber uin
 	if tracker == nil || tracker.session != report.GetSession() {
 		if report.GetIncarnation() == 0 && (tracker == nil || tracker.formerSession != report.GetSession()) {
 			t.registrations = append(t.registrations, report)
+			l.observeStoredEpoch(report)
 		}
 		return
 	}

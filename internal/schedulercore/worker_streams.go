@@ -42,6 +42,10 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 		return
 	}
 	report.Name, report.Operator = stream.name, stream.operator
+	if report.GetIncarnation() == 0 {
+		// A restore needs the epoch on the worker's disk, which only the Hello has.
+		report.Applied = stream.applied
+	}
 	if report.GetSession() != stream.session {
 		stream.session, stream.incarnation = report.GetSession(), report.GetIncarnation()
 		stream.isSynchronized, stream.isUnregistered = false, false

@@ -27,6 +27,9 @@ const (
 // GetEpoch returns the restore epoch of a commit number, version ID or change ID.
 func GetEpoch(number uint64) uint64 { return number >> epochShift }
 
+// GetLastNumber returns the highest number of a restore epoch.
+func GetLastNumber(epoch uint64) uint64 { return (epoch+1)<<epochShift - 1 }
+
 // State is the state machine. It is not safe for concurrent use.
 type State struct {
 	clusterID string
