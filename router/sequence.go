@@ -21,10 +21,12 @@ type pendingOpen struct {
 
 // readAhead is the queue of chunks that are open or being opened.
 type readAhead struct {
-	ctx   context.Context
-	open  OpenFunc
-	yield func(*Reader, error) bool
-	queue []*pendingOpen
+	ctx context.Context
+	// cancel is set with the first goroutine.
+	cancel context.CancelFunc
+	open   OpenFunc
+	yield  func(*Reader, error) bool
+	queue  []*pendingOpen
 }
 
 // OpenInOrder yields a Reader for each chunk, exactly once and in order, and
@@ -32,10 +34,8 @@ type readAhead struct {
 // body returns. An error is the last value.
 func OpenInOrder(ctx context.Context, chunks iter.Seq[*Chunk], open OpenFunc) iter.Seq2[*Reader, error] {
 	return func(yield func(*Reader, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
 		window := readAhead{ctx: ctx, open: open, yield: yield}
 		defer window.closeRemaining()
-		defer cancel()
 		// Each chunk is held back by one iteration, so that a query of a single
 		// chunk, the common case, starts no goroutine here.
 		var previous *Chunk
@@ -61,9 +61,13 @@ func OpenInOrder(ctx context.Context, chunks iter.Seq[*Chunk], open OpenFunc) it
 // Like the yield methods, it returns false once the iteration has ended.
 func (w *readAhead) addChunk(chunk *Chunk) bool {
 	pending := &pendingOpen{done: make(chan struct{})}
+	if w.cancel == nil {
+		w.ctx, w.cancel = context.WithCancel(w.ctx)
+	}
+	ctx, open := w.ctx, w.open
 	go func() {
 		defer close(pending.done)
-		pending.reader, pending.err = w.open(w.ctx, chunk)
+		pending.reader, pending.err = open(ctx, chunk)
 	}()
 	w.queue = append(w.queue, pending)
 	return len(w.queue) < readAheadChunks || w.yieldOldest()
@@ -86,6 +90,9 @@ func (w *readAhead) yieldReader(reader *Reader, err error) bool {
 }
 
 func (w *readAhead) closeRemaining() {
+	if w.cancel != nil {
+		w.cancel()
+	}
 	for _, pending := range w.queue {
 		if <-pending.done; pending.err == nil {
 			pending.reader.Close()

@@ -31,18 +31,27 @@ type treeNode struct {
 	owner    *treeOwner
 }
 
-// findFloorIndex returns the index of the highest key <= key, or -1. Counting
-// has no unpredictable branch and loads the keys' cache lines in parallel.
+// findFloorIndex returns the index of the highest key <= key, or -1. It counts
+// first among every sixth key, which loads the cache lines in parallel, and then
+// within one group. Counting has no unpredictable branch.
 func (n *treeNode) findFloorIndex(key int64) int {
-	index := -1
-	for _, candidate := range n.keys[:n.count] {
-		var increment int
-		if candidate <= key {
-			increment = 1
-		}
-		index += increment
+	const groupSize = 6
+	keys, start := n.keys[:n.count], 0
+	for index := groupSize; index < len(keys); index += groupSize {
+		start += groupSize * countIf(keys[index] <= key)
+	}
+	index := start - 1
+	for _, candidate := range keys[start:min(start+groupSize, len(keys))] {
+		index += countIf(candidate <= key)
 	}
 	return index
+}
+
+func countIf(condition bool) (count int) {
+	if condition {
+		count = 1
+	}
+	return count
 }
 
 // findFloor returns the entry with the highest key <= key. chunk is nil if there is none.
