@@ -1,0 +1,101 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const costChunkRows = 65536
+
+// workload is a closed loop of requests for rowCount rows.
+type workload struct {
+	name        string
+	rowCount    int64
+	clientCount int
+}
+
+// compareCost saturates the frontends in alternation, and divides each one's work by its CPU time.
+func compareCost(ctx context.Context, o options) error {
+	return runTestbed(ctx, o, layout{workerCount: 6, chunkCount: 8, rowCount: costChunkRows}, func(t *testbed) error {
+		fmt.Println("workload   frontend     requests/CPU-s: median     worst      best  MB/CPU-s  cores")
+		for _, current := range []workload{{"4KiB", 32, 64}, {"8MiB", costChunkRows, 8}, {"64MiB-scan", 8 * costChunkRows, 4}} {
+			if err := t.measureCost(ctx, o, current); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (t *testbed) measureCost(ctx context.Context, o options, current workload) error {
+	rates, cores := make([][]float64, len(t.frontends)), make([]float64, len(t.frontends))
+	// Round 0 only fills the connection pools.
+	for round := range o.roundCount + 1 {
+		for index, target := range t.frontends {
+			startedAt, cpuBefore := time.Now(), readCPUSeconds(target.pid)
+			requestCount, err := t.runClosedLoop(ctx, target, current.rowCount, current.clientCount, o.duration)
+			if err != nil {
+				return err
+			}
+			if cpu := readCPUSeconds(target.pid) - cpuBefore; round > 0 {
+				rates[index] = append(rates[index], requestCount/cpu)
+				cores[index] += cpu / time.Since(startedAt).Seconds() / float64(o.roundCount)
+			}
+		}
+	}
+	for index, samples := range rates {
+		slices.Sort(samples)
+		median := samples[len(samples)/2]
+		fmt.Printf("%-10s %-12s %22.1f  %8.1f  %8.1f  %8.0f  %5.2f\n", current.name, t.frontends[index].name,
+			median, samples[0], samples[len(samples)-1], median*float64(current.rowCount*rowSize)/1e6, cores[index])
+	}
+	return nil
+}
+
+// drawFirstKey returns the start of rowCount rows that touch as few chunks as possible.
+func (t *testbed) drawFirstKey(rowCount int64) int64 {
+	if rowCount > t.rowCount {
+		return 0
+	}
+	return rand.N(t.chunkCount)*t.rowCount + rand.N(t.rowCount-rowCount+1)
+}
+
+func (t *testbed) runClosedLoop(ctx context.Context, target *frontend, rowCount int64, clientCount int, duration time.Duration) (requestCount float64, err error) {
+	var count atomic.Int64
+	clients, ctx := errgroup.WithContext(ctx)
+	deadline := time.Now().Add(duration)
+	for range clientCount {
+		clients.Go(func() error {
+			for time.Now().Before(deadline) {
+				from := t.drawFirstKey(rowCount)
+				if err := t.fetchRows(ctx, target, from, from+rowCount); err != nil {
+					return err
+				}
+				count.Add(1)
+			}
+			return nil
+		})
+	}
+	err = clients.Wait()
+	return float64(count.Load()), err
+}
+
+// readCPUSeconds returns the user and system time of a process's threads.
+func readCPUSeconds(pid int) (seconds float64) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+	for _, path := range paths {
+		var nanoseconds float64
+		text, _ := os.ReadFile(path) // A thread that has exited counts as zero.
+		_, _ = fmt.Sscan(string(text), &nanoseconds)
+		seconds += nanoseconds / 1e9
+	}
+	return seconds
+}
