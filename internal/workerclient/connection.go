@@ -168,7 +168,7 @@ func (c *Connection) Read(buffer []byte) (byteCount int, err error) {
 	for {
 		count, err := c.response.Body.Read(buffer[byteCount:])
 		byteCount += count
-		c.isComplete = err == io.EOF //nolint:errorlint // A wrapped EOF is a broken connection.
+		c.isComplete = err == io.EOF
 		if err != nil || byteCount == len(buffer) || c.socket.Buffered() < maxRecordSize {
 			return byteCount, err
 		}
