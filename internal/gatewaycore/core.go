@@ -97,6 +97,8 @@ type Core struct {
 	reportedAt     time.Duration
 	reads          ReadCounter
 	readsStartedAt time.Duration
+	// leadingVersions are the most read of the last two windows, the newer first, or zero.
+	leadingVersions [2]uint64
 }
 
 // New returns the core of a gateway that has just started and has no stream.

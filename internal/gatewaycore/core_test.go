@@ -230,6 +230,18 @@ func TestHotVersionsSurviveManyColdOnes(t *testing.T) {
 	})
 }
 
+func TestNewHottestVersionIsReportedEarly(t *testing.T) {
+	h := newServingHarness(buildFleet(t, 3, 1))
+	var windows []time.Duration
+	for _, version := range []uint64{1, 1, 1, 1, 1, 2, 2, 2, 2} {
+		h.CountReads(version, 100)
+		h.acknowledge(h.getLastReport().Sequence, 1)
+		h.advanceTime(heartbeatInterval)
+		windows = append(windows, h.getLastReport().HotWindow.AsDuration()/heartbeatInterval)
+	}
+	assert.Equal(t, []time.Duration{0, 2, 1, 0, 2, 1, 1, 0, 2}, windows)
+}
+
 func TestUnreachableWorkerIsReportedUntilProbeSucceeds(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
 	h := newServingHarness(fleet)

@@ -56,6 +56,17 @@ func (r *ReadCounter) sortByCount() []versionCount {
 	return entries
 }
 
+// findHottest returns the first version of takeHottest, or zero.
+func (r *ReadCounter) findHottest() uint64 {
+	var hottest versionCount
+	for version, count := range r.counts {
+		if count > hottest.count || count == hottest.count && version < hottest.version {
+			hottest = versionCount{version, count}
+		}
+	}
+	return hottest.version
+}
+
 // takeHottest returns the most read versions, and resets the counter.
 func (r *ReadCounter) takeHottest(limit int) []*pb.VersionReads {
 	if len(r.counts) == 0 {

@@ -11,9 +11,24 @@ import (
 const (
 	// hotVersionCount is the number of versions in a report.
 	hotVersionCount = 16
-	// hotWindowHeartbeats is the shortest counting window, in heartbeat intervals.
+	// hotWindowHeartbeats is the usual counting window, in heartbeat intervals. A
+	// shorter one turns bursts into surplus replicas (journal/data-path.md).
 	hotWindowHeartbeats = 2
 )
+
+// isHotWindowComplete ends a window after one heartbeat interval if popularity has
+// moved: the most read version did not lead both previous windows. The first
+// window that it leads usually began before the move, and understates its rate.
+func (c *Core) isHotWindowComplete(window time.Duration) bool {
+	if window >= hotWindowHeartbeats*c.settings.HeartbeatInterval {
+		return true
+	}
+	if window < c.settings.HeartbeatInterval || c.leadingVersions[0] == 0 {
+		return false
+	}
+	hottest := c.reads.findHottest()
+	return c.leadingVersions != [2]uint64{hottest, hottest}
+}
 
 // CountReads adds reads of a version to the current window of hot versions.
 func (c *Core) CountReads(version uint64, readCount uint32) { c.reads.Add(version, readCount) }
@@ -31,7 +46,8 @@ func (c *Core) sendReport(now time.Duration) {
 		BarrierRequested:   c.View().IsStale(now),
 		UnreachableWorkers: unreachableWorkers,
 	}
-	if window := now - c.readsStartedAt; window >= hotWindowHeartbeats*c.settings.HeartbeatInterval {
+	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {
+		c.leadingVersions = [2]uint64{c.reads.findHottest(), c.leadingVersions[0]}
 		report.HotVersions, report.HotWindow = c.reads.takeHottest(hotVersionCount), durationpb.New(window)
 		c.readsStartedAt = now
 	}

@@ -99,10 +99,10 @@ func (p *Planner) hasQueryHeadroom(candidate *node) bool {
 	return candidate.hotLoad+p.getReplicaLoad() <= hotLoadShare*capacity
 }
 
-// adjustExtraReplicas compares read rates with replica counts, once a heartbeat.
+// adjustExtraReplicas compares read rates with replica counts, twice a heartbeat.
 func (p *Planner) adjustExtraReplicas() {
 	h := &p.hotspots
-	if p.now-h.evaluatedAt < p.settings.HeartbeatInterval {
+	if p.now-h.evaluatedAt < p.settings.HeartbeatInterval/2 {
 		return
 	}
 	h.evaluatedAt = p.now
