@@ -16,6 +16,10 @@ import (
 const (
 	defaultPercent = 100
 	minPercent     = 30
+	// A small heap grows by smallHeapHeadroomBytes, up to maxPercent. At the default,
+	// a busy gateway would collect every few hundred requests (journal/data-path.md).
+	maxPercent             = 400
+	smallHeapHeadroomBytes = 24 << 20
 	// headroomBytes is the growth between collections, as far as the percentages allow.
 	headroomBytes = 200 << 20
 	// checkInterval is short enough to follow the receipt of a full snapshot.
@@ -43,5 +47,9 @@ func Run(ctx context.Context) {
 }
 
 func selectPercent(liveBytes uint64) int {
+	// liveBytes is zero before the first collection.
+	if liveBytes > 0 && liveBytes < smallHeapHeadroomBytes {
+		return int(min(100*smallHeapHeadroomBytes/liveBytes, maxPercent))
+	}
 	return int(min(max(100*headroomBytes/max(liveBytes, 1), minPercent), defaultPercent))
 }

@@ -11,3 +11,9 @@ func TestPercentFallsOnlyForALargeHeap(t *testing.T) {
 		assert.Equal(t, expected, selectPercent(liveBytes), "%d live bytes", liveBytes)
 	}
 }
+
+func TestPercentRisesForASmallHeap(t *testing.T) {
+	for liveBytes, expected := range map[uint64]int{1 << 20: 400, 12 << 20: 200, 24 << 20: 100} {
+		assert.Equal(t, expected, selectPercent(liveBytes), "%d live bytes", liveBytes)
+	}
+}
