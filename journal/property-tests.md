@@ -31,7 +31,7 @@ without it. Seeds are those of the generator at that time, and may no longer rep
 | 7 | 17470, 1 in 20,000 | Changes that cannot fit take turns in blocking one that can. | Admission checked total space and the largest chunk, but an operator takes at most one copy of a change. | Check that bound before starting. `TestChangeThatOneOperatorHasNoRoomForDoesNotStart` |
 | 8 | 18323, 1 in 20,000 | A restore never ends, with a commit in every cycle. | A gateway of the old epoch complained of a worker ID that now named a healthy worker, which was declared dead. The copies of a dead worker that still reports were recorded and forgotten in turn, also without a restore. | Ignore complaints from another epoch, and unknown copies of dead workers. `TestComplaintOfAGatewayInAnotherEpochIsIgnored`, `TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits` |
 | 9 | a known-fault test | On three workers, a correction whose third download is slow is suspended as "fragmented", and loses its two finished copies. | Finding no worker for a replacement counted as a lack of space. | It does not. `TestStalledCorrectionKeepsTheOldVersionVisible` |
-| 10 | 101690, 1 in 8,000 | A bulk change is started and suspended forever. | A correction that depends on it outranked it, took its space, and could not finish first. | Dependents yield whatever their priority, and do not start while a dependency lacks space. `TestCorrectionGivesItsSpaceToTheBulkChangeThatItWaitsFor` |
+| 10 | 101690, 1 in 8,000 | A bulk change is started and suspended forever. | A correction that depends on it outranked it, took its space, and could not finish first. | First fix: dependents yield whatever their priority, and do not start while a dependency lacks space. Seeds 253305 and 287367 still looped, because the correction could suspend its own dependency. So it now starts only once the bulk change is visible. `TestCorrectionLeavesSpaceToTheBulkChangeThatItWaitsFor` |
 
 Bug 10 appeared only after coverage showed that no seed submitted a bulk change. The first versions of the tests for bugs 1, 3, 5 and 6 passed without the fix, and were rewritten.
 
@@ -53,3 +53,11 @@ Bug 10 appeared only after coverage showed that no seed submitted a bulk change.
 
 ## Runs
 
+| commit | seeds | result |
+| --- | --- | --- |
+| several, while fixing | 1 to 73,000 and 100,001 to 150,000 | the failures above |
+| 5f5fb23 | 200,001 to 300,000 | 2 failed: the rest of bug 10 |
+| 97ed70a, after the last fix | 200,001 to 300,000 | **all 100,000 passed**, in 49 minutes of CPU and 14 minutes on 8 shared cores |
+
+The last range had already exposed two failures, so it is not a fresh sample: another range may find a bug as rare as those.
+The planner and the scheduler core have changed since 97ed70a.
