@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/httpserver"
 )
 
 const maxProblemBytes = 64 << 10
@@ -128,6 +130,9 @@ func (c *Client) requestRows(ctx context.Context, gateway string, query Query, t
 	}
 	if err != nil {
 		return nil, transientError{error: err}
+	}
+	if httpserver.IsCloseDelimited(response) {
+		return nil, fmt.Errorf("the answer of %s has neither a Content-Length nor chunked encoding, so a truncation would go undetected: configure its proxy for HTTP/1.1", gateway)
 	}
 	header := response.Header.Get("Chunksched-Snapshot")
 	snapshot, err := strconv.ParseUint(header, 10, 64)

@@ -81,3 +81,15 @@ func TestProblemDocumentIsFinal(t *testing.T) {
 	}).ReadRows(t.Context(), testQuery)
 	assert.Equal(t, &QueryError{Status: http.StatusNotFound, Code: "gap", Detail: "no chunk covers 3:5"}, err)
 }
+
+func TestQueryRefusesCloseDelimitedAnswer(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if connection, _, err := http.NewResponseController(writer).Hijack(); assert.NoError(t, err) {
+			_, _ = io.WriteString(connection, "HTTP/1.0 200 OK\r\nChunksched-Snapshot: 1\r\n\r\n{\"key\":1}\n")
+			connection.Close()
+		}
+	}))
+	defer proxy.Close()
+	_, _, err := newTestClient(t, Config{Gateways: []string{proxy.URL}}).ReadRows(t.Context(), Query{Dataset: "blocks", To: 10})
+	assert.ErrorContains(t, err, "Content-Length")
+}

@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunkstore"
+	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
 )
 
@@ -74,22 +77,37 @@ func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, versi
 	return output.finish(s.engine.runQuery(ctx, s.engine.buildURL(pin.Path(), version, from, to), body, response, output))
 }
 
+// sendQuery repeats a request once if it fails on a reused connection, which the
+// engine may have closed as idle. net/http does not repeat a POST.
+func (e *engine) sendQuery(ctx context.Context, target string, body []byte, clientHeader http.Header) (*http.Response, error) {
+	var isReused atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused.Store(info.Reused) }})
+	for mayRepeat := true; ; mayRepeat = false {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
+		if err != nil {
+			return nil, err
+		}
+		request.Header = http.Header{"Content-Type": clientHeader["Content-Type"], "Accept": clientHeader["Accept"], "Accept-Encoding": {"identity"}}
+		answer, err := e.transport.RoundTrip(request)
+		if err == nil || !mayRepeat || !isReused.Load() || ctx.Err() != nil {
+			return answer, err
+		}
+		e.transport.CloseIdleConnections()
+	}
+}
+
 // runQuery copies the body of the engine's answer to output.
 func (e *engine) runQuery(ctx context.Context, target string, body []byte, response *response, output io.Writer) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	for _, name := range []string{"Content-Type", "Accept"} {
-		request.Header[name] = response.request.Header[name]
-	}
-	answer, err := e.transport.RoundTrip(request)
+	answer, err := e.sendQuery(ctx, target, body, response.request.Header)
 	if err != nil {
 		return newStatusError(http.StatusBadGateway, "call the engine: %v", err)
 	}
 	defer answer.Body.Close()
 	if answer.StatusCode != http.StatusOK && answer.StatusCode != http.StatusNoContent {
 		return convertEngineError(answer)
+	}
+	if httpserver.IsCloseDelimited(answer) {
+		return newStatusError(http.StatusBadGateway, "the engine's answer has neither a Content-Length nor chunked encoding, so a truncation would go undetected")
 	}
 	response.writer.Header()["Content-Type"] = answer.Header["Content-Type"]
 	if _, err := io.Copy(output, answer.Body); err != nil {
