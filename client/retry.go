@@ -111,9 +111,16 @@ func (c *Client) renewCertificate(ctx context.Context) {
 // callScheduler makes a unary call that is safe to repeat.
 func callScheduler[Request, Response any](ctx context.Context, c *Client,
 	method func(schedulerService, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	return callSchedulerWithTimeoutFactor(ctx, c, 1, method, request)
+}
+
+// callSchedulerWithTimeoutFactor multiplies each attempt's timeout for the answer, but not that for the connection.
+func callSchedulerWithTimeoutFactor[Request, Response any](ctx context.Context, c *Client, timeoutFactor int,
+	method func(schedulerService, context.Context, *Request) (*Response, error), request *Request,
 ) (response *Response, err error) {
 	err = c.retryScheduler(ctx, func(scheduler schedulerService, timeout time.Duration) (err error) {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(timeoutFactor)*timeout)
 		defer cancel()
 		// A lost machine refuses no connection, and a handshake takes only two round trips.
 		connectTimer := time.AfterFunc(timeout/connectTimeoutDivisor, cancel)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -13,14 +12,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/origin"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
+// The timeouts of an upload are multiples of Config.AttemptTimeout.
 const (
-	// An origin may take long to make a large part durable, so a stall is measured
-	// in multiples of Config.AttemptTimeout.
-	uploadStallFactor  = 20
-	maxOriginErrorSize = 512
+	// An origin may take long to make a large part durable.
+	uploadStallFactor = 20
+	// S3 documents that completing a multipart upload can take several minutes.
+	completionTimeoutFactor = 100
 )
 
 // createUpload returns the first generation whose object is missing or correct.
@@ -100,7 +101,7 @@ func (c *Client) uploadObject(ctx context.Context, dataset string, chunk *pb.Chu
 	if upload.UploadId == "" {
 		return nil
 	}
-	_, err := callScheduler(ctx, c, schedulerService.CompleteUpload,
+	_, err := callSchedulerWithTimeoutFactor(ctx, c, completionTimeoutFactor, schedulerService.CompleteUpload,
 		&pb.CompleteUploadRequest{Dataset: dataset, Sha256: chunk.Sha256, UploadId: upload.UploadId, Etags: etags, Generation: upload.Generation})
 	return err
 }
@@ -143,9 +144,9 @@ func (c *Client) sendToOrigin(request *http.Request) (*http.Response, error) {
 		return response, nil
 	}
 	defer response.Body.Close()
-	detail, _ := io.ReadAll(io.LimitReader(response.Body, maxOriginErrorSize))
-	err = fmt.Errorf("the origin answered %s: %q", response.Status, bytes.TrimSpace(detail))
-	if isTransientStatus(response.StatusCode) {
+	code, detail := origin.ReadErrorBody(response)
+	err = fmt.Errorf("the origin answered %s: %.512q", response.Status, detail)
+	if isTransientStatus(response.StatusCode) || code == origin.CodeRequestTimeout {
 		err = transientError{error: err}
 	}
 	return nil, err

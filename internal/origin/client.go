@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"github.com/fathom-archive/chunksched/internal/pki"
@@ -98,7 +100,12 @@ func checkResponse(response *http.Response, selected Range) error {
 func checkContentRange(response *http.Response, selected Range) error {
 	header := response.Header.Get("Content-Range")
 	var first, last, size int64
-	if _, err := fmt.Sscanf(header, "bytes %d-%d/%d", &first, &last, &size); err != nil {
+	text := header
+	if prefix, isSizeUnknown := strings.CutSuffix(header, "/*"); isSizeUnknown {
+		// RFC 9110 lets a server omit the size. The caller's hash still covers every byte.
+		text = prefix + "/" + strconv.FormatInt(selected.ObjectSize, 10)
+	}
+	if _, err := fmt.Sscanf(text, "bytes %d-%d/%d", &first, &last, &size); err != nil {
 		return newObjectError("invalid Content-Range %.80q: expected bytes FIRST-LAST/SIZE", header)
 	}
 	switch {

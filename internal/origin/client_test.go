@@ -37,6 +37,7 @@ func TestOpenRangeClassifiesResponses(t *testing.T) {
 		"expired":         {status: 403, body: formatS3Error("AccessDenied", "Request has expired"), kind: origin.KindExpired, message: "expired"},
 		"signer is ahead": {status: 403, body: formatS3Error("AccessDenied", "Request is not valid yet"), kind: origin.KindExpired, message: "not valid yet"},
 		"expired session": {status: 400, body: formatS3Error("ExpiredToken", ""), kind: origin.KindExpired, message: "ExpiredToken"},
+		"stale session":   {status: 400, body: formatS3Error("TokenRefreshRequired", ""), kind: origin.KindExpired, message: "TokenRefreshRequired"},
 		"throttled":       {status: 503, headers: headers{"Retry-After": "7"}, body: formatS3Error("SlowDown", ""), message: "SlowDown", retryAfter: 7 * time.Second},
 		"throttled until a date": {
 			status: 429, headers: headers{"Date": "Mon, 01 Jan 2001 00:00:00 GMT", "Retry-After": "Mon, 01 Jan 2001 00:00:09 GMT"},
@@ -80,6 +81,21 @@ func TestOpenRangeClassifiesResponses(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOpenRangeAcceptsUnknownCompleteLength(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Range", "bytes 2-5/*")
+		writer.WriteHeader(http.StatusPartialContent)
+		_, _ = io.WriteString(writer, "2345")
+	}))
+	defer server.Close()
+	client := origin.NewClient(nil, "test")
+	received, err := readRange(t, client, server.URL, newRange(2, 4, 10))
+	require.NoError(t, err)
+	assert.Equal(t, "2345", string(received))
+	_, err = readRange(t, client, server.URL, newRange(3, 4, 10))
+	assert.ErrorContains(t, err, "at offset 3")
 }
 
 func TestOpenRangeOfWholeObject(t *testing.T) {

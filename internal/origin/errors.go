@@ -31,6 +31,9 @@ const (
 	maxRetryAfter     = 5 * time.Minute
 )
 
+// CodeRequestTimeout is S3's error code for a stalled transfer. It is transient, although its status is 400.
+const CodeRequestTimeout = "RequestTimeout"
+
 // Error is a failed request to an origin. It never contains a URL's signature.
 type Error struct {
 	Kind Kind
@@ -67,10 +70,10 @@ func isTransientStatus(status int) bool {
 // classifyResponse converts a response with an unexpected status.
 func classifyResponse(response *http.Response) *Error {
 	status := response.StatusCode
-	code, detail := readErrorBody(response)
+	code, detail := ReadErrorBody(response)
 	result := &Error{Kind: KindObject, StatusCode: status, Rejected: true}
 	switch {
-	case isTransientStatus(status), code == "RequestTimeout":
+	case isTransientStatus(status), code == CodeRequestTimeout:
 		result.Kind, result.RetryAfter = KindTransient, parseRetryAfter(response.Header)
 	case response.Header.Get(fileOriginHeader) != "" && (status == http.StatusForbidden || status == http.StatusUnauthorized):
 		// A file origin refuses clients, never objects.
@@ -86,9 +89,9 @@ func classifyResponse(response *http.Response) *Error {
 	return result
 }
 
-// readErrorBody returns the code and message of an S3 error document, whose other
+// ReadErrorBody returns the code and message of an S3 error document, whose other
 // elements can repeat the signature, or else the body's text.
-func readErrorBody(response *http.Response) (code, detail string) {
+func ReadErrorBody(response *http.Response) (code, detail string) {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
 	var document struct{ Code, Message string }
 	// A truncated document still yields its first elements.
@@ -103,7 +106,7 @@ func readErrorBody(response *http.Response) (code, detail string) {
 // clock, and not to the object.
 func isSignatureError(code, detail string) bool {
 	switch code {
-	case "ExpiredToken", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch", "RequestTimeTooSkewed":
+	case "ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch", "RequestTimeTooSkewed":
 		return true
 	}
 	// S3 gives both of these the code AccessDenied.

@@ -29,7 +29,7 @@ func FuzzErrorResponse(f *testing.F) {
 		header := http.Header{"Retry-After": {retryAfter}, "Date": {date}}
 		delay := parseRetryAfter(header)
 		require.True(t, delay >= 0 && delay <= maxRetryAfter, "delay %s", delay)
-		code, detail := readErrorBody(&http.Response{Body: io.NopCloser(strings.NewReader(body))})
+		code, detail := ReadErrorBody(&http.Response{Body: io.NopCloser(strings.NewReader(body))})
 		require.True(t, strings.HasPrefix(detail, code))
 	})
 }

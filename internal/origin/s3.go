@@ -179,12 +179,20 @@ func (b *s3Backend) completeUpload(ctx context.Context, object location, uploadI
 		parts[index] = minio.CompletePart{PartNumber: index + 1, ETag: etag}
 	}
 	_, err = b.core.CompleteMultipartUpload(ctx, object.host, object.key, uploadID, parts, minio.PutObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchUpload {
+		// An earlier attempt, whose answer was lost, may have finished since the first check.
+		if _, exists, sizeErr := b.getSize(ctx, object); exists || sizeErr != nil {
+			return sizeErr
+		}
+	}
 	return classifyS3Error(err)
 }
 
 func classifyS3Error(err error) error {
 	response := minio.ToErrorResponse(err)
-	if response.StatusCode/100 == 4 && !isTransientStatus(response.StatusCode) {
+	// Status 301 means that the bucket is in another region.
+	isRefusal := response.StatusCode/100 == 4 || response.StatusCode == http.StatusMovedPermanently
+	if isRefusal && !isTransientStatus(response.StatusCode) && response.Code != CodeRequestTimeout {
 		return newObjectError("S3 error %s: %s", response.Code, response.Error())
 	}
 	return err

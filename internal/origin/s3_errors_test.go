@@ -1,0 +1,71 @@
+package origin_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/origin"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func newMockS3Set(t *testing.T, handler http.HandlerFunc) *origin.Set {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	config := origin.S3Config{Endpoint: server.URL, Region: "us-east-1", AccessKeyID: "id", SecretAccessKey: "secret"}
+	set, err := origin.NewSet(origin.SetConfig{URLs: []string{"s3://archive"}, S3: config})
+	require.NoError(t, err)
+	return set
+}
+
+func TestCompleteUploadAfterConcurrentCompletion(t *testing.T) {
+	for _, isCompleted := range []bool{true, false} {
+		var exists atomic.Bool
+		set := newMockS3Set(t, func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.Method == http.MethodPost:
+				exists.Store(isCompleted)
+				writer.WriteHeader(http.StatusNotFound)
+				_, _ = io.WriteString(writer, formatS3Error("NoSuchUpload", ""))
+			case exists.Load():
+				writer.Header().Set("Last-Modified", "Mon, 01 Jan 2001 00:00:00 GMT")
+			default:
+				writer.WriteHeader(http.StatusNotFound)
+			}
+		})
+		_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest(nil), UploadId: "1", Etags: []string{"a"}})
+		if isCompleted {
+			assert.NoError(t, err)
+		} else {
+			assert.ErrorContains(t, err, "NoSuchUpload")
+		}
+	}
+}
+
+func TestS3ErrorsThatARetryResolves(t *testing.T) {
+	for code, testCase := range map[string]struct {
+		status   int
+		expected connect.Code
+	}{
+		"RequestTimeout":    {http.StatusBadRequest, connect.CodeUnavailable},
+		"InvalidPart":       {http.StatusBadRequest, connect.CodeFailedPrecondition},
+		"PermanentRedirect": {http.StatusMovedPermanently, connect.CodeFailedPrecondition},
+	} {
+		set := newMockS3Set(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodHead {
+				writer.WriteHeader(http.StatusNotFound)
+				return
+			}
+			writer.WriteHeader(testCase.status)
+			_, _ = io.WriteString(writer, formatS3Error(code, "message"))
+		})
+		_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest(nil), UploadId: "1", Etags: []string{"a"}})
+		assert.Equal(t, testCase.expected, connect.CodeOf(err), "%s: %v", code, err)
+	}
+}
