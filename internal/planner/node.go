@@ -31,6 +31,8 @@ type node struct {
 	condition condition
 	// isHeard means that the worker has reported to this leader.
 	isHeard, isLagging bool
+	// hasDeferredAdoption means that a review passed over one of its copies because it lags.
+	hasDeferredAdoption bool
 	// delay is the highest recent Lag.Delay, which holds until delayUntil.
 	delay, delayUntil time.Duration
 	// excludedUntil keeps new downloads off a failing disk.

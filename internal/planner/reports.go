@@ -49,6 +49,10 @@ func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, l
 		p.fleet.markStale(current)
 		p.reviewDownloads(current)
 	}
+	if current.hasDeferredAdoption && !current.isLagging {
+		current.hasDeferredAdoption = false
+		p.sweep = append(p.sweep, worker.Versions...)
+	}
 	// A report shows no delay while there are no commits, so the highest is kept for a while.
 	if lag.Delay >= current.delay || now >= current.delayUntil {
 		current.delay, current.delayUntil = lag.Delay, now+2*p.settings.SilenceTimeout()

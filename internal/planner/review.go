@@ -180,6 +180,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *census) {
 		case version.Phase == state.Visible:
 			p.emit(task, state.OpList, worker, noReason)
 		case p.fleet.getNode(worker).isLagging:
+			p.fleet.getNode(worker).hasDeferredAdoption = true
 			continue
 		default:
 			p.emit(task, state.OpAssign, worker, reason)
