@@ -5,7 +5,6 @@ package runtimetuner
 import (
 	"context"
 	"runtime"
-	"syscall"
 	"time"
 )
 
@@ -21,11 +20,11 @@ const (
 // parallelismPolicy decides whether a process needs more than one processor. The zero value does.
 type parallelismPolicy struct{ idleCount int }
 
-func (p *parallelismPolicy) observeLoad(usedCores float64) (isParallel bool) {
+func (p *parallelismPolicy) observeLoad(demandedCores float64) (isParallel bool) {
 	switch {
-	case usedCores < idleCores:
+	case demandedCores < idleCores:
 		p.idleCount = min(p.idleCount+1, idleSamples)
-	case usedCores >= busyCores || p.idleCount < idleSamples:
+	case demandedCores >= busyCores || p.idleCount < idleSamples:
 		p.idleCount = 0
 	}
 	return p.idleCount < idleSamples
@@ -43,25 +42,18 @@ func AdaptParallelism(ctx context.Context) {
 	var policy parallelismPolicy
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
-	for sampledAt, cpuTime := time.Now(), readCPUTime(); ; {
+	meter := newLoadMeter()
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		previousAt, previousTime := sampledAt, cpuTime
-		sampledAt, cpuTime = time.Now(), readCPUTime()
 		// Setting the current value again costs nothing.
-		if policy.observeLoad(float64(cpuTime-previousTime) / float64(sampledAt.Sub(previousAt))) {
+		if policy.observeLoad(meter.measureLoad()) {
 			runtime.GOMAXPROCS(maxProcessors)
 		} else {
 			runtime.GOMAXPROCS(1)
 		}
 	}
-}
-
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

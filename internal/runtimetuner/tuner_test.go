@@ -1,8 +1,11 @@
 package runtimetuner
 
 import (
+	"os"
+	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -21,4 +24,16 @@ func TestParallelismRisesAtOnceAndFallsSlowly(t *testing.T) {
 	assert.False(t, observeLoads(almostIdle...))
 	assert.False(t, observeLoads(0.5, 0.4, 0.5), "one processor serves a moderate load")
 	assert.True(t, observeLoads(0.7))
+}
+
+func TestLoadMeterSeesBusyThread(t *testing.T) {
+	meter := newLoadMeter()
+	for startTime := readCPUTime(); readCPUTime()-startTime < 20*time.Millisecond; {
+		runtime.Gosched()
+	}
+	load := meter.measureLoad()
+	assert.Positive(t, load)
+	if _, err := os.Stat("/proc/self/schedstat"); err == nil {
+		assert.Positive(t, readQueueDelay())
+	}
 }
