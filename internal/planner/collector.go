@@ -24,10 +24,10 @@ type retiredCopy struct {
 	since   uint64
 }
 
-// NewCollector scans the whole state once.
+// NewCollector scans the unsettled versions.
 func NewCollector(current *state.State) *Collector {
 	c := &Collector{state: current}
-	for version := range current.Versions() {
+	for version := range current.UnsettledVersions() {
 		c.trackVersion(version, 0)
 	}
 	return c

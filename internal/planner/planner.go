@@ -93,7 +93,7 @@ type task struct {
 	isBelowFloor, isUnavailable bool
 }
 
-// New scans the whole state once, for work that an earlier leader left.
+// New scans the unsettled versions, for work that an earlier leader left.
 func New(current *state.State, now time.Duration) *Planner {
 	p := &Planner{
 		state: current, settings: current.Settings(), now: now,
@@ -106,7 +106,7 @@ func New(current *state.State, now time.Duration) *Planner {
 	for change := range current.PendingChanges() {
 		p.observeChange(change)
 	}
-	for version := range current.Versions() {
+	for version := range current.UnsettledVersions() {
 		if isSettled(version) {
 			continue
 		}

@@ -115,6 +115,7 @@ func (s *State) applyUpdateDataset(definition *pb.Dataset) error {
 	}
 	if replicas := int(definition.GetReplicas()); replicas != 0 && replicas != dataset.Replicas {
 		dataset.Replicas = replicas
+		s.indexIrregular(s.Versions())
 		s.touchDataset(dataset)
 	}
 	return nil

@@ -66,6 +66,7 @@ func decodeFormat(reader io.Reader, expectedFormat string) (*State, error) {
 		return nil, Errorf(Invalid, "the %s is damaged: %v", format, err)
 	}
 	s.rebuildHeads()
+	s.indexIrregular(s.Versions())
 	return s, nil
 }
 

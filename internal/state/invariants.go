@@ -9,7 +9,7 @@ import (
 // CheckInvariants recomputes everything that Apply maintains incrementally, and
 // returns the first inconsistency. It scans the whole state.
 func (s *State) CheckInvariants() error {
-	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkCatalog())
+	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkIrregular(), s.checkCatalog())
 }
 
 func (s *State) checkWorkers() error {
@@ -52,6 +52,14 @@ func (s *State) checkVersions() error {
 				return fmt.Errorf("%s version %d has a %s replica on worker %s", version.Phase, version.ID, replica.State, replica.Worker.Name)
 			}
 		}
+	}
+	return nil
+}
+
+func (s *State) checkIrregular() error {
+	expected := slices.DeleteFunc(s.versions.Values(), func(version *Version) bool { return !version.isIrregular() })
+	if !slices.Equal(s.irregular.Values(), expected) {
+		return fmt.Errorf("the index of irregular versions has %d entries, which are not the expected %d", s.irregular.Len(), len(expected))
 	}
 	return nil
 }

@@ -48,6 +48,7 @@ type State struct {
 	datasets     btree.Map[string, *Dataset]
 	versions     btree.Map[uint64, *Version]
 	replaced     btree.Map[uint64, *Version]
+	irregular    btree.Map[uint64, *Version] // see unsettled.go
 	lastVersion  uint64
 	historyStart uint64
 

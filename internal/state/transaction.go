@@ -1,5 +1,7 @@
 package state
 
+import "slices"
+
 // transaction records what the current command changes. Every mutation is
 // preceded by the matching touch method.
 type transaction struct {
@@ -83,6 +85,7 @@ func (s *State) commitTransaction() {
 		result.Delta = s.buildSnapshotDelta(base)
 		result.Assignments = s.buildAssignmentDeltas()
 	}
+	s.indexIrregular(slices.Values(result.Versions))
 	for _, version := range result.Versions {
 		version.touched = false
 		if version.Phase == Expired && len(version.Replicas) == 0 {

@@ -103,7 +103,11 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 		return false
 	}
 	s.touchStatus(worker)
-	worker.Operator, worker.Spec = registration.GetOperator(), registration.GetSpec()
+	if worker.Operator != registration.GetOperator() {
+		worker.Operator = registration.GetOperator()
+		s.indexIrregular(slices.Values(worker.Versions))
+	}
+	worker.Spec = registration.GetSpec()
 	worker.Session, worker.Incarnation = registration.GetSession(), s.transaction.number
 	worker.Reconciled, worker.Reachable, worker.ProbeError = false, false, ""
 	// A delete order names an incarnation, and the disk may have been swapped.
