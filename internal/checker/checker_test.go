@@ -88,6 +88,7 @@ var violatingHistories = []historyCase{
 		h.addFailure()
 		h["f1"], h["f2"] = newFault(22*second, 1, "g", EffectDown), &Event{Time: 23 * second, Fault: &Fault{ID: 1, Ended: true}}
 	}},
+	{"URL fails at the end of the retention", ruleAvoidableFailure, func(h testHistory) { h.addFailedURLRead(50 * second) }},
 	{"client queue", ruleUnsentQueries, func(h testHistory) { h["unsent"] = &Event{Time: 9 * second, Unsent: &Unsent{"g", 8 * second, 1}} }},
 	{"overload without a limit", ruleAvoidableFailure, func(h testHistory) { h.addFailure().Query.Overloaded = true }},
 }
@@ -140,6 +141,7 @@ func TestValidHistoriesAreAccepted(t *testing.T) {
 			h.addWrites(300)
 			h["write0"].Disk.Injected = true
 		},
+		"URL fails after the retention": func(h testHistory) { h.addFailedURLRead(50*second + 1) },
 		"stale mark": func(h testHistory) {
 			h["old"] = &Event{Time: 32 * second, Served: &Served{Gateway: "g2", Sent: 31 * second, Snapshot: 1, Stale: true}}
 		},

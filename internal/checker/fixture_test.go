@@ -71,6 +71,13 @@ func (h testHistory) addFailure() *Event {
 	return h["failure"]
 }
 
+// addFailedURLRead adds a failed read of version 1, whose retention ends at 50 s.
+func (h testHistory) addFailedURLRead(sent Time) {
+	h["failure"] = newQuery(51*second, 2, 0, 5)
+	query := h["failure"].Query
+	query.Sent, query.Version, query.Error = sent, 1, "version_expired"
+}
+
 // addWrites adds scans of w1, half a cycle apart, that each find its files grown.
 func (h testHistory) addWrites(byteCounts ...int64) {
 	for index, byteCount := range byteCounts {
