@@ -80,7 +80,7 @@ func (d *externalDeployment) open(ctx context.Context) (result endpoints, err er
 	}
 	result = endpoints{
 		client: d.Client, observerTokens: d.ObserverTokens, schedulerMetricsURLs: d.SchedulerMetricsURLs,
-		originURL: cmp.Or(d.OriginURL, "http://"+d.OriginListen),
+		originURL: cmp.Or(d.OriginURL, "http://"+d.OriginListen), maxConnections: load.RemoteMaxConnections,
 	}
 	for _, url := range d.Client.Gateways {
 		result.gateways = append(result.gateways, load.Gateway{Name: url, URL: url})

@@ -47,6 +47,8 @@ type deployment interface {
 type endpoints struct {
 	client   client.Config
 	gateways []load.Gateway
+	// maxConnections is for each gateway, and zero for the default.
+	maxConnections int
 	// observerTokens are join tokens of the gateway role.
 	observerTokens       []string
 	schedulerMetricsURLs []string
@@ -143,7 +145,7 @@ func (r *run) startOrigin(address string) (err error) {
 // connect creates the outside parties and starts the observers.
 func (r *run) connect(cluster endpoints) (err error) {
 	s := r.scenario
-	cluster.client.AttemptTimeout = max(time.Second, s.Settings.SilenceTimeout())
+	cluster.client.AttemptTimeout = min(max(time.Second, s.Settings.SilenceTimeout()), client.DefaultAttemptTimeout)
 	if r.client, err = client.New(cluster.client); err != nil {
 		return err
 	}
@@ -167,7 +169,7 @@ func (r *run) connect(cluster endpoints) (err error) {
 	})
 	r.generator, err = load.NewGenerator(load.Config{
 		Scenario: s, Catalog: r.catalog, Store: r.store, Log: r.log, Gateways: cluster.gateways, TLS: cluster.client.GatewayTLS,
-		GetServedEnd: r.changes.GetServedEnd, OnSnapshot: r.changes.ObserveGateway,
+		GetServedEnd: r.changes.GetServedEnd, OnSnapshot: r.changes.ObserveGateway, MaxConnections: cluster.maxConnections,
 		// The recorder takes only the latency. The checker classifies the outcome.
 		OnLatency: func(latency time.Duration) {
 			r.queryCount.Add(1)

@@ -3,6 +3,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"math"
@@ -36,6 +37,8 @@ type Config struct {
 	Store    *chunkdata.Store
 	Log      *eventlog.Log
 	Gateways []Gateway
+	// MaxConnections bounds the short queries in flight at one gateway. It defaults to LocalMaxConnections.
+	MaxConnections int
 	// TLS is for https gateways.
 	TLS *tls.Config
 	// GetServedEnd returns the key below which a gateway has served a dataset.
@@ -57,6 +60,7 @@ type Generator struct {
 
 // NewGenerator returns a generator with the scenario's initial rate.
 func NewGenerator(config Config) (*Generator, error) {
+	config.MaxConnections = cmp.Or(config.MaxConnections, LocalMaxConnections)
 	generator := &Generator{config: config}
 	for _, gateway := range config.Gateways {
 		client, err := newGatewayClient(&generator.config, gateway)

@@ -1,6 +1,7 @@
 package load_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -28,7 +29,7 @@ const queryCount = 300
 type writeRows func(response http.ResponseWriter, rows []byte)
 
 // runLoad queries a fake gateway that serves one chunk in snapshot 1.
-func runLoad(t *testing.T, write writeRows) *checker.Result {
+func runLoad(t *testing.T, maxConnections int, write writeRows) *checker.Result {
 	s, err := scenario.Parse([]byte(`
 duration: 1s
 gateways: 1
@@ -66,7 +67,7 @@ queries: {rate: 2000/s, timeout: 1m, long_fraction: 0.05, long_chunks: 1, long_d
 	var finishedCount atomic.Int64
 	generator, err := load.NewGenerator(load.Config{
 		Scenario: s, Catalog: catalog, Store: store, Log: log, Gateways: []load.Gateway{{Name: "g", URL: server.URL}},
-		GetServedEnd: func(int, int) int64 { return object.End },
+		GetServedEnd: func(int, int) int64 { return object.End }, MaxConnections: maxConnections,
 		OnLatency: func(time.Duration) {
 			if finishedCount.Add(1) >= queryCount {
 				stopOnce()
@@ -80,6 +81,27 @@ queries: {rate: 2000/s, timeout: 1m, long_fraction: 0.05, long_chunks: 1, long_d
 	require.GreaterOrEqual(t, result.Queries.Total, int64(queryCount))
 	require.Positive(t, result.Observations["listings"])
 	return result
+}
+
+func TestQueriesReachAGatewayThatHoldsEarlierOnes(t *testing.T) {
+	// Only short queries count, because long scans have connections of their own.
+	const heldCount, shortAnswerSize = load.LocalMaxConnections + 1, 8192
+	var receivedCount atomic.Int64
+	allReceived := make(chan struct{})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	result := runLoad(t, load.RemoteMaxConnections, func(response http.ResponseWriter, rows []byte) {
+		if len(rows) <= shortAnswerSize && receivedCount.Add(1) == heldCount {
+			close(allReceived)
+		}
+		select {
+		case <-allReceived:
+			_, _ = response.Write(rows)
+		case <-ctx.Done():
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	assert.Zero(t, result.Queries.Failed)
 }
 
 func TestAnswersAreClassified(t *testing.T) {
@@ -109,7 +131,7 @@ func TestAnswersAreClassified(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			counts := runLoad(t, testCase.write).Queries
+			counts := runLoad(t, 0, testCase.write).Queries
 			expected := checker.QueryCounts{Total: counts.Total}
 			switch testCase.expected {
 			case wrong:

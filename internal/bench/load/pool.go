@@ -7,8 +7,14 @@ import (
 	"github.com/fathom-archive/chunksched/internal/checker"
 )
 
-// maxConnections bounds the short queries in flight at one gateway.
-const maxConnections = 256
+// Values for Config.MaxConnections.
+const (
+	// LocalMaxConnections keeps an overloaded run from starving the nodes that share its cores.
+	LocalMaxConnections = 256
+	// RemoteMaxConnections lets queries reach a gateway that is holding others through
+	// an outage, and is below the share of its default limit that one address may use.
+	RemoteMaxConnections = 3000
+)
 
 // senderPool runs the queries of one gateway. While every connection is busy,
 // queries wait as plain values and accumulate latency like any other: a goroutine
@@ -43,7 +49,7 @@ func (p *senderPool) submit(ctx context.Context, next request) {
 	case last >= 0:
 		p.idle[last] <- next
 		p.idle = p.idle[:last]
-	case p.senderCount < maxConnections:
+	case p.senderCount < p.client.config.MaxConnections:
 		p.senderCount++
 		p.group.Go(func() { p.runSender(ctx, next) })
 	default:
