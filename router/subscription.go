@@ -23,7 +23,11 @@ func (s *subscription) handleEvent(event func(now time.Duration)) {
 	getTime := (*Router)(s).getTime
 	event(getTime())
 	s.timer.Reset(s.core.NextDeadline() - getTime())
+	s.publishView()
+}
 
+// publishView requires the mutex.
+func (s *subscription) publishView() {
 	previous, view := s.published.Load(), s.core.View()
 	if view == previous.View {
 		return
@@ -64,8 +68,12 @@ func (s *subscription) Disconnected(error) {
 	s.handleEvent(func(time.Duration) { s.core.StreamClosed() })
 }
 
-// Send implements gatewaycore.Output.
-func (s *subscription) Send(message *pb.GatewayMessage) { s.stream.Send(message) }
+// Send implements gatewaycore.Output. A report tells the leader that a change is
+// served, so queries must see its snapshot first. Core.View only reads.
+func (s *subscription) Send(message *pb.GatewayMessage) {
+	s.publishView()
+	s.stream.Send(message)
+}
 
 // Reconnect implements gatewaycore.Output.
 func (s *subscription) Reconnect(reason error) {
