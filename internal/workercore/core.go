@@ -67,6 +67,8 @@ type Core struct {
 	clusterID string
 	// highestNumber never decreases, even across sessions.
 	highestNumber uint64
+	// sampledNumber is the newest number in appliedTimes.
+	sampledNumber uint64
 	// sampleAt is when appliedTimes next takes a sample of highestNumber.
 	sampleAt     time.Duration
 	appliedTimes timeline.Timeline

@@ -34,3 +34,15 @@ func TestStaleQueryIsRefusedOnlyOutsideTheGraceWindow(t *testing.T) {
 	assert.False(t, isRefused(1, h.settings.GraceWindow/5), "the query started within the grace window")
 	assert.False(t, isRefused(2, 0), "the version is not replaced")
 }
+
+func TestStaleQueryIsRefusedAfterABurstOfCommits(t *testing.T) {
+	h := newHarness(t, 1000, 1000)
+	h.addCopy(1, 10)
+	h.startWorker()
+	h.advanceTime(h.settings.GraceWindow)
+	h.setState(1, stateListed)
+	snapshot := h.core.highestNumber
+	h.sendAssignment(h.commitEntry(&pb.AssignmentEntry{Version: 1, State: stateRetired, Replaced: true}))
+	h.advanceTime(h.settings.GraceWindow * 5 / 4)
+	assert.True(t, h.core.IsRefused(1, workerapi.NewStaleQuery(snapshot, h.settings, 0), h.now))
+}

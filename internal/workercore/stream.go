@@ -117,6 +117,8 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	if c.stream.synchronized && c.stream.firstPage == nil && heartbeat.Number > c.session.applied {
 		c.setApplied(heartbeat.Number, now)
 	}
+	// The last number of a burst needs a sample too, even if no other follows.
+	c.sampleApplied(now)
 	if heartbeat.ReportNow {
 		c.sendReport(now)
 	}
@@ -135,10 +137,14 @@ func (c *Core) setApplied(number uint64, now time.Duration) {
 		c.output.SaveCluster(c.clusterID, number>>epochShift)
 	}
 	c.session.applied, c.highestNumber = number, number
-	if now >= c.sampleAt {
+	c.sampleApplied(now)
+}
+
+func (c *Core) sampleApplied(now time.Duration) {
+	if now >= c.sampleAt && c.highestNumber > c.sampledNumber {
 		const samplesPerGraceWindow = 32
-		c.sampleAt = now + c.settings.GraceWindow/samplesPerGraceWindow
-		c.appliedTimes.Record(number, now)
+		c.sampleAt, c.sampledNumber = now+c.settings.GraceWindow/samplesPerGraceWindow, c.highestNumber
+		c.appliedTimes.Record(c.highestNumber, now)
 		c.appliedTimes.Trim(now - c.settings.Retention() - c.settings.AttemptTimeout())
 	}
 }
