@@ -1,0 +1,52 @@
+package audit
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	// The import makes go test discard cached results when the binary changes.
+	_ "github.com/fathom-archive/chunksched/internal/cli"
+)
+
+var (
+	firstSeed  = flag.Uint64("seed", 1, "the first seed")
+	seedCount  = flag.Uint64("seeds", 1, "the number of consecutive seeds; -parallel limits how many run at once")
+	roundCount = flag.Int("rounds", 1, "how often each seed injects every kind of fault")
+	binaryPath string
+)
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	binaryPath = filepath.Join(t.TempDir(), "chunksched")
+	output, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/chunksched").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			h := recordRun(t, seed, *roundCount)
+			encoded, err := json.Marshal(h)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "history.json"), encoded, 0o644))
+			require.False(t, t.Failed(), "the run did not finish")
+
+			result := checkHistory(h)
+			t.Logf("%d submissions, %d reads, %d faults, %d damaged copies; checked: %v", len(h.Submissions), len(h.Reads), len(h.Faults), len(h.Damaged), result.counts)
+			for rule, messages := range result.violations {
+				t.Errorf("%d violations of %q, the first: %.1500s", len(messages), rule, messages[0])
+			}
+			for _, name := range []string{"read rows complete", "read listing complete", "read bytes complete", "stale header", "P1 refusal", "P1 files", "P3 files"} {
+				assert.Positive(t, result.counts[name], "the run has no case of %q", name)
+			}
+			if !t.Failed() {
+				requireMutationsAreDetected(t, encoded)
+			}
+		})
+	}
+}

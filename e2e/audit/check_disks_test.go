@@ -1,0 +1,83 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// checkRetention requires each listed copy on disk, from its listing until one
+// retention after the last time at which it was known to be listed.
+func (c *checker) checkRetention(worker string, scans []*diskScan) {
+	keptUntil, samples := map[uint64]time.Duration{}, c.Samples
+	for _, scan := range scans {
+		for ; len(samples) > 0 && samples[0].End < scan.Start; samples = samples[1:] {
+			graceWindow, maxQuery := c.getLowerBounds(samples[0].End)
+			for _, listed := range samples[0].Chunks {
+				if slices.Contains(listed.Replicas, worker) && !c.damaged[listed.Version][worker] {
+					keptUntil[listed.Version] = max(keptUntil[listed.Version], samples[0].Start+graceWindow+maxQuery)
+				}
+			}
+		}
+		for version, deadline := range keptUntil {
+			_, isPresent := scan.Complete[version]
+			c.checkRule("P1 files", isPresent || scan.End >= deadline, "%s lacks version %d at %s, before %s", worker, version, scan.End, deadline)
+			if !isPresent || scan.End >= deadline {
+				delete(keptUntil, version)
+			}
+		}
+	}
+}
+
+func getFileSize(scan *diskScan, version uint64) int64 {
+	return max(scan.Complete[version], scan.Partial[version])
+}
+
+func (c *checker) checkFiles(worker string, scans []*diskScan) {
+	previous := &diskScan{}
+	for _, scan := range scans {
+		for version, digest := range scan.Digests {
+			if added, isKnown := c.versions[version]; isKnown && !c.damaged[version][worker] {
+				expected := xxhash.New()
+				added.writeRows(expected, 0, datasetKeys)
+				c.checkRule("P3 files", digest == expected.Sum64(), "%s has wrong bytes for version %d at %s", worker, version, scan.End)
+			}
+		}
+		// A scan is not atomic, but the files of two scans all existed between them.
+		var usedBytes int64
+		for version := range scan.Complete {
+			usedBytes += min(getFileSize(scan, version), getFileSize(previous, version))
+		}
+		for version := range scan.Partial {
+			if _, isComplete := scan.Complete[version]; !isComplete {
+				usedBytes += min(getFileSize(scan, version), getFileSize(previous, version))
+			}
+		}
+		c.checkRule("P7 capacity", usedBytes <= capacityBytes, "%s holds %d bytes at %s", worker, usedBytes, scan.Start)
+		c.counts["peak disk percent"] = max(c.counts["peak disk percent"], int(100*usedBytes/capacityBytes))
+		previous = scan
+	}
+}
+
+// checkBudget bounds the bytes of the downloads that started and ended between two scans.
+// The slack is one cycle for a partly covered cycle, and one for bytes that were not yet in a file.
+func (c *checker) checkBudget(worker string, scans []*diskScan) {
+	const maxWindowScans = 20
+	for index, first := range scans {
+		for _, last := range scans[index+1 : min(len(scans), index+maxWindowScans)] {
+			if last.Generation != first.Generation {
+				break
+			}
+			var downloadedBytes int64
+			for version, size := range last.Complete {
+				if _, wasStarted := first.Partial[version]; !wasStarted && first.Complete[version] == 0 {
+					downloadedBytes += size
+				}
+			}
+			limit := int64((last.End - first.Start + 2*cycle).Seconds() * budgetBytesPerSecond)
+			c.checkRule("P5 budget", downloadedBytes <= limit, "%s stored %d bytes from %s to %s", worker, downloadedBytes, first.Start, last.End)
+			c.counts["peak budget percent"] = max(c.counts["peak budget percent"], int(100*downloadedBytes/limit))
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package audit
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// mutations holds, for each rule, an edit of a correct history that breaks it.
+var mutations = map[string]func(h *history){
+	"P1 files": func(h *history) {
+		last := h.Samples[len(h.Samples)-1]
+		h.Damaged, h.Scans[last.Chunks[0].Replicas[0]] = nil, []*diskScan{{interval: interval{last.End + 1, last.End + 1}}}
+	},
+	"P1 refusal":      func(h *history) { failRead(findRead(h, readRows), "stale_snapshot") },
+	"P1 availability": func(h *history) { h.Faults, h.Damaged = nil, nil; failRead(findRead(h, readRows), "chunk_unavailable") },
+	"P2 listing":      func(h *history) { findRead(h, readListing).Chunks[0].Version++ },
+	"P2 monotonic":    func(h *history) { findRead(h, readRows).Snapshot = 1 },
+	"P3 floor":        func(h *history) { h.Damaged, h.Samples[len(h.Samples)-1].Chunks[0].Replicas = nil, nil },
+	"P3 files":        func(h *history) { h.Damaged, getLastScan(h).Digests = nil, map[uint64]uint64{1: 1} },
+	"P4 catalog":      func(h *history) { h.Samples[len(h.Samples)-1].Chunks = nil },
+	"P4 numbers":      func(h *history) { h.Samples[len(h.Samples)-1].Snapshot = 1 },
+	"P5 budget":       func(h *history) { getLastScan(h).Complete[0] = 1 << 40 },
+	"P6 rows":         func(h *history) { findRead(h, readRows).Length-- },
+	"P6 bytes":        func(h *history) { findRead(h, readBytes).Digest++ },
+	"P7 capacity": func(h *history) {
+		for _, scan := range h.Scans["worker-1"] {
+			scan.Partial[0] = capacityBytes
+		}
+	},
+	"P8 acknowledged": func(h *history) { h.Submissions[0].Final = changeStatus{} },
+	"P8 once":         func(h *history) { h.ChangeIDs = append(h.ChangeIDs, 1<<30) },
+	"min_snapshot":    func(h *history) { findRead(h, readRows).MinSnapshot = 1 << 60 },
+	"restore epoch":   func(h *history) { h.RestoredSnapshots[1] = h.RestoredSnapshots[0] },
+	"stale header":    func(h *history) { r := findRead(h, readRows); r.Snapshot, r.IsStale = 1, false },
+	"wait": func(h *history) {
+		// The gateway has just reported the snapshot of the last sample, and the next one is said to be served.
+		r, last := findRead(h, readRows), h.Samples[len(h.Samples)-1]
+		at := last.End + time.Hour
+		h.Samples = append(h.Samples, &sample{interval{at, at}, last.Snapshot, last.Chunks, map[string]uint64{r.Gateway: last.Snapshot + 1}})
+		h.Submissions[0].Wait, h.Submissions[0].ServedSnapshot, r.Start = interval{at, at}, r.Snapshot+1, at+1
+	},
+}
+
+func getLastScan(h *history) *diskScan { return h.Scans["worker-1"][len(h.Scans["worker-1"])-1] }
+
+// findRead returns the last complete, fresh, quick and non-empty read of a kind.
+func findRead(h *history, kind string) *read {
+	for _, r := range slices.Backward(h.Reads) {
+		if r.Kind == kind && r.IsComplete && !r.IsStale && r.End-r.Start < loweredMaxQuery && (r.Length > 0 || len(r.Chunks) > 0) {
+			return r
+		}
+	}
+	panic("the history has no complete read of kind " + kind)
+}
+
+func failRead(r *read, code string) { r.Status, r.Code, r.IsComplete = 503, code, false }
+
+// requireMutationsAreDetected shows that the checker can fail.
+func requireMutationsAreDetected(t *testing.T, encoded []byte) {
+	var original history
+	require.NoError(t, json.Unmarshal(encoded, &original))
+	// The mutations edit only the end of the history, and a short one is quicker to check.
+	keepLast := func(kind string) *read { return findRead(&original, kind) }
+	original.Reads = append(original.Reads[:50:50], keepLast(readRows), keepLast(readListing), keepLast(readBytes))
+	original.Samples = slices.Delete(original.Samples, 20, max(20, len(original.Samples)-20))
+	scans := original.Scans["worker-1"]
+	original.Scans = map[string][]*diskScan{"worker-1": scans[max(0, len(scans)-20):]}
+	encoded, err := json.Marshal(original)
+	require.NoError(t, err)
+	require.Empty(t, checkHistory(&original).violations)
+	for rule, mutate := range mutations {
+		var mutated history
+		require.NoError(t, json.Unmarshal(encoded, &mutated))
+		mutate(&mutated)
+		assert.Contains(t, checkHistory(&mutated).violations, rule)
+	}
+}

@@ -1,0 +1,138 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// slowClient has a small receive buffer, so that its pauses reach the gateway.
+var slowClient = &http.Client{Transport: &http.Transport{
+	DisableKeepAlives: true,
+	DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil {
+			_ = connection.(*net.TCPConn).SetReadBuffer(128 << 10)
+		}
+		return connection, err
+	},
+}}
+
+// sendRequest fills in the response fields of r, and passes a successful body to consume.
+func (c *cluster) sendRequest(client *http.Client, r *read, path string, consume func(body io.Reader) error) {
+	ctx, cancel := context.WithTimeout(c.ctx, 4*initialMaxQuery)
+	defer cancel()
+	gateway := c.gateways[slices.IndexFunc(c.gateways, func(n *node) bool { return n.Name == r.Gateway })]
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, gateway.URL+path, nil)
+	if r.Kind == readBytes {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", r.From, r.To-1))
+	}
+	r.Start = c.getTime()
+	response, err := client.Do(request)
+	defer func() { r.End = c.getTime() }()
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	r.HeaderAt, r.Status, r.IsStale = c.getTime(), response.StatusCode, response.Header.Get("Chunksched-Stale") == "true"
+	r.Snapshot, _ = strconv.ParseUint(response.Header.Get("Chunksched-Snapshot"), 10, 64)
+	if r.Status < http.StatusBadRequest {
+		r.IsComplete = consume(response.Body) == nil
+		return
+	}
+	var problem struct{ Code, Detail string }
+	if json.NewDecoder(response.Body).Decode(&problem) != nil {
+		r.Status = 0
+	}
+	r.Code, r.Detail = problem.Code, problem.Detail
+}
+
+// readBody records the read, and pauses after its first bytes.
+func (c *cluster) readBody(r *read, path string, pause time.Duration) {
+	client := c.client
+	if pause > 0 {
+		client = slowClient
+	}
+	c.sendRequest(client, r, path, func(body io.Reader) (err error) {
+		sleepFor(c.ctx, pause)
+		digest := xxhash.New()
+		r.Length, err = io.Copy(digest, body)
+		r.Digest = digest.Sum64()
+		return err
+	})
+	c.updateHistory(func(h *history) { h.Reads = append(h.Reads, r) })
+}
+
+func formatParameters(r *read) string {
+	return fmt.Sprintf("from=%d&to=%d&allow_gaps=%t&min_snapshot=%d", r.From, r.To, r.AllowGaps, r.MinSnapshot)
+}
+
+func (c *cluster) readRows(r *read, pause time.Duration) {
+	r.Kind = readRows
+	c.readBody(r, "/v1/datasets/events/rows?"+formatParameters(r), pause)
+}
+
+// readListing requests each further page from a random gateway.
+func (c *cluster) readListing(r *read, random *rand.Rand) {
+	r.Kind = readListing
+	for request, parameters := r, formatParameters(r); ; {
+		var page struct {
+			Snapshot   uint64
+			Chunks     []listedChunk
+			NextCursor string `json:"next_cursor"`
+		}
+		c.sendRequest(c.client, request, "/v1/datasets/events/chunks?limit=3&"+parameters, func(body io.Reader) error { return json.NewDecoder(body).Decode(&page) })
+		if r.IsComplete = request.IsComplete; r.IsComplete {
+			r.Chunks, r.PageSnapshots = append(r.Chunks, page.Chunks...), append(r.PageSnapshots, page.Snapshot, request.Snapshot)
+		}
+		if page.NextCursor == "" {
+			break
+		}
+		sleepFor(c.ctx, time.Duration(random.IntN(150))*time.Millisecond)
+		request, parameters = &read{Gateway: c.gateways[random.IntN(gatewayCount)].Name}, "cursor="+url.QueryEscape(page.NextCursor)
+	}
+	c.updateHistory(func(h *history) { h.Reads = append(h.Reads, r) })
+}
+
+// runReader sends reads of one kind of client. A listing client also reads chunk URLs, some of them old.
+func (c *cluster) runReader(ctx context.Context, random *rand.Rand, kind string) {
+	const maxKnownChunks, minChunkBytes = 200, slotKeys * 3000
+	var highestSnapshot uint64
+	var known []listedChunk
+	for sleepFor(ctx, time.Duration(random.IntN(60))*time.Millisecond) {
+		r := &read{Gateway: c.gateways[random.IntN(gatewayCount)].Name, From: random.Int64N(datasetKeys), AllowGaps: random.IntN(3) > 0}
+		r.To = min(datasetKeys, r.From+1+random.Int64N(2<<random.IntN(10)))
+		if random.IntN(4) == 0 {
+			r.MinSnapshot = highestSnapshot
+		}
+		switch {
+		case kind == "slow":
+			r.From, r.To, r.AllowGaps = 0, datasetKeys, true
+			c.readRows(r, time.Duration(1+random.Int64N(int64(initialMaxQuery))))
+		case kind == readRows:
+			c.readRows(r, 0)
+		case len(known) == 0 || random.IntN(5) == 0:
+			r.To = datasetKeys
+			c.readListing(r, random)
+			known = append(known, r.Chunks...)
+			known = known[max(0, len(known)-maxKnownChunks):]
+		default:
+			listed := known[random.IntN(len(known))]
+			location, _ := url.Parse(listed.URL)
+			r.Kind, r.Version, r.MinSnapshot, r.From = readBytes, listed.Version, 0, random.Int64N(minChunkBytes)
+			r.To = r.From + 1 + random.Int64N(minChunkBytes-r.From)
+			c.readBody(r, location.Path, 0)
+		}
+		highestSnapshot = max(highestSnapshot, r.Snapshot)
+	}
+}

@@ -1,0 +1,157 @@
+package audit
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+func forkRandom(random *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
+
+// recordRun returns the history of one cluster. The seed fixes the choices, but not the timing.
+func recordRun(t *testing.T, seed uint64, roundCount int) *history {
+	c, random := startCluster(t), rand.New(rand.NewPCG(seed, 0))
+	c.runCommand("dataset create events --replicas %d", replicaFloor)
+	c.startProxy()
+	ctx, stopReaders := context.WithCancel(c.ctx)
+	c.readers.Go(func() { c.runSampler(ctx) })
+	for _, worker := range c.workers {
+		c.readers.Go(func() { c.runDiskScanner(ctx, worker) })
+	}
+	for from := int64(0); from < datasetKeys; from += groupKeys {
+		c.submitChange(c.prepareGroup(random, from, false), time.Second)
+	}
+	c.resolveChanges()
+	for _, kind := range []string{readRows, readRows, readRows, readListing, readListing, "slow", "slow"} {
+		random := forkRandom(random)
+		c.readers.Go(func() { c.runReader(ctx, random, kind) })
+	}
+
+	c.runWithPublishers(random, func() {
+		var faults sync.WaitGroup
+		for _, runFaults := range []func(*rand.Rand){c.runWorkerFaults, c.runSchedulerFaults, c.runGatewayAndOriginFaults} {
+			random := forkRandom(random)
+			faults.Go(func() {
+				for range roundCount {
+					runFaults(random)
+				}
+			})
+		}
+		sleepFor(c.ctx, time.Duration(roundCount)*12*time.Second)
+		c.lowerRetention()
+		c.drainWorker(c.workers[random.IntN(workerCount)])
+		faults.Wait()
+	})
+	c.waitUntilConverged()
+	c.runCommand("backup state.backup")
+	c.loseChangeBehindIsolatedGateway(random)
+	c.restoreBackup()
+	// With every process restarted and the schedulers empty, only the workers' disks know of the first restore.
+	c.recordFault(faultKill, slices.Concat(c.schedulers, c.workers, c.gateways), func() {
+		for _, n := range slices.Concat(c.gateways, c.workers, c.schedulers) {
+			c.killNode(n)
+		}
+		for _, scheduler := range c.schedulers {
+			c.replaceDisk(scheduler, faultEmptyDisk)
+			c.startNode(scheduler)
+		}
+		c.restoreBackup(slices.Concat(c.workers, c.gateways)...)
+	})
+	c.runCommand("resume deletions")
+	c.runWithPublishers(random, func() { sleepFor(c.ctx, 3*time.Second) })
+	c.waitUntilConverged()
+	stopReaders()
+	c.readers.Wait()
+	return &c.history
+}
+
+func (c *cluster) runWithPublishers(random *rand.Rand, run func()) {
+	const publisherCount = 4
+	ctx, stop := context.WithCancel(c.ctx)
+	var publishers sync.WaitGroup
+	for range publisherCount {
+		random := forkRandom(random)
+		publishers.Go(func() { c.runPublisher(ctx, random) })
+	}
+	run()
+	stop()
+	publishers.Wait()
+	c.resolveChanges()
+}
+
+func (c *cluster) lowerRetention() {
+	loweredAt := c.getTime()
+	c.runCommand("config set grace_window=%s max_query_duration=%s", loweredGraceWindow, loweredMaxQuery)
+	snapshot := c.getStatus().Snapshot
+	c.updateHistory(func(h *history) { h.LoweredAt, h.LoweredSnapshot = loweredAt, snapshot })
+}
+
+func (c *cluster) drainWorker(worker *node) {
+	c.runCommand("node drain %s", worker.Name)
+	c.waitUntil(worker.Name+" is drained", func() bool {
+		var nodes nodeList
+		c.callUntilAnswered("ListNodes", object{}, &nodes)
+		for _, listed := range nodes.Workers {
+			if listed.Name == worker.Name && listed.ReplicaCount > 0 {
+				return false
+			}
+		}
+		return true
+	})
+	// A drained worker that dies is removed, and cannot be undrained. It rejoins by itself.
+	c.callUntilAnswered("DrainNode", object{"name": worker.Name, "undrain": true}, &struct{}{})
+}
+
+// loseChangeBehindIsolatedGateway makes a change that the backup lacks, and waits until the
+// workers refuse the isolated gateway the old chunks. Deletions are paused, so they still hold them.
+func (c *cluster) loseChangeBehindIsolatedGateway(random *rand.Rand) {
+	gateway := c.gateways[0]
+	c.runCommand("pause deletions")
+	var changes []publication
+	publishGroup := func() uint64 {
+		p := c.prepareGroup(random, 0, false)
+		changes = append(changes, p)
+		c.submitChange(p, time.Second)
+		c.resolveChanges()
+		return p.Final.Snapshot
+	}
+	readGroup := func(minSnapshot uint64) *read {
+		r := &read{Gateway: gateway.Name, To: 1, MinSnapshot: minSnapshot}
+		c.readRows(r, 0)
+		return r
+	}
+	snapshot := publishGroup()
+	c.waitUntil(gateway.Name+" serves the change", func() bool { return readGroup(snapshot).IsComplete })
+	c.recordFault(faultIsolate, []*node{gateway}, func() {
+		c.proxy.setBlocked(true)
+		publishGroup()
+		c.waitUntil("the isolated gateway is refused a replaced version", func() bool { return readGroup(0).Code == "stale_snapshot" })
+		c.proxy.setBlocked(false)
+	})
+	for _, p := range changes {
+		p.IsLost = true
+	}
+}
+
+// restoreBackup starts stoppedNodes once the schedulers have the backup.
+func (c *cluster) restoreBackup(stoppedNodes ...*node) {
+	start := c.getTime()
+	c.waitUntilReady(c.schedulers...)
+	c.runCommand("restore state.backup")
+	for _, n := range stoppedNodes {
+		c.startNode(n)
+	}
+	var status clusterStatus
+	c.waitUntil("the restore has ended", func() bool {
+		status = c.getStatus()
+		return !status.Restoring
+	})
+	c.waitUntilReady(c.workers...)
+	c.waitUntil("every chunk has its floor", func() bool { return c.getStatus().ChunksBelowFloor == 0 })
+	c.updateHistory(func(h *history) {
+		h.Restores, h.RestoredSnapshots = append(h.Restores, interval{start, c.getTime()}), append(h.RestoredSnapshots, status.Snapshot)
+	})
+}
