@@ -82,6 +82,36 @@ func TestTailLatencyWithFaultyWorkers(t *testing.T) {
 	}
 }
 
+// With most workers at another site, the median latency is that of a remote read.
+func TestReadsPreferReplicasAtTheGatewaysSite(t *testing.T) {
+	const warmupReads, measuredReads, roundTrip = 10000, 10000, 80 * time.Millisecond
+	isRemote := func(id uint32) bool { return id%5 < 3 }
+	fleet := buildFleet(t, 500, 2000)
+	random, selector := rand.New(rand.NewPCG(7, 7)), gatewaycore.NewSelector(fleet)
+	avoidableCount, attemptCount := 0, 0
+	for index := range warmupReads + measuredReads {
+		now, seed := time.Duration(index)*time.Millisecond, random.Uint64()
+		replicas := newRequest(fleet, seed).Chunk.Replicas
+		h := startRead(selector, fleet, seed, now)
+		h.runToEnd(func(attempt recordedAttempt) reply {
+			delay := time.Duration(float64(5*time.Millisecond) * math.Exp(0.4*random.NormFloat64()))
+			if isRemote(attempt.worker.ID) {
+				delay += roundTrip
+			}
+			return reply{delay: delay}
+		})
+		if index >= warmupReads {
+			attemptCount += len(h.attempts)
+			if h.now-now >= roundTrip && slices.ContainsFunc(replicas, func(id uint32) bool { return !isRemote(id) }) {
+				avoidableCount++
+			}
+		}
+	}
+	t.Logf("%d remote reads of chunks with a local replica, %d attempts, in %d reads", avoidableCount, attemptCount, measuredReads)
+	assert.Less(t, avoidableCount, measuredReads/20)
+	assert.Less(t, attemptCount, measuredReads*11/10)
+}
+
 type discardOutput struct{}
 
 func (discardOutput) StartAttempt(int, *snapshot.Worker, gatewaycore.AttemptKind) {}

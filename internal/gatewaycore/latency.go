@@ -21,10 +21,10 @@ const (
 // latencyHistogram tracks the time to first byte over all workers. Concurrent
 // updates may lose a sample, which the quantiles tolerate.
 type latencyHistogram struct {
-	// median and hedgeDelay are zero until the first refresh.
-	median, hedgeDelay atomic.Int64
-	buckets            [bucketCount]atomic.Uint32
-	sampleCount        atomic.Uint32
+	// baseline and hedgeDelay are zero until the first refresh.
+	baseline, hedgeDelay atomic.Int64
+	buckets              [bucketCount]atomic.Uint32
+	sampleCount          atomic.Uint32
 }
 
 func getBucketIndex(latency time.Duration) int {
@@ -60,7 +60,9 @@ func (h *latencyHistogram) refreshQuantiles() {
 		}
 		return getBucketLimit(index)
 	}
-	h.median.Store(int64(getPercentile(50)))
+	// With half of the reads going to another site, the median is their latency,
+	// and no replica would count as slow. p10 still belongs to the local ones.
+	h.baseline.Store(int64(min(getPercentile(50), 4*getPercentile(10))))
 	// With over 2% of the workers slow, p98 is their latency and would never
 	// hedge them. p90 still belongs to the healthy ones.
 	h.hedgeDelay.Store(int64(max(min(getPercentile(98), 2*getPercentile(90)), minHedgeDelay)))

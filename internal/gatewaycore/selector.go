@@ -101,11 +101,11 @@ func (s *Selector) rateWorker(worker *snapshot.Worker, now time.Duration) (tier,
 	health := shard.workers[worker.ID]
 	shard.mutex.Unlock()
 
-	// Workers at or below the median count as equal: preferring the fastest
+	// Workers at or below the baseline count as equal: preferring the fastest
 	// would send all reads of a hot chunk to one replica.
 	cost := float64(health.pendingCount + 1)
-	if median := time.Duration(s.latencies.median.Load()); median > 0 && health.latency > median && s.hasRecentSample(health, now) {
-		cost *= float64(health.latency) / float64(median)
+	if baseline := time.Duration(s.latencies.baseline.Load()); baseline > 0 && health.latency > baseline && s.hasRecentSample(health, now) {
+		cost *= float64(health.latency) / float64(baseline)
 	}
 	weight := 1 / (cost * cost)
 	switch {
