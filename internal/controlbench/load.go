@@ -84,7 +84,7 @@ func (r *run) registerCatalog(ctx context.Context) error {
 		if len(specs) == 0 {
 			continue
 		}
-		if _, err := r.client.Import(ctx, dataset.Name, specs, client.ImportOptions{}); err != nil {
+		if _, err := r.client.Import(ctx, dataset.Name, specs, client.ImportOptions{ChangeOptions: client.ChangeOptions{Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK}}); err != nil {
 			return err
 		}
 	}
