@@ -1,0 +1,95 @@
+# The data path
+
+## Problem
+
+Fathom's load is 40,000 rows queries/s of 4 KiB. On one 32-core machine that leaves 800 µs of CPU for each, at 100% utilization.
+The first run of `fleet-1000.yaml` took 320 µs in workers, 270 µs in gateways and 70 µs in the harness.
+
+The work itself is small: two loopback exchanges, 4 KiB encrypted and decrypted once (about 1 µs each at 4 GB/s), and one or two blocks read and checksummed.
+nginx does a gateway's share in 40 µs on a quiet machine of this kind. So the cost was overhead, and `perf record -g` showed where:
+
+| share | of | cause |
+| --- | --- | --- |
+| 24% | an overloaded gateway | Dials. `http.Transport` closes the connection of a cancelled request, so each hedge cost a handshake, and load caused hedges. |
+| 19% | an overloaded gateway | The Transport's read and write goroutines, including their system calls. Each attempt had a third goroutine. |
+| 19% | a worker | The runtime's monitor thread. The first system call after an idle period wakes it, and it then polls every 20 µs. |
+| 17% | a worker; 30% of a lightly loaded gateway | `findRunnable`: threads that are woken for a second processor, find nothing and sleep. |
+| 9% | a worker | Row lookup: three reads, and up to 64 rows parsed. |
+
+## Conditions
+
+Every figure here comes from 12 cores of a 32-core AMD EPYC VM whose load average was 290 to 790, from other tests.
+CPU time for each request was two to four times that of a quiet machine, and varied by 30% between runs. Variants therefore ran at the same time or in short
+alternating rounds. Context switches were steadier than CPU time. Differences below 10% are not resolved.
+
+## Each change by itself
+
+A lightly loaded fleet: `bench` with 12 workers, one gateway and 500 queries/s. Each variant lacks one change. Cells are three runs.
+
+| variant | worker µs/query | worker switches/query | gateway µs/query |
+| --- | --- | --- | --- |
+| all changes | 214, 273, 233 | 2.2, 2.1, 2.0 | 349, 471, 377 |
+| without `rawio` | 240, 316, 283 | 3.8, 3.8, 3.4 | 395, 466, 434 |
+| without `runtimetuner` | 284, 276, 265 | 3.3, 2.5, 2.7 | 394, 409, 376 |
+| without the one-read row window | 241, 273, 238 | 2.2, 2.1, 1.9 | 380, 427, 392 |
+| without merged writes | 233, 270, 242 | 2.3, 2.2, 2.0 | 372, 454, 389 |
+
+The gateway waited for cores in these runs, so `runtimetuner` mostly left it parallel. In an earlier run on one processor it took 234 µs against 329 µs, but was saturated (see below).
+
+A saturated gateway on one processor, in 13 alternating rounds of `benchmarks/proxies cost`. These steps are cumulative.
+
+| step | requests per CPU-second: median (worst to best) | of nginx |
+| --- | --- | --- |
+| before | 3,550 (2,360 to 6,770) | 0.32 |
+| own pool, exchange on the caller's goroutine | 5,730 (3,970 to 8,250) | 0.51 |
+| merged writes | 4,920 (4,100 to 8,630) | 0.44 |
+| `rawio`, no context for a single chunk | 6,590 (4,870 to 10,910) | 0.59 |
+| `GOGC=400`, now the default for a small heap | 7,310 (5,900 to 14,010) | 0.65 |
+| not kept: a bare fasthttp server before the router | 10,320 (8,450 to 14,180) | 0.92 |
+| nginx | 11,210 (3,680 to 18,540) | 1 |
+
+Merged writes and the row window show no gain beyond the noise on 4 KiB answers. They stay because they remove system calls, which can be counted:
+one write for two (five on a young TLS connection), and one read for three. Large answers gain from 128 KiB reads and writes together, which were not separated.
+
+## Choices
+
+- **An own connection pool, with net/http's message codec.** The first attempt runs on the caller's goroutine until the hedge delay, and only then moves to its own.
+  The header is awaited with `Peek`, so that move loses no byte. Without a reading goroutine, a connection that the worker has closed is found at its next use, and the request is repeated once.
+- **A losing attempt finishes.** Reading up to 64 KiB is cheaper than a handshake.
+- **HTTP/1.1 stays.** HTTP/2 would bring back a reading goroutine for each connection. It was not measured.
+- **net/http stays as the server.** The fasthttp prototype had no routing, parameter checks, metrics, streaming, disconnect detection or HTTP/2, so 0.92 is an upper bound.
+  Keeping those needs an adapter that runs each handler as a coroutine and watches the socket. That is the next step for this target; it was not built.
+- **One processor for a lightly loaded process.** The price is that a burst, or the verification of a download, shares one thread with queries for up to 500 ms.
+  Setting `GOMAXPROCS` also stops the runtime from following later changes of a cgroup's CPU limit.
+
+## Wrong guesses
+
+- **CPU use as the measure of load.** On the oversubscribed machine, a gateway's one thread got 0.23 cores and was saturated, but looked idle: its median latency was 590 ms, against 30 ms with two processors.
+  The load now includes the time that threads wait for a core. One `hot-chunks.yaml` run before that fix, beside a benchmark on the same cores, stalled for 10 s and had 297 avoidable failures, all timeouts in the harness; this is the probable cause.
+- **GC with tiny heaps as a main cost of workers.** Allocation and collection are under 10% of a worker. Page faults (1.5 a query) looked large, but fall to 0.1 once the heap has reached 4 MB.
+- **`GOMAXPROCS=32` in 1,000 processes.** `bench` already set 2. The second processor alone causes the wake-ups.
+- **Aggressive health checks for HAProxy.** With checks every 250 ms to 1 s and a 100 ms timeout, it spent its thread on handshakes and marked healthy workers down. That would have flattered the gateway.
+
+## A slow worker in mid-stream
+
+A fixed minimum rate would abandon every volunteer with a slow uplink. So a read compares instead: after half a heartbeat interval of waiting, it moves to a replica that is expected to be four times as fast.
+An untried replica is expected to have the gateway's typical throughput, and a tried one what this read measured, so equally slow replicas are each tried once.
+Slow clients inflate the typical throughput, because their bytes are already buffered. The effect is a needless move, within the hedge budget; it was not measured.
+
+## Hot chunks
+
+`scenarios/extra/hot-chunks.yaml` moves popularity three times. A transfer takes 3.6 s and a heartbeat 1 s, so the target of 7.2 s leaves 3.6 s for detection. In Fathom's fleet it leaves 36 s.
+The load needs 15 replicas of the hottest chunk. Each row is one run.
+
+| counting window | seconds until 14 or more replicas are listed | most replicas | overload failures | MB moved |
+| --- | --- | --- | --- | --- |
+| two heartbeats, evaluated once a heartbeat | 9.2, 8.6, 7.6 | 20 | 298 | 308 |
+| one heartbeat, evaluated twice a heartbeat | 6.0, 6.2, 6.2 | 39 | 97 | 582 |
+| one heartbeat only after the hottest version changes (chosen) | 6.2, 7.0, 9.3 | 20 | 129 | 379 |
+
+The short window reacts first, but takes every burst after a stall for demand, and extra replicas shrink only after five repair delays.
+
+## Lookup
+
+A tree node is searched among every sixth key and then within one group: 10 comparisons for 30. A lookup of a uniform key still misses the cache
+for the leaf's keys, its pointer and the chunk, in 19 MB. Those three dependent misses exceed 200 ns unless that memory stays in the L3 cache.

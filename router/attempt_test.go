@@ -1,0 +1,55 @@
+package router
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/workerclient"
+)
+
+func TestClosedIdleConnectionsAreNotAFailure(t *testing.T) {
+	var mustAbort atomic.Bool
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if mustAbort.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = io.WriteString(writer, "answer")
+	}))
+	defer server.Close()
+	config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	config.ServerName = "127.0.0.1"
+	pool := workerclient.NewPool(8, func(target workerclient.Target) (*workerclient.Connection, error) {
+		return workerclient.Dial(context.Background(), target.Address, config)
+	})
+	defer pool.Close()
+	worker := &Worker{Name: "worker", Address: server.Listener.Addr().String()}
+	runAttempt := func() *attempt {
+		started := &attempt{worker: worker, remaining: -1, buildRequest: func() *http.Request { return newWorkerRequest(worker, "/") }}
+		if !started.tryExchange(pool, time.Now().Add(time.Minute)) {
+			started.runExchange(t.Context(), t.Context(), pool)
+		}
+		return started
+	}
+	completeAttempts := func(attempts ...*attempt) {
+		for _, finished := range attempts {
+			require.Equal(t, gatewaycore.Succeeded, finished.outcome, finished.detail)
+			finished.drainBody(t.Context())
+			finished.releaseConnection()
+		}
+	}
+	completeAttempts(runAttempt(), runAttempt(), runAttempt(), runAttempt())
+	server.CloseClientConnections()
+	completeAttempts(runAttempt())
+
+	mustAbort.Store(true)
+	assert.Equal(t, gatewaycore.Broken, runAttempt().outcome, "a new connection that breaks is the worker's failure")
+}
