@@ -134,14 +134,14 @@ func (c *checker) findChunks(snapshot uint64, from, to int64) []chunk {
 	return slices.DeleteFunc(slices.Clone(c.getCatalog(snapshot)), func(other chunk) bool { return other.End <= from || to <= other.Start })
 }
 
-// identifyChunks returns what the publishers sent as the listed versions, with the listed bounds.
+// identifyChunks returns what the publishers sent as the listed versions. A mismatch has Tag -1.
 func (c *checker) identifyChunks(listing []listedChunk) (chunks []chunk) {
 	for _, listed := range listing {
 		added, isKnown := c.versions[listed.Version]
-		if !isKnown {
-			added.Tag = -1
+		if !isKnown || added.Start != listed.Start || added.End != listed.End {
+			added = chunk{listed.Start, listed.End, -1}
 		}
-		chunks = append(chunks, chunk{listed.Start, listed.End, added.Tag})
+		chunks = append(chunks, added)
 	}
 	return chunks
 }

@@ -19,14 +19,18 @@ var mutations = map[string]func(h *history){
 	"P1 refusal":      func(h *history) { failRead(findRead(h, readRows), "stale_snapshot") },
 	"P1 availability": func(h *history) { h.Faults, h.Damaged = nil, nil; failRead(findRead(h, readRows), "chunk_unavailable") },
 	"P2 listing":      func(h *history) { findRead(h, readListing).Chunks[0].Version++ },
-	"P2 monotonic":    func(h *history) { findRead(h, readRows).Snapshot = 1 },
-	"P3 floor":        func(h *history) { h.Damaged, h.Samples[len(h.Samples)-1].Chunks[0].Replicas = nil, nil },
-	"P3 files":        func(h *history) { h.Damaged, getLastScan(h).Digests = nil, map[uint64]uint64{1: 1} },
-	"P4 catalog":      func(h *history) { h.Samples[len(h.Samples)-1].Chunks = nil },
-	"P4 numbers":      func(h *history) { h.Samples[len(h.Samples)-1].Snapshot = 1 },
-	"P5 budget":       func(h *history) { getLastScan(h).Complete[0] = 1 << 40 },
-	"P6 rows":         func(h *history) { findRead(h, readRows).Length-- },
-	"P6 bytes":        func(h *history) { findRead(h, readBytes).Digest++ },
+	"P2 monotonic": func(h *history) {
+		later := *findRead(h, readRows)
+		later.Start, later.Snapshot = later.End+1, later.Snapshot-1
+		h.Reads = append(h.Reads, &later)
+	},
+	"P3 floor":   func(h *history) { h.Damaged, h.Samples[len(h.Samples)-1].Chunks[0].Replicas = nil, nil },
+	"P3 files":   func(h *history) { h.Damaged, getLastScan(h).Digests = nil, map[uint64]uint64{1: 1} },
+	"P4 catalog": func(h *history) { h.Samples[len(h.Samples)-1].Chunks = nil },
+	"P4 numbers": func(h *history) { h.Samples[len(h.Samples)-1].Snapshot = 1 },
+	"P5 budget":  func(h *history) { getLastScan(h).Complete[0] = 1 << 40 },
+	"P6 rows":    func(h *history) { findRead(h, readRows).Length-- },
+	"P6 bytes":   func(h *history) { findRead(h, readBytes).Digest++ },
 	"P7 capacity": func(h *history) {
 		for _, scan := range h.Scans["worker-1"] {
 			scan.Partial[0] = capacityBytes
