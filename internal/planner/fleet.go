@@ -56,17 +56,29 @@ type indexEntry struct {
 	capacity, activeBytes, freeBytes                              int64
 }
 
-// nodeIndex is a set of nodes ordered by a key, and by worker ID for equal keys.
+// nodeIndex is a set of nodes ordered by a key, and by getRank for equal keys.
 type nodeIndex struct{ *btree.BTreeG[indexItem] }
 
 type indexItem struct {
 	key  float64
-	id   uint32
+	rank uint32
 	node *node
 }
 
+// getRank is a pseudorandom permutation of the worker IDs. Workers with consecutive
+// IDs registered together, and tend to share a machine or a site whatever their
+// operators, so ordering equal fills by ID would put a chunk's replicas there.
+func getRank(id uint32) uint32 {
+	const oddMultiplier = 0x9e3779b1
+	for range 3 {
+		id *= oddMultiplier
+		id ^= id >> 16
+	}
+	return id
+}
+
 func newNodeIndex() nodeIndex {
-	isLess := func(a, b indexItem) bool { return a.key < b.key || (a.key == b.key && a.id < b.id) }
+	isLess := func(a, b indexItem) bool { return a.key < b.key || (a.key == b.key && a.rank < b.rank) }
 	return nodeIndex{btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true, Degree: 16})}
 }
 
@@ -76,10 +88,10 @@ func moveNode(current *node, from nodeIndex, wasIn bool, oldKey float64, to node
 		return
 	}
 	if wasIn {
-		from.Delete(indexItem{oldKey, current.worker.ID, current})
+		from.Delete(indexItem{oldKey, getRank(current.worker.ID), current})
 	}
 	if isIn {
-		to.Set(indexItem{newKey, current.worker.ID, current})
+		to.Set(indexItem{newKey, getRank(current.worker.ID), current})
 	}
 }
 

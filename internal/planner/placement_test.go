@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -123,4 +124,30 @@ func TestHotChunkGetsExtraReplicasThatItsCorrectionInheritsUntilItCools(t *testi
 	h.runCycles(40)
 	assert.Equal(t, hotCount, successor.CountConnected(state.Listed), "hysteresis")
 	h.runUntil(40, func() bool { return successor.CountConnected(state.Listed) == 3 })
+}
+
+func TestReplicasDoNotFollowTheOrderOfRegistration(t *testing.T) {
+	const chunkCount, siteSize = 100, 150
+	h := newHarness(t)
+	workers := h.AddWorkers(2*siteSize, 10*chunkSize)
+	var chunks []*pb.ChunkSpec
+	for index := range int64(chunkCount) {
+		chunks = append(chunks, h.NewChunk(10*index, 10*index+10, chunkSize))
+	}
+	change := h.Put(chunks...)
+	versions := slices.Clone(change.Adds)
+	require.Len(t, versions, chunkCount)
+	h.runUntilVisible(100, change)
+	singleSiteCount := 0
+	for _, version := range versions {
+		require.Len(t, listWorkers(version, state.Listed), 3)
+		sites := map[bool]bool{}
+		for _, worker := range listWorkers(version, state.Listed) {
+			sites[worker.ID < workers[siteSize].ID] = true
+		}
+		if len(sites) == 1 {
+			singleSiteCount++
+		}
+	}
+	assert.Less(t, singleSiteCount, chunkCount*2/5, "independent choices put a quarter of the chunks at one site")
 }
