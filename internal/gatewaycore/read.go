@@ -134,6 +134,10 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	isWaiting, retryPeriod := r.hasCandidate(candidatePending), retryHeartbeats*r.selector.getHeartbeatInterval()
 	if isWaiting {
 		retryPeriod = r.selector.Snapshot().Settings().AttemptTimeout()
+		// A repair may list another replica long before the pending attempts time out.
+		if r.bypassAt == Never {
+			r.bypassAt = now + r.selector.getHeartbeatInterval()/4
+		}
 	}
 	switch {
 	case r.hasCandidate(candidateFailed) && now-r.failingSince < retryPeriod:

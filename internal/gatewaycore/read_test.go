@@ -183,6 +183,31 @@ func TestRetriesContinueBesideHungAttempt(t *testing.T) {
 	assert.NoError(t, h.err)
 }
 
+func TestReadOfHungReplicasUsesOneThatIsListedLater(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	selector := gatewaycore.NewSelector(fleet)
+	h := startRead(selector, fleet, 0, 0)
+	listedAt := 8 * heartbeatInterval
+	for h.NextDeadline() < listedAt {
+		h.now = h.NextDeadline()
+		h.Tick(h.now)
+	}
+	require.Len(t, h.attempts, 3)
+	repaired, _ := advanceSnapshot(t, fleet, &pb.SnapshotDelta{
+		Workers: []*pb.RoutingWorker{newWorker(4, pb.Liveness_LIVENESS_ALIVE)},
+		Chunks:  []*pb.RoutingChunk{{Version: 1, Dataset: "events", End: 1, VisibleFrom: 1, Replicas: []uint32{1, 2, 3, 4}}},
+	})
+	selector.SetSnapshot(repaired)
+	h.runToEnd(func(attempt recordedAttempt) reply {
+		if attempt.worker.ID == 4 {
+			return reply{}
+		}
+		return reply{delay: gatewaycore.Never}
+	})
+	require.NoError(t, h.err)
+	assert.Less(t, h.now, listedAt+heartbeatInterval/2)
+}
+
 func TestResumeWithoutProgressEnds(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
 	for _, progressed := range []bool{true, false} {

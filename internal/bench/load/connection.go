@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strconv"
 	"time"
 
@@ -56,7 +58,15 @@ func (c *connection) get(ctx context.Context, target, byteRange string, deadline
 	}
 	c.request = append(c.request, "\r\n\r\n"...)
 	// The gateway may have closed an idle connection, so a reused one gets a second attempt.
-	if !c.isReusable || c.sendRequest(deadline) != nil {
+	mustDial := !c.isReusable
+	if !mustDial {
+		err := c.sendRequest(deadline)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, err
+		}
+		mustDial = err != nil
+	}
+	if mustDial {
 		if err := c.dial(ctx, deadline); err != nil {
 			return nil, err
 		}
