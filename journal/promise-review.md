@@ -1,0 +1,78 @@
+# Promise review
+
+An independent review, by someone who wrote none of the product. It read the safety-critical code for counterexamples, and built `e2e/audit`, which
+uses only the binary, HTTP and files. To repeat it:
+
+    go test ./e2e/audit -v -timeout 1h -seed 100 -seeds 8 -rounds 3
+
+## A run
+
+A `dev` cluster of 6 workers and 3 gateways holds 8 MB, with disks that reach 99% and a budget that binds. Four publishers overlap with corrections, N-to-M changes,
+deletions, wrong hashes, cancellations and abandoned attempts. Seven readers send rows queries, slow reads of everything, listings paged across gateways and ranged reads of old URLs.
+Three concurrent sequences of faults hit workers (pause, kill, empty disk, old disk, bit flips), schedulers (the same without bit flips, and all three killed), and gateways and the origin
+(pause, kill, a gateway cut off). The retention is lowered and a worker drained meanwhile. Then come a backup, a change behind an isolated gateway, a restore,
+and a second restore after every node was killed and the schedulers emptied.
+
+The model of each snapshot comes from what the publishers sent. Each rule uses bounds that hold on a machine of any speed, so the same rules ran at a load average of 400 to 600.
+
+## Promises
+
+| promise | rule of the checker, or other check |
+| --- | --- |
+| P1, drop rule, lowered retention | `P1 files`: a listed copy stays on disk for the retention after it was last known to be listed. `P1 availability`: a failed read needs a floor of faulty copies |
+| P2 | `P2 listing`; `P2 monotonic`, also across restarts and restores |
+| P3 | `P3 floor`; `P3 files`: each new file has the publisher's bytes; `wrong hash`. Distinct operators: code reading only |
+| P4 | `P4 catalog` and `P4 numbers`, on linearizable reads, with paused and killed leaders |
+| P5 | `P5 budget`, from the files, with two cycles of slack. It does not see cancelled transfers or uploads; `bench` measures those on the wire |
+| P6; a broken answer is a correct prefix | `P6 rows`, `P6 bytes`: length and hash of every answer. `P6 gaps`, `query timeout`, `error codes` |
+| P7 | `P7 capacity`, from the files |
+| P8 | `P8 acknowledged`, `P8 once`, `refusal` |
+| P9 | all rules, with empty and old disks. Wrong clocks: not run; the cores that were read take only a monotonic time |
+| changes are atomic and ordered, and end explicitly | the model; `change order`, `cancellation`, `failure` |
+| a cursor never mixes snapshots; a URL never changes, and lasts for the retention | `P2 listing`, `P6 bytes`, `URL retention`, `version IDs` |
+| `min_snapshot` | `min_snapshot` |
+| stale rule | `stale header`; `P1 refusal`: no covered snapshot is refused; the run waits until an isolated gateway is refused |
+| `--wait` | `wait`: no later read is older, on a gateway that was provably in contact. About 100 pairs of change and gateway in a run |
+| restore | `restore epoch`; the model loses exactly the changes after the backup |
+| drain, repair, no leaked copy | the run waits until the worker is empty, every floor is met, and the disks hold exactly the listed copies |
+
+Not checked here: engine queries, revocation, full disks, S3, and power loss that drops unsynced writes. `e2e` covers the first four.
+
+## Findings
+
+| | finding | found by | state |
+| --- | --- | --- | --- |
+| 1 | A second restore on empty schedulers reused the epoch of the first if all nodes had restarted. Gateways served lower numbers (P2), and version IDs could repeat. Workers of a still higher epoch kept the restore from ending. The stored epoch was in the Hello, which the leader never saw. | reading; seeds 1 to 3 at 1e6bac3 | fixed: `TestRestoreExceedsTheEpochOfARestartedWorker` |
+| 2 | A gateway reported a snapshot before queries could pin it, so `--wait` could return first if that goroutine stalled. | reading | fixed: `TestReportedSnapshotIsAlreadyServed` |
+| 3 | When a scheduler with gateways but no worker went silent, the leader gave those gateways no time to reconnect, and `--wait` skipped them. | reading | fixed: `TestGatewayOfASilentSchedulerHasTimeToReconnect` |
+| 4 | A worker never sampled the last number of a burst. If the cluster then stayed quiet, it served replaced versions to an isolated gateway for the whole retention. | reading | fixed: `TestStaleQueryIsRefusedAfterABurstOfCommits` |
+| 5 | If no node of the earlier restore connects during the second, the epoch is still reused. A returning worker's copy could then be listed under a reused ID without a hash check. | reading | open; `docs/failures.md` gives the step. A fix would confirm an unknown copy by hash before listing it |
+| 6 | The docs omitted that refusals start later than W and that a restarted worker delays them, what `--wait` skips, and that a suspended machine stops a gateway's clock. | reading | docs corrected |
+
+The [stale rule](stale-rule.md) is sound: a worker's time of applying a number is never before its commit, so it refuses nothing that P1 covers unless a request is in transit for longer than the attempt timeout.
+It is weaker than the design's, but every answer that it lets through is marked stale. One case remains: a restore that takes longer than W counts as a newer snapshot, so the versions that it loses are refused before it ends.
+
+## The checker can fail
+
+Every run edits its own record in 19 ways, and requires the matching rule to fail. Five defects were also put into the product (325168b, seed 31):
+
+| defect | rules that failed |
+| --- | --- |
+| retention of W only | `P1 files`, `URL retention` |
+| a change is served at once | `wait` |
+| no block checksums | `P6 rows` |
+| idempotency keys are ignored while a change is pending | `P8 once`, `P4 catalog` and four more |
+| stale after 2 W | `stale header` |
+
+## Runs
+
+| commit | seeds, rounds | result |
+| --- | --- | --- |
+| 1e6bac3 | 1 to 3, 1 | finding 1 in each |
+| c3704e5 | 11 to 16, 1 | `P4 numbers` in each, on the provisional number that emptied schedulers show until a worker reports. No gateway gets it, and P9 excludes three lost disks, so the rule now skips it |
+| 8a3bdf2 | 21 to 24, 4; 1 on two cores, with the recorder under `-race` | no violation. One edit of the record had no effect in seed 23, and was rewritten |
+| 325168b | 41 to 44, 1 | no violation. Another edit had no effect in seed 44, and was rewritten |
+| c0bc03f | 100 to 107, 3; 1 on two cores | no violation in 77,000 reads, 2,150 submissions and 650 node faults |
+| 1e7a2de | 200 to 207, 3 | no violation in 84,000 reads, 2,200 submissions and 616 node faults |
+
+The first attempt ended when a paused scheduler shut down, at the moment at which the shell that had put the test in the background exited: probably the SIGHUP for an orphaned process group. Keep the test in the foreground.
