@@ -32,6 +32,39 @@ No finished run had a violation, a wrong answer or anything unfinished. From the
 
 `scenarios/extra/remaining-faults.yaml` has the actions and keys that chaos.yaml lacks. It passed its first run, on 27e1c4c: 68,610 queries, 438 unavoidable failures.
 
+## The 20 seeds on 8b141ef
+
+Three ran at once, each seed once. 17 passed as run, so **the criterion is not met**. None of the 19 that finished had a violation, a wrong answer, an unfinished change or a chunk below its floor. The latencies show an overloaded machine.
+
+| seed | queries | failed | avoidable | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 659,559 | 7,286 | 0 | 41 ms | 1.8 s |
+| 2 | 659,709 | 8,002 | 0 | 41 ms | 1.2 s |
+| 3 | 658,553 | 6,377 | 0 | 58 ms | 2.1 s |
+| 4 | 659,933 | 5,992 | 0 | 48 ms | 2.3 s |
+| 5 | 659,645 | 7,532 | 0 | 46 ms | 1.9 s |
+| 6 | 659,152 | 8,135 | 0 | 77 ms | 2.0 s |
+| 7 | 660,849 | 7,595 | 0 | 57 ms | 2.7 s |
+| 8 | 658,714 | 6,202 | 0 | 54 ms | 2.8 s |
+| 9 | 659,478 | 7,811 | 0 | 77 ms | 1.8 s |
+| 10 | 661,171 | 7,008 | 0 | 45 ms | 3.1 s |
+| 11 | 660,106 | 6,001 | 0 | 44 ms | 3.1 s |
+| 12 | 659,767 | 7,332 | 0 | 26 ms | 1.9 s |
+| 13 | 658,831 | 8,107 | 2 | 68 ms | 1.6 s |
+| 14 | 660,895 | 8,826 | 0 | 67 ms | 2.6 s |
+| 15 | 659,971 | 6,850 | 0 | 65 ms | 3.0 s |
+| 16 | 660,257 | 8,961 | 164 | 92 ms | 4.7 s |
+| 17 | 658,877 | 9,099 | 0 | 83 ms | 2.1 s |
+| 18 | 659,790 | 6,609 | 0 | 60 ms | 3.0 s |
+| 19 | 661,212 | 7,139 | 0 | 20 ms | 1.0 s |
+| 20 | aborted at 120 s | | | | |
+
+- **Seed 13: the checker was wrong.** A cut-off gateway listed two versions from a stale snapshot, caught up, and then answered `version_expired` for their URLs. They had been replaced 18 s earlier, and the retention is 16 s. The checker now excuses a URL only if it was requested after the retention had provably ended. The same history then has no avoidable failure. This change still needs an independent review.
+- **Seed 16: overload.** All six gateways had mean latencies of 0.3 to 1 s for 20 s. At 500 queries/s on 256 connections, a backlog grows above 0.5 s, and 164 queries expired in it.
+- **Seed 20: a worker exited, not fixed.** `fill_disks` hit a joiner 0.2 s after its start, and it exited with status 1. Its log is empty, because the file size limit blocks the log too. The likely cause is that `worker.Run` returns the write error of `chunkstore.Open` or `pki.Obtain` in a new directory. Either the worker must wait for space at its start, or `bench` must restart it as a supervisor would.
+
+After that fix, all 20 seeds must run again on an idle machine. The CI test (seed 8) passed its one run, on 1e6f8d9.
+
 ## Can the checks fail?
 
 Each build below had one deliberate fault, and ran a 20 s scenario of eight workers with corrections, three corrupt copies, an origin outage and a crash. The unchanged build had no violation.
