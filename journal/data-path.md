@@ -62,6 +62,9 @@ one write for two (five on a young TLS connection), and one read for three. Larg
 - **One processor for a lightly loaded process.** The price is that a burst, or the verification of a download, shares one thread with queries for up to 500 ms.
   Setting `GOMAXPROCS` also stops the runtime from following later changes of a cgroup's CPU limit.
 
+A gateway with 2,500 queries/s uses 0.7 cores in parallel, and so stays parallel, although one processor would probably serve that load for less.
+The thresholds were not tuned for it.
+
 ## Wrong guesses
 
 - **CPU use as the measure of load.** On the oversubscribed machine, a gateway's one thread got 0.23 cores and was saturated, but looked idle: its median latency was 590 ms, against 30 ms with two processors.
@@ -86,8 +89,9 @@ The load needs 15 replicas of the hottest chunk. Each row is one run.
 | two heartbeats, evaluated once a heartbeat | 9.2, 8.6, 7.6 | 20 | 298 | 308 |
 | one heartbeat, evaluated twice a heartbeat | 6.0, 6.2, 6.2 | 39 | 97 | 582 |
 | one heartbeat only after the hottest version changes (chosen) | 6.2, 7.0, 9.3 | 20 | 129 | 379 |
+| the same, at load average 67 | 5.6, 5.6, 6.2 | 20 | 298 | 322 |
 
-The short window reacts first, but takes every burst after a stall for demand, and extra replicas shrink only after five repair delays.
+The failure counts vary too much to show a gain. The short window reacts first, but takes every burst after a stall for demand, and extra replicas shrink only after five repair delays.
 
 ## Lookup
 
