@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -58,7 +59,7 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 			timeout *= 2
 		}
 		if count%len(nodes) == 0 {
-			sleep(ctx, backoff/2+rand.N(backoff/2))
+			ctxtime.Sleep(ctx, backoff/2+rand.N(backoff/2))
 			backoff = min(2*backoff, maxBackoff)
 		}
 		if ctx.Err() != nil {
@@ -68,13 +69,6 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 			return fmt.Errorf("%w for %s; last attempt, on %s: %w",
 				ErrUnavailable, time.Since(started).Round(100*time.Millisecond), nodes[index], failure.error)
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
 	}
 }
 

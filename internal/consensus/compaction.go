@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 )
 
 // A compaction keeps this fraction of its threshold, so that a follower that lags a little needs no snapshot.
@@ -71,7 +73,7 @@ func (n *Node) runCompaction(instance *raft.Raft) {
 		}
 		// Raft logs the cause of a failure.
 		for n.compactor.exceedsThreshold() && n.compactor.compact(instance) != nil {
-			if !sleep(n.ctx, n.timeouts.query) {
+			if !ctxtime.Sleep(n.ctx, n.timeouts.query) {
 				return
 			}
 		}

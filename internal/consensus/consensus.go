@@ -151,16 +151,6 @@ func deriveTimeouts(heartbeatInterval time.Duration) timeouts {
 	return timeouts{election: election, retry: election / 6, query: 4 * election, rpc: 100 * election}
 }
 
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 // signal is a wake-up call for one goroutine. Repeated calls coalesce.
 type signal chan struct{}
 

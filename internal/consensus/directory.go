@@ -72,15 +72,6 @@ func checkManifest(path string, expected manifest) error {
 	return nil
 }
 
-// syncDirectory makes the names of newly created files durable.
-func syncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
 func describeCorruption(err error) error {
 	return fmt.Errorf("%w; if the data is corrupt and the other two schedulers are healthy, empty the data directory and restart", err)
 }

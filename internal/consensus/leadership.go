@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 )
 
 type transferRequest struct {
@@ -152,7 +154,7 @@ func (n *Node) waitUntil(ctx context.Context, condition func() bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, n.timeouts.query)
 	defer cancel()
 	for !condition() {
-		if !sleep(ctx, n.timeouts.retry/10) {
+		if !ctxtime.Sleep(ctx, n.timeouts.retry/10) {
 			return false
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 )
 
 // testNetwork is an in-memory network for a synctest bubble. A cut link holds
@@ -111,7 +113,7 @@ func (n *testNetwork) dial(ctx context.Context, link testLink, address string) (
 		return nil, err
 	}
 	// The TCP and TLS handshakes take one round trip each.
-	if delay := n.getDelay(); delay > 0 && !sleep(ctx, 4*delay) {
+	if delay := n.getDelay(); delay > 0 && !ctxtime.Sleep(ctx, 4*delay) {
 		return nil, ctx.Err()
 	}
 	n.mutex.Lock()
@@ -151,7 +153,7 @@ func (n *testNetwork) relay(link testLink, source, destination net.Conn) {
 	for next := range segments {
 		// Timers that are already due crash the race detector of Go 1.26 when two fire at once in a bubble.
 		if delay := time.Until(next.arrival); delay > 0 {
-			sleep(n.ctx, delay)
+			ctxtime.Sleep(n.ctx, delay)
 		}
 		if n.waitUntilHealed(n.ctx, link) != nil {
 			source.Close()

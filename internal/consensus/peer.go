@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 )
 
 // peer is this node's view of another member.
@@ -72,7 +74,7 @@ func (n *Node) pollPeer(p *peer) {
 		if !n.IsReady() {
 			interval = n.timeouts.retry
 		}
-		if !sleep(n.ctx, interval) {
+		if !ctxtime.Sleep(n.ctx, interval) {
 			return
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 )
 
 // AppendEntries retries replication at a constant interval for as long as this
@@ -22,7 +24,7 @@ func (t *transport) AppendEntries(id raft.ServerID, target raft.ServerAddress, r
 			}
 			return nil
 		}
-		if instance := t.node.raft.Load(); instance == nil || !sleep(t.node.ctx, t.node.timeouts.retry) || !isLeaderOf(instance, request.Term) {
+		if instance := t.node.raft.Load(); instance == nil || !ctxtime.Sleep(t.node.ctx, t.node.timeouts.retry) || !isLeaderOf(instance, request.Term) {
 			return err
 		}
 	}

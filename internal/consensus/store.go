@@ -13,6 +13,8 @@ import (
 	"github.com/hashicorp/raft"
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 	"go.etcd.io/bbolt"
+
+	"github.com/fathom-archive/chunksched/internal/fsync"
 )
 
 // The first three keys are part of hashicorp/raft's stored format.
@@ -73,7 +75,7 @@ func (s *store) load(directory string, members []string, logger hclog.Logger) er
 			return err
 		}
 	}
-	return errors.Join(syncDirectory(directory), syncDirectory(filepath.Dir(directory)))
+	return errors.Join(fsync.SyncPath(directory), fsync.SyncPath(filepath.Dir(directory)))
 }
 
 // buildMembershipEntry returns entry 1, which is the same in every log. Writing

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -144,7 +145,7 @@ func (s apiService) GetChange(ctx context.Context, request *pb.GetChangeRequest)
 	// Later reads need no barrier: each is at least as new as the first.
 	change, err := readLinearizable(ctx, s.server, read)
 	for err == nil && isAwaited(change) && waitCtx.Err() == nil {
-		sleep(waitCtx, minRecheckInterval)
+		ctxtime.Sleep(waitCtx, minRecheckInterval)
 		select {
 		case <-progress:
 		case <-waitCtx.Done():

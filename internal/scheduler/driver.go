@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -158,7 +159,7 @@ func (s *server) Propose(command *pb.Command) {
 // restartLeadership resets a core that awaits a proposal that will never commit.
 func (s *server) restartLeadership(period *consensus.Leadership, cause error) {
 	// The delay keeps a command that always fails from causing a busy loop.
-	if !sleep(s.ctx, s.getSettings().Cycle) || s.node.Barrier(s.ctx) != nil {
+	if !ctxtime.Sleep(s.ctx, s.getSettings().Cycle) || s.node.Barrier(s.ctx) != nil {
 		return
 	}
 	s.runEvent(func(now time.Duration) {
@@ -169,14 +170,4 @@ func (s *server) restartLeadership(period *consensus.Leadership, cause error) {
 			s.core.BecomeLeader(period.Term, now)
 		}
 	})
-}
-
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

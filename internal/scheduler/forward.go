@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 )
 
 const (
@@ -99,7 +100,7 @@ func (s *server) routeToLeader(next connect.ServerFunc) connect.ServerFunc {
 			if deadline.IsZero() {
 				deadline = time.Now().Add(max(minElectionWait, s.getSettings().HeartbeatInterval))
 			}
-			if time.Now().After(deadline) || s.ctx.Err() != nil || !sleep(ctx, leaderPollInterval) {
+			if time.Now().After(deadline) || s.ctx.Err() != nil || !ctxtime.Sleep(ctx, leaderPollInterval) {
 				return connect.Errorf(connect.CodeUnavailable, "scheduler %q cannot reach a leader", s.name)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -66,7 +67,7 @@ func (s *server) getLeaderRoute() *leaderRoute {
 
 // watchLeader ends the route to a former leader even if nothing asks for a route.
 func (s *server) watchLeader(ctx context.Context) {
-	for sleep(ctx, leaderPollInterval) {
+	for ctxtime.Sleep(ctx, leaderPollInterval) {
 		s.getLeaderRoute()
 	}
 }

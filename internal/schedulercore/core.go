@@ -163,14 +163,6 @@ func (c *Core) StepDown(time.Duration) { c.leader = nil }
 // IsLeader reports whether the core is between BecomeLeader and StepDown.
 func (c *Core) IsLeader() bool { return c.leader != nil }
 
-// CycleCount is the number of cycles planned in the current term, empty ones included.
-func (c *Core) CycleCount() uint64 {
-	if c.leader == nil {
-		return 0
-	}
-	return c.leader.cycleCount
-}
-
 // Tick runs the timers that are due.
 func (c *Core) Tick(now time.Duration) {
 	if now >= c.forwarder.flushAt || (c.leader != nil && now >= c.leader.getDeadline()) {

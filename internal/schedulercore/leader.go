@@ -36,8 +36,8 @@ type leader struct {
 
 	nextCycleAt, nextBarrierAt time.Duration
 	// extraBarrierAt is when a requested barrier is due, or never.
-	extraBarrierAt           time.Duration
-	cycleCount, barrierCount uint64
+	extraBarrierAt time.Duration
+	barrierCount   uint64
 	// isCycleInFlight means that a proposed cycle has not been applied.
 	isCycleInFlight bool
 }
@@ -111,7 +111,6 @@ func advanceDeadline(deadline, period, now time.Duration) time.Duration {
 }
 
 func (l *leader) runCycle(now time.Duration) {
-	l.cycleCount++
 	step := &planner.Step{Now: now, ExpiredNumber: l.core.commitTimes.GetNumberAt(now - l.state.Retention())}
 	if l.state.IsRestoring() && l.foreignNumber > l.state.Number() {
 		// An earlier restore of the same backup has used this epoch.

@@ -90,11 +90,6 @@ type Inspector struct{ s *simulation }
 // Now returns the virtual time since the cluster's start.
 func (i Inspector) Now() time.Duration { return i.s.now }
 
-// MeasuredFrom returns the start of the measured period, or false before it.
-func (i Inspector) MeasuredFrom() (time.Duration, bool) {
-	return i.s.measuredFrom, i.s.measuredFrom != never
-}
-
 // State returns the state machine with the newest published commit.
 func (i Inspector) State() *state.State { return i.s.checker.newestState }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -124,7 +125,7 @@ func Empty() *Snapshot {
 func (s *Snapshot) Number() uint64 { return s.number }
 
 // GetEpoch returns the restore epoch of a commit number.
-func GetEpoch(number uint64) uint64 { return number >> 40 }
+func GetEpoch(number uint64) uint64 { return number >> assignment.EpochShift }
 
 // IsPartial reports whether further pages of a full snapshot are missing.
 func (s *Snapshot) IsPartial() bool { return s.partial }

@@ -13,13 +13,13 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
-	// epochShift is the position of the restore epoch in numbers and IDs.
-	epochShift = 40
+	epochShift = assignment.EpochShift
 	// maxEpoch keeps numbers below 2^53.
 	maxEpoch = 1<<(53-epochShift) - 1
 )

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -50,7 +51,7 @@ func (w *worker) offerLocalFiles() {
 			delay = time.Duration(heartbeatCount) * w.settings.Load().HeartbeatInterval
 			heartbeatCount = min(2*heartbeatCount, maxOfferHeartbeats)
 		}
-		if sleep(w.ctx, delay) != nil {
+		if !ctxtime.Sleep(w.ctx, delay) {
 			return
 		}
 	}

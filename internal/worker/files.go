@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunkstore"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -87,7 +88,7 @@ func (w *worker) Delete(version uint64, cause workercore.DeleteCause) {
 			if w.ctx.Err() == nil {
 				w.logger.Error("cannot delete a file", "version", version, "error", err)
 			}
-			if sleep(w.ctx, retryInterval) != nil {
+			if !ctxtime.Sleep(w.ctx, retryInterval) {
 				return
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/queryserver"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
@@ -58,8 +59,8 @@ func (w *worker) waitPeerBudget(ctx context.Context, maxByteCount int) (int, err
 		if err := w.ctx.Err(); err != nil {
 			return 0, err
 		}
-		if err := sleep(ctx, w.settings.Load().Cycle/budgetPollsPerCycle); err != nil {
-			return 0, err
+		if !ctxtime.Sleep(ctx, w.settings.Load().Cycle/budgetPollsPerCycle) {
+			return 0, ctx.Err()
 		}
 	}
 }

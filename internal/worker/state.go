@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/fathom-archive/chunksched/internal/fsync"
 )
 
 const (
@@ -132,19 +134,11 @@ func (f *stateFile) updateState(change func(state *storedState)) error {
 	}
 	directory := filepath.Dir(f.path)
 	if err = renameio.WriteFile(f.path, data, 0o644, renameio.WithTempDir(directory)); err == nil {
-		err = syncDirectory(directory)
+		err = fsync.SyncPath(directory)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", f.path, err)
 	}
 	f.state = next
 	return nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

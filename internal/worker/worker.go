@@ -175,15 +175,6 @@ func (w *worker) finishTasks() {
 	w.fetcher.closeConnections()
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}
-
 // Connected implements controlstream.Handler.
 func (w *worker) Connected() {
 	w.runEvent(func(now time.Duration) {

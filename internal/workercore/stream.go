@@ -10,8 +10,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// epochShift is the position of the restore epoch in a number.
-const epochShift = 40
+const epochShift = assignment.EpochShift
 
 // Reasons for Output.Reconnect.
 var (
