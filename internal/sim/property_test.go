@@ -103,10 +103,6 @@ func newTestCluster(spec *scenario.Scenario, options Options) *testCluster {
 // checkAvoidableFailure accepts only failures that no choice of the gateway avoids.
 // The report counts these too, because it sees the replica only as the read ends.
 func checkAvoidableFailure(failed *query, healthy *workerHost, cause error) error {
-	if failed.isStale && errors.Is(cause, gatewaycore.ErrRejected) {
-		// The stale rule: the gateway could not tell that its snapshot was covered.
-		return nil
-	}
 	var attempts []string
 	// A read gets past a hung replica within the silence timeout, and past one that
 	// fails within a heartbeat.
