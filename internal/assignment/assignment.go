@@ -2,7 +2,13 @@
 // workers must compute identically.
 package assignment
 
-import pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+import (
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
 
 const (
 	// ProtocolVersion is the version that this build sends in Hello and Welcome.
@@ -29,6 +35,10 @@ func HashEntry(version uint64, state pb.ReplicaState, replaced bool) uint64 {
 	hash = (hash ^ hash>>27) * 0x94d049bb133111eb
 	return hash ^ hash>>31
 }
+
+// ComputeFingerprint shortens a hexadecimal SHA-256, to tell a copy from another
+// object under the same version ID.
+func ComputeFingerprint(sha256 string) uint64 { return xxhash.Sum64String(strings.ToLower(sha256)) }
 
 // GetPriority returns the rank of a download; a lower rank preempts a higher one.
 // A change preempts a repair; the planner limits how often, so neither starves.

@@ -239,9 +239,14 @@ func removeIfExists(path string) error {
 	return nil
 }
 
-// classifyError makes a full disk or an exceeded quota match ErrNoSpace.
+// IsNoSpace reports whether err means a full disk, or an exceeded quota or file size limit.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}
+
+// classifyError makes such an error match ErrNoSpace.
 func classifyError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if IsNoSpace(err) {
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
 	return err

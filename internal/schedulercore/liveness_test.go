@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -146,4 +147,19 @@ func TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits(t *testing.T) {
 	assert.Equal(t, number, h.machine.State().Number())
 	h.runFor(10 * time.Second)
 	assert.Len(t, h.getRecord(0).Versions, 1, "the copy is recorded once the worker is reachable")
+}
+
+func TestCopyOfAnotherObjectUnderAKnownIDIsNeverRecorded(t *testing.T) {
+	h := newHarness(t, 4)
+	chunk := &pb.ChunkSpec{End: 1, Url: "http://origin.test/1", Size: 2000, Sha256: strings.Repeat("a", 64)}
+	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events"}}})
+	h.apply(state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+	for i, sha256 := range []string{strings.Repeat("b", 64), chunk.GetSha256()} {
+		unknown := []*pb.UnknownCopy{{Version: 1, Size: 2000, Fingerprint: assignment.ComputeFingerprint(sha256)}}
+		h.workers[i] = &scriptedWorker{name: h.workers[i].name, session: 2, unknown: unknown}
+	}
+	h.runFor(10 * time.Second)
+	assert.Empty(t, h.getRecord(0).Versions)
+	assert.False(t, h.getRecord(0).Reconciled)
+	assert.Len(t, h.getRecord(1).Versions, 1)
 }

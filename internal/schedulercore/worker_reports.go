@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/planner"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -141,7 +142,7 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	for _, unknown := range report.GetUnknown() {
 		if id := unknown.GetVersion(); id > l.state.LastVersion() && l.state.IsRestoring() {
 			l.foreignNumber = max(l.foreignNumber, id)
-		} else if !isDead && id != 0 && id <= l.state.LastVersion() && applied >= worker.LastRemoval && findReplica(id) == nil {
+		} else if !isDead && id != 0 && id <= l.state.LastVersion() && applied >= worker.LastRemoval && findReplica(id) == nil && !l.isOtherObject(unknown) {
 			add(state.OpRecordUnknown, id, unknown.GetSize())
 		}
 	}
@@ -162,4 +163,12 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	if report.GetLeaving() && !worker.Draining {
 		add(state.OpDrainWorker, 0, 0)
 	}
+}
+
+// isOtherObject detects a copy from a history that a repeated restore has lost, and
+// whose ID has been issued again. It is never recorded, so its worker stays
+// unreconciled: the copy is neither served as this version nor deleted.
+func (l *leader) isOtherObject(unknown *pb.UnknownCopy) bool {
+	version := l.state.Version(unknown.GetVersion())
+	return version != nil && version.Dataset != nil && assignment.ComputeFingerprint(version.ToSpec().GetSha256()) != unknown.GetFingerprint()
 }

@@ -105,6 +105,24 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	for {
+		err := openAndRun(ctx, config)
+		if !chunkstore.IsNoSpace(err) {
+			return err
+		}
+		config.Logger.Error("cannot store the worker's identity; waiting for disk space", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(noSpaceRetryInterval):
+		}
+	}
+}
+
+// noSpaceRetryInterval is fixed, because a worker that has not joined has no settings.
+const noSpaceRetryInterval = 2 * time.Second
+
+func openAndRun(ctx context.Context, config Config) error {
 	// The store's lock comes first, so that a second process changes nothing.
 	store, err := chunkstore.Open(config.DataDirectory)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -135,7 +136,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		c.downloads[partial.Version] = &download{version: partial.Version, received: partial.Received, untrusted: true}
 	}
 	for _, held := range config.Copies {
-		c.replicas[held.Version] = replica{file: fileComplete, charge: held.Size, fingerprint: computeFingerprint(held.SHA256)}
+		c.replicas[held.Version] = replica{file: fileComplete, charge: held.Size, fingerprint: assignment.ComputeFingerprint(held.SHA256)}
 		delete(c.downloads, held.Version)
 	}
 	for _, held := range c.replicas {

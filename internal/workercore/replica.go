@@ -1,11 +1,9 @@
 package workercore
 
 import (
-	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -34,12 +32,8 @@ type replica struct {
 	difference difference
 }
 
-func computeFingerprint(sha256 string) uint64 {
-	return xxhash.Sum64String(strings.ToLower(sha256))
-}
-
 func (r replica) matches(chunk *pb.ChunkSpec) bool {
-	return r.charge == chunk.Size && r.fingerprint == computeFingerprint(chunk.Sha256)
+	return r.charge == chunk.Size && r.fingerprint == assignment.ComputeFingerprint(chunk.Sha256)
 }
 
 func (c *Core) setCharge(held *replica, charge int64) {

@@ -126,7 +126,7 @@ func (c *Core) addDifferences(report *pb.WorkerReport) {
 	report.Complete = listVersions(&c.reporter.versions[differenceComplete], report)
 	report.Absent = listVersions(&c.reporter.versions[differenceAbsent], report)
 	for _, version := range listVersions(&c.reporter.versions[differenceUnknown], report) {
-		report.Unknown = append(report.Unknown, &pb.UnknownCopy{Version: version, Size: c.replicas[version].charge})
+		report.Unknown = append(report.Unknown, &pb.UnknownCopy{Version: version, Size: c.replicas[version].charge, Fingerprint: c.replicas[version].fingerprint})
 	}
 	for _, version := range listVersions(&c.reporter.failed, report) {
 		report.Failures = append(report.Failures, c.downloads[version].failure)

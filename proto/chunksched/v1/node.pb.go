@@ -965,9 +965,11 @@ func (x *WorkerReport) GetLeaving() bool {
 }
 
 type UnknownCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Size    int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// assignment.ComputeFingerprint of the copy's SHA-256.
+	Fingerprint   uint64 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1014,13 @@ func (x *UnknownCopy) GetVersion() uint64 {
 func (x *UnknownCopy) GetSize() int64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *UnknownCopy) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
 	}
 	return 0
 }
@@ -2392,10 +2401,11 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\bprogress\x18\r \x03(\v2\x1f.chunksched.v1.DownloadProgressR\bprogress\x12%\n" +
 	"\x0ereceived_bytes\x18\x0e \x01(\x03R\rreceivedBytes\x12)\n" +
 	"\x10busy_nanoseconds\x18\x0f \x01(\x03R\x0fbusyNanoseconds\x12\x18\n" +
-	"\aleaving\x18\x10 \x01(\bR\aleaving\";\n" +
+	"\aleaving\x18\x10 \x01(\bR\aleaving\"]\n" +
 	"\vUnknownCopy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"u\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12 \n" +
+	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\"u\n" +
 	"\x0fDownloadFailure\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.chunksched.v1.FailureKindR\x04kind\x12\x18\n" +
