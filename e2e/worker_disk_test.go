@@ -8,12 +8,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/bench/disk"
 )
 
 func TestWorkerRecoversFromAnOldAndAnEmptyDisk(t *testing.T) {
@@ -171,4 +175,20 @@ func TestMarkDeadRepairsALostWorkerAtOnce(t *testing.T) {
 		return len(slices.DeleteFunc(w.listHolders(), func(name string) bool { return name == lost })) == 2
 	})
 	stopReaders()
+}
+
+func TestWorkerWhoseDiskIsFullBeforeItJoinsWaitsForSpace(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs prlimit")
+	}
+	w := newWorkspace(t)
+	worker := w.startDev("--workers", "1", "--gateways", "1").getNode("worker-1")
+	killNode(t, worker)
+	require.NoError(t, os.RemoveAll(worker.DataDirectory))
+	restarted := w.startProcess(append([]string{"sh", "-c", `ulimit -S -f 0 && exec "$@"`, "sh"}, worker.Command...)...)
+	waitUntil(t, "the worker has tried to write", func() bool { _, err := os.Stat(worker.DataDirectory); return err == nil })
+	time.Sleep(time.Second)
+	restarted.requireRunning(t)
+	require.NoError(t, disk.SetFull(restarted.Process.Pid, false))
+	waitUntilNodeIsReady(t, worker)
 }
