@@ -47,7 +47,7 @@ func (d *localDeployment) open(ctx context.Context) (result endpoints, err error
 	}
 	injector, err := faults.NewInjector(faults.Config{
 		Scenario: r.scenario, Catalog: r.catalog, Cluster: d.cluster, Client: d.client, Network: d.network, Origin: r.origin,
-		Scanner: r.scanner, Observer: r.observer, Log: r.log, Recorder: r.recorder, Spawn: r.spawn, Narrate: r.narrate,
+		Scanner: r.scanner, Observer: r.observer, Log: r.log, Recorder: r.recorder, Spawn: r.spawn, PrintProgress: r.printProgress,
 	})
 	if err != nil {
 		return result, err
@@ -62,7 +62,7 @@ func (d *localDeployment) open(ctx context.Context) (result endpoints, err error
 func (d *localDeployment) startCluster() (err error) {
 	r := d.run
 	workerCount := len(r.scenario.NewFleet().Workers)
-	r.narrate("starting %d schedulers, %d gateways and %d workers as separate processes", scenario.SchedulerCount, r.scenario.Gateways, workerCount)
+	r.printProgress("starting %d schedulers, %d gateways and %d workers as separate processes", scenario.SchedulerCount, r.scenario.Gateways, workerCount)
 	if err := r.startOrigin("127.0.0.1:0"); err != nil {
 		return err
 	}

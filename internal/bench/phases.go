@@ -55,7 +55,7 @@ func (r *run) execute() (finishedAt time.Duration, err error) {
 		return 0, err
 	}
 
-	r.narrate("sending %g queries/s and verifying every answer: %s of warmup, %s measured, %s to settle", s.Queries.Rate, s.Warmup, s.Duration, s.Settle)
+	r.printProgress("sending %g queries/s and verifying every answer: %s of warmup, %s measured, %s to settle", s.Queries.Rate, s.Warmup, s.Duration, s.Settle)
 	queries.Go(func() { r.generator.Run(r.ctx, stopLoad) })
 	start := r.log.GetElapsed() + s.Warmup
 	workload, fleetEvents := r.listWorkloadSteps()
@@ -69,7 +69,7 @@ func (r *run) execute() (finishedAt time.Duration, err error) {
 	finishedAt = r.log.GetElapsed()
 	r.changes.Freeze()
 	stopClients()
-	r.narrate("checking the history")
+	r.printProgress("checking the history")
 	r.transfers.ResolveReasons(true)
 	r.catchUp()
 	return finishedAt, r.ctx.Err()
@@ -94,10 +94,10 @@ func (r *run) listWorkloadSteps() (steps []step, fleetEvents []scenario.Event) {
 		steps = append(steps, step{event.At, func(context.Context) error { return r.applyWorkloadEvent(event) }})
 	}
 	for line := range time.Duration(statusLineCount) {
-		addStep(s.Duration*(line+1)/statusLineCount, r.narrateStatus)
+		addStep(s.Duration*(line+1)/statusLineCount, r.printStatus)
 	}
 	addStep(s.Duration, r.recorder.EndMeasurement)
-	addStep(s.Duration+s.Settle, r.narrateStatus)
+	addStep(s.Duration+s.Settle, r.printStatus)
 	return steps, fleetEvents
 }
 
@@ -109,7 +109,7 @@ func isWorkloadAction(action scenario.Action) bool {
 
 func (r *run) applyWorkloadEvent(event scenario.Event) error {
 	if !event.Background {
-		r.narrate("%s", event.Action)
+		r.printProgress("%s", event.Action)
 	}
 	switch event.Action {
 	case scenario.SetQueryRate:
@@ -136,9 +136,9 @@ func (r *run) publish(changes []*scenario.Change, isMeasured bool) error {
 	return nil
 }
 
-func (r *run) narrateStatus() {
+func (r *run) printStatus() {
 	pending, finished := r.changes.Count()
-	r.narrate("%d queries so far; %d changes served by the gateways, %d pending; snapshot %d", r.queryCount.Load(), finished, pending, r.observer.GetNumber())
+	r.printProgress("%d queries so far; %d changes served by the gateways, %d pending; snapshot %d", r.queryCount.Load(), finished, pending, r.observer.GetNumber())
 }
 
 // runSteps applies each step at its time from start.
@@ -171,7 +171,7 @@ func (r *run) loadInitialChunks() error {
 			totalSize, maxSize = totalSize+chunk.Size, max(maxSize, chunk.Size)
 		}
 	}
-	r.narrate("loading %d generated chunks, %s", len(changes), units.FormatSize(totalSize))
+	r.printProgress("loading %d generated chunks, %s", len(changes), units.FormatSize(totalSize))
 	if err := r.publish(changes, false); err != nil {
 		return err
 	}

@@ -123,7 +123,7 @@ func (r *run) spawn(task func(ctx context.Context) error) {
 	})
 }
 
-func (r *run) narrate(format string, arguments ...any) {
+func (r *run) printProgress(format string, arguments ...any) {
 	r.progressMutex.Lock()
 	defer r.progressMutex.Unlock()
 	if r.options.Progress != nil {

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/fathom-archive/chunksched/internal/fsync"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -193,7 +194,7 @@ func digestFile(ctx context.Context, path string, digest *digest) error {
 // syncOriginal flushes a file that may have been copied into place moments ago.
 // A read-only file system has nothing to flush, and may refuse the call.
 func syncOriginal(path string) error {
-	err := errors.Join(syncPath(path), syncPath(filepath.Dir(path)))
+	err := errors.Join(fsync.SyncPath(path), fsync.SyncPath(filepath.Dir(path)))
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fathom-archive/chunksched/internal/fsync"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -255,7 +256,7 @@ func (s *Store) publishCopy(metadata *metadata, syncBytes func() error, createNa
 		// Concurrent fsyncs share a commit of the file system's journal.
 		var group errgroup.Group
 		group.Go(syncBytes)
-		group.Go(func() error { return syncPath(metadataPath) })
+		group.Go(func() error { return fsync.SyncPath(metadataPath) })
 		group.Go(func() error { return s.syncDirectory(metadataDirectory) })
 		err = group.Wait()
 	}

@@ -32,6 +32,8 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+
+	"github.com/fathom-archive/chunksched/internal/fsync"
 )
 
 const (
@@ -133,7 +135,7 @@ func (s *Store) loadManifest() error {
 				return fmt.Errorf("%s/ has files but %s is missing: use an empty directory, and --adopt to reuse chunk files", name, manifestName)
 			}
 		}
-		return errors.Join(s.writeManifest(""), syncPath(filepath.Dir(s.directory)))
+		return errors.Join(s.writeManifest(""), fsync.SyncPath(filepath.Dir(s.directory)))
 	}
 	if err != nil {
 		return err
@@ -157,7 +159,7 @@ func (s *Store) writeManifest(clusterID string) error {
 	if err := renameio.WriteFile(filepath.Join(s.directory, manifestName), data, fileMode, renameio.WithTempDir(s.directory)); err != nil {
 		return err
 	}
-	return syncPath(s.directory)
+	return fsync.SyncPath(s.directory)
 }
 
 // ClusterID returns the stored cluster ID, which is empty in a new directory.
@@ -221,15 +223,7 @@ func (s *Store) getPath(subdirectory string, version uint64) string {
 }
 
 func (s *Store) syncDirectory(subdirectory string) error {
-	return syncPath(filepath.Join(s.directory, subdirectory))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return fsync.SyncPath(filepath.Join(s.directory, subdirectory))
 }
 
 func removeIfExists(path string) error {

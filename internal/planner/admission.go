@@ -31,8 +31,8 @@ func (p *Planner) getSpareBytes(isBulk bool) int64 {
 	return p.fleet.freeBytes - p.admission.reservedBytes - p.getHeadroom(isBulk)
 }
 
-// getRoomForChanges returns the space that the change could get if only the listed replicas remained.
-func (p *Planner) getRoomForChanges(change *state.Change) int64 {
+// getSpaceForChanges returns the space that the change could get if only the listed replicas remained.
+func (p *Planner) getSpaceForChanges(change *state.Change) int64 {
 	return p.fleet.capacity - p.state.Totals().Bytes[state.Listed] - p.getHeadroom(change.IsBulk())
 }
 
@@ -73,7 +73,7 @@ func (p *Planner) startChanges() {
 				p.postponeChange(current, "queued behind changes that wait for downloads", p.settings.SilenceTimeout())
 				continue
 			}
-			if reason := p.findStartObstacle(current); reason != "" {
+			if reason := p.findStartBlocker(current); reason != "" {
 				p.postponeChange(current, reason, p.settings.HeartbeatInterval)
 				continue
 			}
@@ -116,44 +116,44 @@ func (p *Planner) startChange(current *changeTask) {
 	}
 }
 
-// findStartObstacle returns why the change cannot start now, or "".
-func (p *Planner) findStartObstacle(current *changeTask) string {
+// findStartBlocker returns why the change cannot start now, or "".
+func (p *Planner) findStartBlocker(current *changeTask) string {
 	a, change := &p.admission, current.change
 	if p.hasBlockedDependency(change) {
 		// It cannot use disk space now, so it must not keep others from it.
-		current.noRoomSince = 0
+		current.noSpaceSince = 0
 		a.clearStarved(current)
 		return fmt.Sprintf("waiting for change %d, which overlaps it", change.FindPendingDependency().ID)
 	}
 	if len(change.Adds) == 0 {
 		return ""
 	}
-	if p.now < current.restartAt && p.getRoomForChanges(change) <= current.misfitRoom && current.waitingReason != "" {
+	if p.now < current.restartAt && p.getSpaceForChanges(change) <= current.spaceAtSuspension && current.waitingReason != "" {
 		return current.waitingReason
 	}
 	if len(change.Adds) > 1 && !p.canSpreadOverOperators(change) {
-		current.noRoomSince = 0
+		current.noSpaceSince = 0
 		a.clearStarved(current)
-		return cmp.Or(p.explainMisfit(change), fmt.Sprintf("no capacity: %d copies of %s do not fit on distinct operators",
+		return cmp.Or(p.explainNoCapacity(change), fmt.Sprintf("no capacity: %d copies of %s do not fit on distinct operators",
 			change.Dataset.Replicas, units.FormatSize(change.AddedBytes)))
 	}
 	if a.starved != nil && a.starved.outranks(current) {
 		return fmt.Sprintf("waiting for disk space, which change %d gets first", a.starved.change.ID)
 	}
 	largestSize := getLargestSize(change)
-	hasRoom := func(candidate *node) bool { return candidate.getFreeBytes() >= largestSize }
-	if getFootprint(change) <= p.getSpareBytes(change.IsBulk())+countHeldBytes(change) && p.countOperators(p.fleet.usable, change, hasRoom) >= change.Dataset.Replicas {
+	hasSpace := func(candidate *node) bool { return candidate.getFreeBytes() >= largestSize }
+	if getFootprint(change) <= p.getSpareBytes(change.IsBulk())+countHeldBytes(change) && p.countOperators(p.fleet.usable, change, hasSpace) >= change.Dataset.Replicas {
 		return ""
 	}
-	if reason := p.explainMisfit(change); reason != "" {
-		current.noRoomSince = 0
+	if reason := p.explainNoCapacity(change); reason != "" {
+		current.noSpaceSince = 0
 		a.clearStarved(current)
 		return reason
 	}
 	// Younger changes overtake it for one retention, in which the copies that
 	// are now retired are dropped. It gets the space that they free from then on.
-	if waited := current.recordNoRoom(p.now); waited > 3*p.state.Retention() {
-		current.noRoomSince = 0
+	if waited := current.recordNoSpace(p.now); waited > 3*p.state.Retention() {
+		current.noSpaceSince = 0
 		a.clearStarved(current)
 	} else if waited > p.state.Retention() {
 		a.setStarved(current)
@@ -167,7 +167,7 @@ func (p *Planner) findStartObstacle(current *changeTask) string {
 func (p *Planner) hasBlockedDependency(change *state.Change) bool {
 	return change.HasPendingDependency(func(other *state.Change) bool {
 		dependency := p.admission.changes[other]
-		return !dependency.isStarted || dependency.noRoomSince != 0 || (other.IsBulk() && !change.IsBulk())
+		return !dependency.isStarted || dependency.noSpaceSince != 0 || (other.IsBulk() && !change.IsBulk())
 	})
 }
 
@@ -209,8 +209,8 @@ func (p *Planner) canSpreadOverOperators(change *state.Change) bool {
 	missingBytes, takenBytes := getFootprint(change), map[string]int64{}
 	p.fleet.members.Scan(func(item indexItem) bool {
 		worker := item.node.worker
-		room := max(worker.Spec.GetCapacity()-worker.Usage.Bytes[state.Listed], 0)
-		taken := min(room, change.AddedBytes-takenBytes[worker.Operator])
+		space := max(worker.Spec.GetCapacity()-worker.Usage.Bytes[state.Listed], 0)
+		taken := min(space, change.AddedBytes-takenBytes[worker.Operator])
 		takenBytes[worker.Operator] += taken
 		missingBytes -= taken
 		p.visitsLeft--
@@ -219,104 +219,20 @@ func (p *Planner) canSpreadOverOperators(change *state.Change) bool {
 	return missingBytes <= 0
 }
 
-// explainMisfit returns why the change would not fit even if only the listed
+// explainNoCapacity returns why the change would not fit even if only the listed
 // replicas remained, or "". Such a change reserves nothing and blocks nothing.
-func (p *Planner) explainMisfit(change *state.Change) string {
+func (p *Planner) explainNoCapacity(change *state.Change) string {
 	largestSize := getLargestSize(change)
-	hasRoom := func(candidate *node) bool {
+	hasSpace := func(candidate *node) bool {
 		return candidate.worker.Spec.GetCapacity()-candidate.worker.Usage.Bytes[state.Listed] >= largestSize
 	}
-	if count := p.countOperators(p.fleet.members, change, hasRoom); count < change.Dataset.Replicas {
+	if count := p.countOperators(p.fleet.members, change, hasSpace); count < change.Dataset.Replicas {
 		return fmt.Sprintf("no capacity: a chunk of %s does not fit on workers of %d distinct operators, only of %d",
 			units.FormatSize(largestSize), change.Dataset.Replicas, count)
 	}
-	if room := p.getRoomForChanges(change); getFootprint(change) > room {
+	if space := p.getSpaceForChanges(change); getFootprint(change) > space {
 		return fmt.Sprintf("no capacity: the change needs %s and does not fit in the %s that the fleet has for changes",
-			units.FormatSize(getFootprint(change)), units.FormatSize(room))
+			units.FormatSize(getFootprint(change)), units.FormatSize(space))
 	}
 	return ""
-}
-
-func (c *changeTask) recordNoRoom(now time.Duration) time.Duration {
-	if c.noRoomSince == 0 {
-		c.noRoomSince = now
-	}
-	return now - c.noRoomSince
-}
-
-// outranks reports whether c has the first claim to disk space.
-func (c *changeTask) outranks(other *changeTask) bool {
-	if c.change.IsBulk() != other.change.IsBulk() {
-		return other.change.IsBulk()
-	}
-	return c.change.ID < other.change.ID
-}
-
-func (a *admission) setStarved(current *changeTask) {
-	if a.starved == nil || current.outranks(a.starved) {
-		a.starved = current
-	}
-}
-
-func (a *admission) clearStarved(current *changeTask) {
-	if a.starved == current {
-		a.starved = nil
-	}
-}
-
-// resolveStarvation handles a started change for which no worker has room,
-// because the reserved space is fragmented or has left the fleet.
-func (p *Planner) resolveStarvation(current *changeTask) {
-	a := &p.admission
-	waited := current.recordNoRoom(p.now)
-	if waited < p.settings.RepairDelay || current.proposedIn == p.stepCount {
-		return
-	}
-	if reason := p.explainMisfit(current.change); reason != "" {
-		p.suspendMisfit(current, reason)
-		return
-	}
-	if waited > p.settings.RepairDelay+3*p.state.Retention() {
-		p.suspendMisfit(current, "no capacity: the free disk space is too fragmented for its chunks")
-		return
-	}
-	p.suspendDependents(current)
-	if a.setStarved(current); a.starved != current {
-		return
-	}
-	// Younger changes that cannot finish by themselves give up what they hold.
-	for _, other := range a.started.Values() {
-		if other.isStarted && current.outranks(other) && other.proposedIn != p.stepCount && (other.noRoomSince != 0 || other.change.FindPendingDependency() != nil) {
-			p.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID))
-		}
-	}
-}
-
-// suspendMisfit keeps the change suspended until its copies have been dropped and
-// repairs have had their turn. An earlier start would adopt the copies again.
-func (p *Planner) suspendMisfit(current *changeTask, reason string) {
-	const maxDoublings = 3
-	current.restartAt = p.now + 3*p.state.Retention()<<min(current.misfitCount, maxDoublings)
-	current.misfitRoom = p.getRoomForChanges(current.change)
-	current.misfitCount++
-	p.suspendChange(current, reason)
-}
-
-func (p *Planner) suspendChange(current *changeTask, reason string) {
-	p.proposeOnChange(current, state.OpSuspendChange, "")
-	p.setStarted(current, false)
-	p.admission.clearStarved(current)
-	current.noRoomSince = 0
-	p.postponeChange(current, reason, max(p.settings.HeartbeatInterval, 2*p.settings.Cycle))
-	p.suspendDependents(current)
-}
-
-// suspendDependents suspends the changes that wait for this one, because they could
-// hold the very space that it needs.
-func (p *Planner) suspendDependents(current *changeTask) {
-	for _, change := range current.change.Dependents {
-		if dependent := p.admission.changes[change]; dependent != nil && dependent.isStarted {
-			p.suspendChange(dependent, fmt.Sprintf("waiting for change %d, which overlaps it", current.change.ID))
-		}
-	}
 }

@@ -14,7 +14,7 @@ const (
 	// Balance moves fill a worker up to filledRatio.
 	filledRatio = 0.95
 	// Up to placementRatio a worker takes downloads. Above shedRatio it sheds replicas
-	// to idle workers, which keeps room between the two for the next burst of repairs.
+	// to idle workers, which keeps space between the two for the next burst of repairs.
 	placementRatio = 1.09
 	shedRatio      = 1.075
 )

@@ -105,7 +105,7 @@ func TestStarvedChangeBlocksNothingWhileItsDependencyIsSuspended(t *testing.T) {
 	h.runUntilVisible(30, h.putChunks(10, 1, chunkSize/10))
 }
 
-func TestChangeThatOneOperatorHasNoRoomForDoesNotStart(t *testing.T) {
+func TestChangeThatOneOperatorHasNoSpaceForDoesNotStart(t *testing.T) {
 	h := newHarness(t)
 	h.AddWorkers(2, 20*chunkSize)
 	h.AddWorkers(1, 2*chunkSize)
@@ -115,7 +115,7 @@ func TestChangeThatOneOperatorHasNoRoomForDoesNotStart(t *testing.T) {
 	assert.Zero(t, h.Totals().UsedBytes)
 }
 
-func TestDemandsWithoutRoomDoNotKeepAnotherFromAFullWorker(t *testing.T) {
+func TestDemandsWithoutSpaceDoNotKeepAnotherFromAFullWorker(t *testing.T) {
 	h := newHarness(t)
 	h.setFloor(1)
 	h.SetSetting("pause_rebalance", "true")

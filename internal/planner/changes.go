@@ -32,13 +32,13 @@ type changeTask struct {
 	readyCount int64
 	// readySince is when every addition first had its floor, or zero.
 	readySince time.Duration
-	// noRoomSince is when it first lacked disk space that it could get, or zero.
-	noRoomSince time.Duration
-	// After misfitCount suspensions for lack of room, it does not start again before
-	// restartAt, unless the fleet's room for changes exceeds misfitRoom.
-	misfitCount int
-	restartAt   time.Duration
-	misfitRoom  int64
+	// noSpaceSince is when it first lacked disk space that it could get, or zero.
+	noSpaceSince time.Duration
+	// After backoffCount suspensions for lack of space, it does not start again before
+	// restartAt, unless the fleet's space for changes exceeds spaceAtSuspension.
+	backoffCount      int
+	restartAt         time.Duration
+	spaceAtSuspension int64
 	// proposedIn is the last step with an operation on the change.
 	proposedIn uint64
 }
@@ -134,7 +134,7 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 	a, change := &p.admission, current.change
 	current.isStarted, current.readySince = isStarted, 0
 	if isStarted {
-		current.reason, current.waitingReason, current.noRoomSince = p.classifyChange(current), "", 0
+		current.reason, current.waitingReason, current.noSpaceSince = p.classifyChange(current), "", 0
 		a.started.Set(change.ID, current)
 		a.publishable.Set(change.ID, current)
 		a.getWaiting(current).Delete(change.ID)
@@ -192,7 +192,7 @@ func (p *Planner) failChange(task *task, message string) {
 }
 
 // updateReadiness counts a pending version toward its change.
-func (p *Planner) updateReadiness(task *task, c *census) {
+func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 	version, current := task.version, task.change
 	var confirmed []*state.Worker
 	for _, worker := range c.holders {

@@ -86,7 +86,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason) bool {
 	if version.Phase != state.Visible && (task.change == nil || !task.change.isStarted) {
 		return true
 	}
-	c := p.takeCensus(task)
+	c := p.classifyReplicas(task)
 	for {
 		if current, _ := p.getDeficit(task, &c, c.incoming); current != reason {
 			p.markDirty(task)
@@ -94,7 +94,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason) bool {
 		}
 		request := p.newRequest(task, &c, reason)
 		if !p.relaxUntilFeasible(&request) {
-			p.handleNoRoom(task, &request)
+			p.handleNoSpace(task, &request)
 			return true
 		}
 		destination := p.selectDestination(&request)
@@ -124,12 +124,12 @@ func (p *Planner) assign(task *task, destination *node, reason pb.Reason) {
 	}
 	if task.change != nil {
 		p.admission.setReservation(task, max(task.reservedBytes-version.Size, 0))
-		task.change.noRoomSince = 0
+		task.change.noSpaceSince = 0
 		p.admission.clearStarved(task.change)
 	}
 }
 
-func (p *Planner) handleNoRoom(task *task, request *request) {
+func (p *Planner) handleNoSpace(task *task, request *request) {
 	reason := fmt.Sprintf("no connected worker without a copy has %s free", units.FormatSize(task.version.Size))
 	if len(request.excludedOperators) > 0 {
 		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(request.excludedOperators)))

@@ -20,9 +20,9 @@ const (
 	anyFill
 )
 
-// rung is one attempt to find a destination. A search takes the emptiest worker
-// of the first rung that has any.
-type rung struct {
+// tier is one attempt to find a destination. A search takes the emptiest worker
+// of the first tier that has any.
+type tier struct {
 	fill fillClass
 	// deadline limits the expected finish time, in multiples of the chunk's
 	// transfer time on a typical worker.
@@ -31,17 +31,17 @@ type rung struct {
 	isIdle bool
 	// preempts lets the download overtake the worker's repairs.
 	preempts bool
-	// afterWait skips the rung until the demand has waited for emptier workers.
+	// afterWait skips the tier until the demand has waited for emptier workers.
 	afterWait bool
 }
 
 // unlimited as a deadline accepts a worker of any speed, if it is about to idle.
 var unlimited = math.Inf(1)
 
-// ladders trade finish time against bytes moved for each reason. The repair
-// ladder is what adapts the queue limit to demand: queues on underfilled workers
+// tiersByReason trades finish time against bytes moved for each reason. The tiers of
+// a repair adapt the queue limit to demand: queues on underfilled workers
 // grow only once the workers in the band are busy or full.
-var ladders = [...][]rung{
+var tiersByReason = [...][]tier{
 	lastCopy: {
 		{fill: anyFill, deadline: 1}, {fill: anyFill, deadline: 1, preempts: true}, {fill: anyFill, deadline: 2, preempts: true},
 		{fill: anyFill, deadline: unlimited, preempts: true},
@@ -88,7 +88,7 @@ type request struct {
 	hasWaited     bool
 }
 
-func (p *Planner) newRequest(task *task, c *census, reason pb.Reason) request {
+func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) request {
 	version := task.version
 	r := request{version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn, isHot: p.isHot(task), isReplacement: c.hasSlowDownload}
 	if operators := listOperators(c.holders, c.incoming); len(operators) < version.Floor() || reason == lastCopy {
@@ -145,18 +145,18 @@ func (p *Planner) relaxUntilFeasible(r *request) bool {
 
 // selectDestination returns nil if every suitable worker is busy.
 func (p *Planner) selectDestination(r *request) *node {
-	for _, current := range ladders[r.reason] {
+	for _, current := range tiersByReason[r.reason] {
 		if current.afterWait && !r.hasWaited {
 			continue
 		}
-		if destination := p.searchRung(r, current); destination != nil {
+		if destination := p.searchTier(r, current); destination != nil {
 			return destination
 		}
 	}
 	return nil
 }
 
-func (p *Planner) searchRung(r *request, current rung) *node {
+func (p *Planner) searchTier(r *request, current tier) *node {
 	f := &p.fleet
 	deadline := unlimited
 	if current.deadline != unlimited {
@@ -198,7 +198,7 @@ func (p *Planner) searchRung(r *request, current rung) *node {
 }
 
 // canStart checks the worker's queue, its speed and the origin budget.
-func (p *Planner) canStart(r *request, current rung, candidate *node, deadline float64) bool {
+func (p *Planner) canStart(r *request, current tier, candidate *node, deadline float64) bool {
 	f := &p.fleet
 	if r.isReplacement && candidate.throughput.isSlow || !p.isWithinOriginBudget(candidate) {
 		return false
@@ -208,7 +208,7 @@ func (p *Planner) canStart(r *request, current rung, candidate *node, deadline f
 		waitsFor = repair
 	}
 	backlog := candidate.getBacklog(waitsFor)
-	// One change at a time leaves room for a repair behind it.
+	// One change at a time leaves space for a repair behind it.
 	if (deadline == unlimited || r.reason == smallChange) && !f.isAboutToIdle(backlog) {
 		return false
 	}

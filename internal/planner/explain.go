@@ -98,7 +98,7 @@ func (p *Planner) findDownload(version *state.Version, worker *state.Worker) *do
 	return nil
 }
 
-// describeUnusableWorkers names the other cause of a lack of room, if there is one.
+// describeUnusableWorkers names the other cause of a lack of space, if there is one.
 func (p *Planner) describeUnusableWorkers() string {
 	count := p.fleet.members.Len() - p.fleet.usable.Len()
 	if count == 0 {

@@ -50,7 +50,7 @@ func TestRepairsGoToTheJoinerAndTheDeadReplicaStaysListedMeanwhile(t *testing.T)
 	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_REPAIR: 2}, h.assignedCount)
 }
 
-func TestRepairRepeatsAnOperatorOnlyUntilAnotherHasRoom(t *testing.T) {
+func TestRepairRepeatsAnOperatorOnlyUntilAnotherHasSpace(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(3, 10*chunkSize)
 	version := h.addChunks(1, workers)[0]

@@ -33,7 +33,7 @@ func (p *Planner) review(task *task) {
 		return
 	}
 
-	c := p.takeCensus(task)
+	c := p.classifyReplicas(task)
 	if version.Phase == state.Visible {
 		p.updateListing(task, &c)
 	}
@@ -104,7 +104,7 @@ func setCountedFlag(flag *bool, count *int64, value bool) {
 
 // updateListing lists the confirmed replicas or, if there are none, retires one
 // that is surplus. So a move lists its new replica before it retires the old one.
-func (p *Planner) updateListing(task *task, c *census) {
+func (p *Planner) updateListing(task *task, c *replicaSummary) {
 	version := task.version
 	isListing := false
 	for i := range version.Replicas {
@@ -121,7 +121,7 @@ func (p *Planner) updateListing(task *task, c *census) {
 	}
 }
 
-func (p *Planner) selectSurplusReplica(task *task, c *census) *state.Worker {
+func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *state.Worker {
 	version := task.version
 	var selected *state.Worker
 	var selectedScore float64
@@ -147,7 +147,7 @@ func (p *Planner) selectSurplusReplica(task *task, c *census) *state.Worker {
 }
 
 // isSurplusHolder reports whether the other holders meet the target, with no fewer operators.
-func isSurplusHolder(version *state.Version, c *census, worker *state.Worker) bool {
+func isSurplusHolder(version *state.Version, c *replicaSummary, worker *state.Worker) bool {
 	if len(c.holders) <= getTarget(version) {
 		return false
 	}
@@ -157,7 +157,7 @@ func isSurplusHolder(version *state.Version, c *census, worker *state.Worker) bo
 
 // reuseRetiredCopies meets a deficit from copies that are already on disk, in
 // preference also to downloads that are under way.
-func (p *Planner) reuseRetiredCopies(task *task, c *census) {
+func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 	version := task.version
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
@@ -190,7 +190,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *census) {
 }
 
 // promoteDownloads raises the priority of downloads that have become more urgent.
-func (p *Planner) promoteDownloads(task *task, c *census) {
+func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 	urgency, count := p.getDeficit(task, c, task.planned)
 	if task.version.Phase != state.Visible || urgency == noReason {
 		return
@@ -212,7 +212,7 @@ func (p *Planner) promoteDownloads(task *task, c *census) {
 
 // cancelSurplusDownloads cancels each download without which there is no deficit.
 // A doubtful download thus runs on until its replacement is assigned.
-func (p *Planner) cancelSurplusDownloads(task *task, c *census) {
+func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 	version := task.version
 	if len(c.incoming)+len(c.doubtful) == 0 {
 		return
@@ -251,7 +251,7 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *census) {
 	}
 }
 
-func (p *Planner) handleObjectFailures(task *task, c *census) {
+func (p *Planner) handleObjectFailures(task *task, c *replicaSummary) {
 	if len(task.failedOn) < maxObjectFailures {
 		return
 	}

@@ -20,11 +20,11 @@ const (
 	changeHeadroom = 0.03
 )
 
-// errNoCapacity marks unfinished work that the running workers have no room for.
+// errNoCapacity marks unfinished work that the running workers have no space for.
 var errNoCapacity = errors.New("no capacity")
 
 // waitForConvergence requires the cluster to do all the work that its workers have
-// room for. If other work remains, it adds workers, and requires that work too. The
+// space for. If other work remains, it adds workers, and requires that work too. The
 // cluster must then commit nothing for a whole retention.
 func (c *testCluster) waitForConvergence() error {
 	c.load.setRate(min(c.load.rate, 1))
@@ -37,8 +37,8 @@ func (c *testCluster) waitForConvergence() error {
 		if err := c.runFor(4 * c.settings.HeartbeatInterval); err != nil {
 			return err
 		}
-		obstacle := c.findUnfinishedWork()
-		if errors.Is(obstacle, errNoCapacity) && !hasAddedWorkers {
+		unfinished := c.findUnfinishedWork()
+		if errors.Is(unfinished, errNoCapacity) && !hasAddedWorkers {
 			c.addSpareWorkers()
 			deadline, hasAddedWorkers = c.now+maxStallTime, true
 		}
@@ -46,17 +46,17 @@ func (c *testCluster) waitForConvergence() error {
 		if count := c.getState().PendingChangeCount(); count < leastPendingCount {
 			deadline, leastPendingCount = c.now+maxStallTime, count
 		}
-		if obstacle == nil && c.getState().Number() != number {
-			obstacle = errors.New("commits continue")
+		if unfinished == nil && c.getState().Number() != number {
+			unfinished = errors.New("commits continue")
 		}
-		if number = c.getState().Number(); obstacle != nil {
+		if number = c.getState().Number(); unfinished != nil {
 			quietSince = c.now
 		}
 		switch {
 		case c.now-quietSince > c.settings.Retention():
 			return nil
-		case c.now > deadline && obstacle != nil:
-			return fmt.Errorf("%s: no convergence: %w\n%s", c.describeTime(), obstacle, c.describeState())
+		case c.now > deadline && unfinished != nil:
+			return fmt.Errorf("%s: no convergence: %w\n%s", c.describeTime(), unfinished, c.describeState())
 		}
 	}
 }
@@ -67,8 +67,8 @@ func (c *testCluster) describeState() string {
 		fmt.Fprintf(&text, "worker %d (%s) of %s, %v: %d of %d bytes used, %d listed\n", worker.ID, worker.Name, worker.Operator,
 			worker.ToStatus(), worker.Usage.UsedBytes, worker.Spec.GetCapacity(), worker.Usage.Bytes[state.Listed])
 	}
-	room := c.measureRoom()
-	fmt.Fprintln(&text, errors.Join(slices.Concat(c.checkChunks(room), c.checkChanges(room))...))
+	space := c.measureSpace()
+	fmt.Fprintln(&text, errors.Join(slices.Concat(c.checkChunks(space), c.checkChanges(space))...))
 	return text.String()
 }
 
@@ -96,12 +96,12 @@ func (c *testCluster) findUnfinishedWork() error {
 	if c.log.leader == nil || c.getState().IsRestoring() || c.publisher.call != nil {
 		return errors.New("the schedulers accept no changes")
 	}
-	room := c.measureRoom()
-	if len(room) == 0 {
+	space := c.measureSpace()
+	if len(space) == 0 {
 		return fmt.Errorf("%w: no worker is running", errNoCapacity)
 	}
 	var shortage error
-	for _, err := range slices.Concat(c.checkWorkers(), c.checkChunks(room), c.checkChanges(room)) {
+	for _, err := range slices.Concat(c.checkWorkers(), c.checkChunks(space), c.checkChanges(space)) {
 		if !errors.Is(err, errNoCapacity) {
 			return err
 		}
@@ -125,18 +125,18 @@ func (c *testCluster) findUnfinishedWork() error {
 	return c.planners[c.getState()].CheckSettled()
 }
 
-// measureRoom returns the bytes that each running worker that is not draining has
+// measureSpace returns the bytes that each running worker that is not draining has
 // beside its listed copies.
-func (c *testCluster) measureRoom() map[*workerHost]int64 {
-	room := map[*workerHost]int64{}
+func (c *testCluster) measureSpace() map[*workerHost]int64 {
+	space := map[*workerHost]int64{}
 	for _, host := range c.listRunningWorkers() {
 		if record := c.getState().WorkerByName(host.Name); record == nil {
-			room[host] = host.Class.Capacity
+			space[host] = host.Class.Capacity
 		} else if !record.Draining {
-			room[host] = host.Class.Capacity - record.Usage.Bytes[state.Listed]
+			space[host] = host.Class.Capacity - record.Usage.Bytes[state.Listed]
 		}
 	}
-	return room
+	return space
 }
 
 // checkWorkers compares each worker's record with its process and its disk.
@@ -161,16 +161,16 @@ func (c *testCluster) checkWorkers() (errs []error) {
 	return nil
 }
 
-func (c *testCluster) checkChunks(room map[*workerHost]int64) (errs []error) {
+func (c *testCluster) checkChunks(space map[*workerHost]int64) (errs []error) {
 	for version := range c.getState().Versions() {
-		if err := c.checkChunk(version, room); err != nil {
+		if err := c.checkChunk(version, space); err != nil {
 			errs = append(errs, fmt.Errorf("%s version %d: %w (the planner says %q)", version.Phase, version.ID, err, c.planners[c.getState()].ExplainVersion(version)))
 		}
 	}
 	return errs
 }
 
-func (c *testCluster) checkChunk(version *state.Version, room map[*workerHost]int64) error {
+func (c *testCluster) checkChunk(version *state.Version, space map[*workerHost]int64) error {
 	switch {
 	case version.Phase == state.Pending:
 		return nil
@@ -186,7 +186,7 @@ func (c *testCluster) checkChunk(version *state.Version, room map[*workerHost]in
 		if replica.State != state.Listed || (host.process != nil && !host.disk.files[version.ID].isIntact()) {
 			return fmt.Errorf("%s has a %s replica with the file %+v", host.Name, replica.State, host.disk.files[version.ID])
 		}
-		if _, isMember := room[host]; isMember {
+		if _, isMember := space[host]; isMember {
 			holders, operators[host.Operator] = append(holders, host), true
 		}
 	}
@@ -197,7 +197,7 @@ func (c *testCluster) checkChunk(version *state.Version, room map[*workerHost]in
 		return nil
 	}
 	for _, host := range c.workers {
-		freeBytes, isMember := room[host]
+		freeBytes, isMember := space[host]
 		if isMember && freeBytes >= version.Size && !slices.Contains(holders, host) && (len(holders) < version.Floor() || !operators[host.Operator]) {
 			return fmt.Errorf("it has %d replicas at %d operators, its floor is %d, and %s has room", len(holders), len(operators), version.Floor(), host.Name)
 		}
@@ -205,19 +205,19 @@ func (c *testCluster) checkChunk(version *state.Version, room map[*workerHost]in
 	return errNoCapacity
 }
 
-// checkChanges takes a change to fit if it leaves room for the headroom and for the
+// checkChanges takes a change to fit if it leaves space for the headroom and for the
 // replicas of dead and draining workers, and each of a floor of operators has a
 // worker that could hold all of it.
-func (c *testCluster) checkChanges(room map[*workerHost]int64) (errs []error) {
+func (c *testCluster) checkChanges(space map[*workerHost]int64) (errs []error) {
 	unplacedBytes := c.getState().Totals().Bytes[state.Listed]
-	for host, freeBytes := range room {
+	for host, freeBytes := range space {
 		unplacedBytes -= host.Class.Capacity - freeBytes
 	}
 	for change := range c.getState().PendingChanges() {
 		spareBytes := -float64(unplacedBytes)
 		operators := map[string]bool{}
 		for _, host := range c.workers {
-			if freeBytes, isMember := room[host]; isMember {
+			if freeBytes, isMember := space[host]; isMember {
 				spareBytes += float64(freeBytes) - changeHeadroom*float64(host.Class.Capacity)
 				if freeBytes >= change.AddedBytes {
 					operators[host.Operator] = true

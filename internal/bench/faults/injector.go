@@ -38,8 +38,8 @@ type Config struct {
 	Recorder *report.Recorder
 	// Spawn runs a task until it returns or the run ends. An error ends the run.
 	Spawn func(task func(ctx context.Context) error)
-	// Narrate reports an action to the user.
-	Narrate func(format string, arguments ...any)
+	// PrintProgress reports an action to the user.
+	PrintProgress func(format string, arguments ...any)
 }
 
 // member is a node and its faults.
@@ -133,15 +133,15 @@ func (i *Injector) HasFault(node string, actions ...scenario.Action) bool {
 func (i *Injector) Apply(ctx context.Context, event scenario.Event) error {
 	switch event.Action {
 	case scenario.JoinWorkers:
-		i.narrateEvent(event, nil)
+		i.printEvent(event, nil)
 		return i.startWorkers(i.fleet.JoinWorkers(event))
 	case scenario.OriginOutage:
-		i.narrateEvent(event, nil)
+		i.printEvent(event, nil)
 		endOutage, endFault := i.Origin.StartOutage(), i.recordFault(event, "origin", checker.EffectDown, 0)
 		i.scheduleEnd(event, func(context.Context) error { endOutage(); endFault(); return nil })
 		return nil
 	case scenario.CorruptReplicas:
-		i.narrateEvent(event, nil)
+		i.printEvent(event, nil)
 		return i.corruptReplicas(event)
 	}
 	return i.applyToTargets(event, i.selectTargets(ctx, event), nil)
@@ -150,7 +150,7 @@ func (i *Injector) Apply(ctx context.Context, event scenario.Event) error {
 // applyToTargets takes the directory copies of an old-disk event, by node name.
 // It acts on all targets at once: in turn, the first could recover before the last fails.
 func (i *Injector) applyToTargets(event scenario.Event, targets []*member, copies map[string]string) error {
-	i.narrateEvent(event, targets)
+	i.printEvent(event, targets)
 	var group errgroup.Group
 	for _, target := range targets {
 		group.Go(func() error {
@@ -252,7 +252,7 @@ func (i *Injector) scheduleEnd(event scenario.Event, end func(ctx context.Contex
 	})
 }
 
-func (i *Injector) narrateEvent(event scenario.Event, targets []*member) {
+func (i *Injector) printEvent(event scenario.Event, targets []*member) {
 	if event.Background {
 		return
 	}
@@ -270,5 +270,5 @@ func (i *Injector) narrateEvent(event scenario.Event, targets []*member) {
 	if event.Duration > 0 {
 		text += " for " + event.Duration.String()
 	}
-	i.Narrate("%s", text)
+	i.PrintProgress("%s", text)
 }

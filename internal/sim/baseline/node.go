@@ -126,8 +126,8 @@ func (p *Planner) markDependentsDirty(current *node) {
 	clear(current.waiting[:])
 }
 
-// lacksRoom reports whether the worker has neither a record of the version nor the space for one.
-func (n *node) lacksRoom(version *state.Version) bool {
+// lacksSpace reports whether the worker has neither a record of the version nor the space for one.
+func (n *node) lacksSpace(version *state.Version) bool {
 	freeBytes := n.worker.Spec.GetCapacity() - n.worker.Usage.UsedBytes
 	for _, entry := range n.proposals {
 		freeBytes -= entry.version.Size
@@ -144,7 +144,7 @@ func (p *Planner) isAvailable(current *node, version *state.Version) bool {
 	case state.Cancelling, state.Dropping:
 		return false
 	case state.Gone:
-		return !current.lacksRoom(version) && p.step.Now >= current.excludedUntil
+		return !current.lacksSpace(version) && p.step.Now >= current.excludedUntil
 	default:
 		return true
 	}

@@ -107,8 +107,8 @@ type coverage struct {
 
 func (p *Planner) countCopies(version *state.Version, holders []*state.Worker) coverage {
 	// Changes that each waited for a full holder could deadlock on the space that they hold.
-	lacksRoom := func(worker *state.Worker) bool { return p.getNode(worker).lacksRoom(version) }
-	c := coverage{version: version, usesSubstitutes: p.config.UseSubstitutes || slices.ContainsFunc(holders, lacksRoom)}
+	lacksSpace := func(worker *state.Worker) bool { return p.getNode(worker).lacksSpace(version) }
+	c := coverage{version: version, usesSubstitutes: p.config.UseSubstitutes || slices.ContainsFunc(holders, lacksSpace)}
 	for _, replica := range version.Replicas {
 		worker, replicaState := replica.Worker, p.getState(version, replica.Worker)
 		isRelisted := replicaState == state.Retired && version.Phase == state.Visible && worker.IsConnected() && slices.Contains(holders, worker)

@@ -7,8 +7,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// census classifies the replicas of a live version, as the current step leaves them.
-type census struct {
+// replicaSummary classifies the replicas of a live version, as the current step leaves them.
+type replicaSummary struct {
 	// holders have a complete copy that is expected to stay.
 	holders []*state.Worker
 	// incoming are expected to finish a download. doubtful have a download too,
@@ -29,9 +29,9 @@ func (p *Planner) getState(version *state.Version, replica *state.Replica) pb.Re
 	return replica.State
 }
 
-func (p *Planner) takeCensus(task *task) census {
+func (p *Planner) classifyReplicas(task *task) replicaSummary {
 	version := task.version
-	var c census
+	var c replicaSummary
 	if task.reviewedIn == p.stepCount {
 		c.incoming = append(c.incoming, task.planned...)
 	}
@@ -56,7 +56,7 @@ func (p *Planner) takeCensus(task *task) census {
 	return c
 }
 
-func (c *census) addCopy(version *state.Version, worker *state.Worker) {
+func (c *replicaSummary) addCopy(version *state.Version, worker *state.Worker) {
 	if worker.Liveness == state.Alive {
 		c.aliveCount++
 	}
@@ -90,7 +90,7 @@ func listOperators(groups ...[]*state.Worker) []string {
 
 // getDeficit returns the most urgent reason to add replicas, and how many, if the
 // given downloads finish.
-func (p *Planner) getDeficit(task *task, c *census, incoming []*state.Worker) (pb.Reason, int) {
+func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []*state.Worker) (pb.Reason, int) {
 	version := task.version
 	floor, count := version.Floor(), len(c.holders)+len(incoming)
 	missingOperators := floor - len(listOperators(c.holders, incoming))
