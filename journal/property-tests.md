@@ -61,3 +61,21 @@ Bug 10 appeared only after coverage showed that no seed submitted a bulk change.
 
 The last range had already exposed two failures, so it is not a fresh sample: another range may find a bug as rare as those.
 The planner and the scheduler core have changed since 97ed70a.
+
+## Independent review of the changed checks
+
+The reviewer wrote none of these changes. Each experiment ran seeds 1 to 800, unless it says otherwise. No change hides a fault of the present product; one would have hidden a regression.
+
+| change | verdict |
+| --- | --- |
+| A refusal by the stale rule is excused | **Too weak, and removed.** Such a query is covered by P1, so the old check was right and the product wrong ([stale-rule.md](stale-rule.md)). The product was fixed, but the excuse stayed. With the old rule put back, 0 seeds failed with the excuse and 19 without it. The product passes 8,000 seeds without it. |
+| A replica that was tried, and was slow, overloaded or without its copy, is excused | Accepted, and weaker than the report's count. The gateway did try it, and early deletions are checked separately. Without the excuse for a slow one, 2 seeds failed; in both the deadline passed during an attempt on that replica. |
+| The deadline allows a heartbeat for each replica that failed (a41a1d0, not listed above) | Right: a connection to a cut-off worker takes that long to fail. |
+| An empty chunk gets a file | Right: a fault of the simulated disk. No check changed. |
+| A damaged copy on an old disk is an undetected loss | Right. A copy whose damage was found is already being deleted when it is reported, so listing it again is still a violation. |
+| P6 is checked only up to the query's deadline | Right: P6 ends at `max_query_duration`, and `checkDeletion` still checks every deletion against the retention. |
+| Each snapshot has its own retention and grace window | Right, and the running maximum is the design's hold after a setting is lowered. The floor now comes from the state under test; only `internal/checker` takes it from the scenario. |
+| A gateway may be stale if `grace_window` is below six heartbeats | Accepted: it must still serve the newest snapshot, and a needless stale mark breaks no promise. Without the exception, 1 seed failed. |
+| A change need not fit in the space that repairs need; the deadline restarts | Right. It restarts only at a new minimum of pending changes, so a livelock still fails, and all work must finish once the spare workers join. |
+| `bench`: a URL that is read after its retention is excused (1e6f8d9, [chaos.md](chaos.md)) | Right. It counts from the latest possible time of the replacement, and both sides of the boundary are tested. |
+| `bench`: niceness, concurrent injection, a scaled scrub, other datasets of an external cluster | No check or limit changed. Concurrent injection is harsher. The faster scrub shortens the time for which a copy stays damaged, as the scenario's other times are shortened. |
