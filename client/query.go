@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -127,6 +128,9 @@ func (c *Client) requestRows(ctx context.Context, gateway string, query Query, t
 	// Cancelling the context releases the body on the error paths below.
 	if !headerTimer.Stop() {
 		return nil, transientError{error: fmt.Errorf("no answer within %s", timeout), timedOut: true}
+	}
+	if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err); isUntrusted {
+		err = fmt.Errorf("%w: if the gateway's CA is private, set gateway_ca in the client configuration", err)
 	}
 	if err != nil {
 		return nil, transientError{error: err}

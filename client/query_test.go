@@ -57,6 +57,14 @@ func TestReadRowsFailsOverToACompleteAnswer(t *testing.T) {
 	assert.EqualValues(t, 6, snapshot)
 }
 
+func TestUntrustedGatewayErrorNamesGatewayCA(t *testing.T) {
+	server := httptest.NewTLSServer(serveRows("5"))
+	t.Cleanup(server.Close)
+	client := newTestClient(t, Config{Gateways: []string{server.URL}, RetryTimeout: time.Nanosecond, AttemptTimeout: time.Minute})
+	_, _, err := client.ReadRows(t.Context(), testQuery)
+	assert.ErrorContains(t, err, "set gateway_ca")
+}
+
 func TestQueriesAreMonotonic(t *testing.T) {
 	bounds := make(chan string, 100)
 	client := newGatewayClient(t, serveRows("9"), func(response http.ResponseWriter, request *http.Request) {

@@ -55,6 +55,10 @@ continues if the command is interrupted.`,
 		progress := newProgressLine(command.ErrOrStderr())
 		defer progress.erase()
 		status, err := control.SetLeaving(command.Context(), !*cancel)
+		if err == nil && *wait && !*cancel && !status.SafeToSwitchOff {
+			// The replica count stays constant during the retention, which looks like a stall.
+			command.PrintErrln("each replica is copied to another worker, and then retained for the cluster's grace_window + max_query_duration")
+		}
 		for err == nil && *wait && !*cancel && !status.SafeToSwitchOff {
 			if !status.Leaving {
 				return nil, errors.New("the request to leave was withdrawn")

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/units"
 )
 
 // commandBuilder turns nodes into command lines.
@@ -121,7 +122,7 @@ func (b commandBuilder) buildMemberArguments(node *Node) ([]string, error) {
 	}
 	arguments = append(arguments, "--advertise-address", advertised, "--capacity", fmt.Sprintf("%dB", node.Capacity),
 		// Sizes are whole bytes, so a rate per hour keeps a fractional rate per second.
-		"--download-budget", fmt.Sprintf("%.0fB/h", node.DownloadBudget*3600))
+		"--download-budget", units.FormatExactByteRate(node.DownloadBudget))
 	if node.QueryCapacity > 0 {
 		arguments = append(arguments, "--query-capacity", strconv.FormatFloat(node.QueryCapacity, 'f', -1, 64)+"/s")
 	}

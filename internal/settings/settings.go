@@ -76,9 +76,7 @@ func (s *Settings) bindFields() map[string]field {
 		"heartbeat_interval": bindDuration(&s.HeartbeatInterval),
 		"repair_delay":       bindDuration(&s.RepairDelay),
 		"max_query_duration": bindDuration(&s.MaxQueryDuration),
-		"origin_budget": bindField(&s.OriginBudget, units.ParseByteRate, func(rate float64) string {
-			return strconv.FormatFloat(rate*3600, 'f', 0, 64) + "B/h"
-		}),
+		"origin_budget":      bindField(&s.OriginBudget, units.ParseByteRate, units.FormatExactByteRate),
 		"worker_query_capacity": bindField(&s.WorkerQueryCapacity, units.ParseEventRate, func(rate float64) string {
 			return strconv.FormatFloat(rate, 'f', -1, 64) + "/s"
 		}),

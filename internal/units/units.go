@@ -40,6 +40,20 @@ func ParseByteRate(text string) (float64, error) {
 	return float64(size) / seconds, nil
 }
 
+// FormatExactByteRate formats bytes per second as whole bytes per hour, in the
+// largest SI unit that loses no digit, such as 50GB/h. ParseByteRate reads the result.
+func FormatExactByteRate(rate float64) string {
+	amount, unit := strconv.FormatFloat(rate*3600, 'f', 0, 64), "B"
+	for _, largerUnit := range []string{"kB", "MB", "GB", "TB", "PB"} {
+		quotient, isDivisible := strings.CutSuffix(amount, "000")
+		if !isDivisible {
+			break
+		}
+		amount, unit = quotient, largerUnit
+	}
+	return amount + unit + "/h"
+}
+
 // ParseEventRate parses a rate such as 500/h and returns events per second.
 func ParseEventRate(text string) (float64, error) {
 	amount, seconds := splitRate(text)

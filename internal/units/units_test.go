@@ -58,3 +58,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestFormatExactByteRateReproducesParsedRate(t *testing.T) {
+	for _, expected := range []string{"0B/h", "420B/h", "1000001B/h", "1500MB/h", "5TB/h", "3PB/h"} {
+		rate, err := units.ParseByteRate(expected)
+		require.NoError(t, err)
+		assert.Equal(t, expected, units.FormatExactByteRate(rate))
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/fathom-archive/chunksched/internal/fsync"
+	"github.com/fathom-archive/chunksched/internal/units"
 )
 
 const (
@@ -29,6 +31,13 @@ type Limits struct {
 	DownloadBudget float64 `json:"download_budget"`
 	// UploadLimit limits all responses, in bytes per second. Zero is unlimited.
 	UploadLimit float64 `json:"upload_limit"`
+}
+
+// LogValue logs each limit as an attribute of its own, under its JSON name.
+func (l Limits) LogValue() slog.Value {
+	return slog.GroupValue(slog.Int64("capacity", l.Capacity),
+		slog.String("download_budget", units.FormatExactByteRate(l.DownloadBudget)),
+		slog.String("upload_limit", units.FormatExactByteRate(l.UploadLimit)))
 }
 
 func (l Limits) validate() error {

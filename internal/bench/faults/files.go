@@ -1,13 +1,13 @@
 package faults
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/bench/disk"
 	"github.com/fathom-archive/chunksched/internal/checker"
 	"github.com/fathom-archive/chunksched/internal/scenario"
+	"github.com/fathom-archive/chunksched/internal/units"
 )
 
 // replaceDisk gives a crashed node an old copy of its directory, or an empty one.
@@ -34,7 +34,7 @@ func (i *Injector) buildScrubArguments(class *scenario.WorkerClass) []string {
 	if !slices.ContainsFunc(i.Scenario.Events, func(event scenario.Event) bool { return event.Action == scenario.CorruptReplicas }) {
 		return nil
 	}
-	return []string{"--scrub-rate", fmt.Sprintf("%.0fB/h", class.DownloadBudget*3600), "--scrub-interval", i.Scenario.Settings.GraceWindow.String()}
+	return []string{"--scrub-rate", units.FormatExactByteRate(class.DownloadBudget), "--scrub-interval", i.Scenario.Settings.GraceWindow.String()}
 }
 
 // corruptReplicas flips a byte in listed replicas of live workers.
