@@ -136,7 +136,7 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		retryPeriod = r.selector.Snapshot().Settings().AttemptTimeout()
 		// A repair may list another replica long before the pending attempts time out.
 		if r.bypassAt == Never {
-			r.bypassAt = now + r.selector.getHeartbeatInterval()/4
+			r.bypassAt = now + r.selector.getHeartbeatInterval()/16
 		}
 	}
 	switch {

@@ -187,7 +187,7 @@ func TestReadOfHungReplicasUsesOneThatIsListedLater(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
 	selector := gatewaycore.NewSelector(fleet)
 	h := startRead(selector, fleet, 0, 0)
-	listedAt := 8 * heartbeatInterval
+	listedAt := 8*heartbeatInterval + heartbeatInterval/10
 	for h.NextDeadline() < listedAt {
 		h.now = h.NextDeadline()
 		h.Tick(h.now)
@@ -205,7 +205,7 @@ func TestReadOfHungReplicasUsesOneThatIsListedLater(t *testing.T) {
 		return reply{delay: gatewaycore.Never}
 	})
 	require.NoError(t, h.err)
-	assert.Less(t, h.now, listedAt+heartbeatInterval/2)
+	assert.LessOrEqual(t, h.now, listedAt+heartbeatInterval/16)
 }
 
 func TestResumeWithoutProgressEnds(t *testing.T) {
