@@ -1,0 +1,128 @@
+# Faults and load on separate machines
+
+## Problem
+
+Loopback cannot drop unsynced writes, lose packets, step one node's clock or make a machine silent. These runs do, with `bench` in its
+running-cluster mode. All machines are AMD EPYC virtual machines, whose traffic passes through user-space tunnels on their own cores
+(at least 2 to 3 ms a round trip). Their speeds differ by up to a factor of two. Every run is listed, and each figure is from one run.
+
+## Promises under faults
+
+Thirteen machines: 3 schedulers, 6 with 4 workers each (one operator a machine), 3 gateways, and the benchmark with its origin.
+Two clusters run side by side on them and get the same faults:
+
+- **default**: default settings. Nothing is deleted within a run, so every copy can be audited, but P1 has no observation.
+- **short**: `cycle` 200ms, `heartbeat_interval` 1s, `grace_window` 15s, `max_query_duration` 20s, `repair_delay` 12s, for deletions, probes and repairs.
+
+Each has 300 chunks of 250 kB, 1,500 verified queries/s and 5 corrections/s. The leader is moved to the target before each fault.
+
+| run | commit | faults |
+| --- | --- | --- |
+| 1 | a41a1d0 | leader: 3 power losses, 3 isolations, an 18 s pause, one-way partitions in both directions. Follower: its link to the leader cut, a one-way partition. Power loss of all schedulers, of one worker machine, of all workers. Workers isolated, and cut off one way from gateways and from schedulers. Gateways cut off from schedulers for about 20 s, two-way and one-way |
+| 2 | 80ba076 with the code of daa106c | leader isolated 3 times. Clocks +1 h and -1 h on every role, the origin included, and a power loss of the leader while they differ by 2 h. 90 s of 80 ms round trips with 1% loss among three sites, with a power loss and an isolation of the leader. Leader's machine destroyed and replaced at its address; the next leader's destroyed and replaced at a new one; each replacement made leader; power loss of the last original |
+| 3 | 6678c10 | leader: power loss, pause, 3 isolations, cut off from its peers only. Follower isolated. Two worker machines cut off from the gateways. Power loss of all workers and schedulers together |
+| 6 | 8a69afb | those of run 3, then half of the workers isolated for 25 s |
+| 7 | 2ce9110 | each half of the workers isolated for 25 s |
+
+| run | cluster | queries | failed | avoidable | wrong | violations | unfinished changes | probes found / missing |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | default | 638,769 | 0 | 0 | 0 | 0 | 0 | |
+| 1 | short | 637,970 | 6,061 | 0 | 0 | 0 | 0 | 6,619 / 0 |
+| 2 | default | 637,368 | 0 | 0 | 0 | 0 | 0 | |
+| 2 | short | 637,928 | 0 | 0 | 0 | 0 | 0 | 5,829 / 0 |
+| 3 | default | 269,089 | 0 | 0 | 0 | 0 | 0 | |
+| 3 | short | 270,296 | 923 | **156** | 0 | 0 | 0 | 2,514 / 0 |
+| 6 | default | 321,854 | 8 | **4** | 0 | 0 | 0 | |
+| 6 | short | 323,140 | 52 | 0 | 0 | 0 | 0 | 3,286 / 0 |
+| 7 | default | 144,458 | 80 | **54** | 0 | 0 | 0 | |
+| 7 | short | 145,604 | 15 | **15** | 0 | 0 | 0 | 1,541 / 0 |
+
+In run 1, 5,410 failures are `stale_snapshot` refusals past the grace window, and 651 fall in the outage of all workers.
+
+**Run 3 failed.** Its 156 queries were never sent. They were scheduled while every worker was off, behind the benchmark's 256 connections,
+which the gateway held while it retried. The checker counts every unsent query as avoidable. That rule is unchanged; a running cluster now gets up to
+3,000 connections a gateway, so these queries reach it and are judged one by one (449da98). Run 6 repeated the fault with none unsent and none avoidable.
+
+**Runs 6 and 7 failed when half of the workers were isolated**, which takes all three replicas of some chunks. Every avoidable failure is a client's 10 s timeout on such a chunk.
+
+- In run 6, a repair listed a replica 0.03 to 0.45 s before the timeout, and the read looked for one only every 0.5 s. It now looks every 125 ms (2ce9110).
+  Five failures of run 7 still fall within about that interval.
+- **Open:** in the other 64 of run 7, a correction replaced the version while the read hung. The query stays pinned to the old version, which nothing repairs, although the gateway has
+  sent no byte and its newest snapshot has a readable successor. The fix is to restart such a query on the newest snapshot. The checker rightly counts them: no response named the old one.
+
+**Confirmed copies.** After each power loss of workers, and before their restart, every file was hashed. Each copy that any snapshot had listed there
+was compared with the catalog's SHA-256, and read again over TLS at the end: 4,386 comparisons in run 1, 2,538 in run 3 and 2,551 in run 6, with none missing or different.
+The youngest copies had been listed less than about a second before the loss. A few versions (about 1%) were replaced before their catalog hash was sampled,
+and were compared with another worker's copy. As a control in runs 3 and 6, a file written without fsync a second earlier came back empty on all six machines.
+
+**Not checked in this mode.** P7, and the rules that scan disks: `deleted_in_grace_window`, `deleted_in_retention`, `listed_without_file` and
+`visible_without_file`. P1 rests on the probes and the stale rule, and P5 on the origin's log. P9 has observations only in run 2.
+
+## Failover at default settings
+
+Seconds from the leader's last answer to a 20 ms health poll, until the first new snapshot and until the last gateway serves it. No query failed in any of these.
+
+| fault | runs | count | first snapshot | last gateway |
+| --- | --- | --- | --- | --- |
+| power loss | 1, 2, 3 | 5 | 0.95 to 1.16 | 1.02 to 2.00 |
+| silent (isolated or paused) | 1 | 4 | **5.7 to 6.2** | **5.7 to 6.2** |
+| silent (isolated, paused or destroyed) | 2, 3 | 9 | 0.72 to 1.78 | 0.82 to 1.99 |
+| power loss; isolated, at 80 ms with 1% loss | 2 | 1; 1 | 0.95; 1.41 | 1.21; 2.21 |
+| power loss, with one of the nodes' three addresses dead | 2 | 1 | 1.03 | **5.12** |
+| power loss; silent | 6 | 1; 4 | 0.81; 0.93 to 1.17 | 0.82; 1.15 to 2.07 |
+
+Run 1 missed for two reasons. Nodes waited three heartbeats for a silent scheduler; 107d752 added pings. And every node tried the schedulers in the same
+cyclic order, so after each had been restarted once, as in a rolling upgrade, all 24 workers and 3 gateways were on one. Each node now has its own order,
+and gateways ping after half a heartbeat interval (daa106c). The three changes were measured only together.
+
+The 5.12 s is a 4 s handshake timeout on the destroyed machine: nodes do not learn a replacement's address, and the run did not update `--schedulers`.
+
+A publisher that is connected to a scheduler which goes silent, leader or not, waits for its attempt timeout. In runs 1 to 3 the benchmark set that to 6 s,
+twice the client's default; it now uses the default. So in run 6 its next acknowledgement came 3.0 to 3.9 s after the failure, although snapshots had resumed.
+
+## The load of fleet-1000.yaml on two sites
+
+43 machines, 134 cores, in two sites 80 ms apart: 3 schedulers (two and one), 20 machines with 48 workers and 10 operators each, 16 gateways, and 4 benchmarks.
+One worker machine is destroyed about 2 minutes into the 6 measured. Fleet, settings and total rates are the scenario's. The differences:
+
+- The tunnel of one machine uses over half a core at 10,000 queries/s. So each benchmark has a quarter of the chunks and rates as its own dataset, its own origin, and 4 gateways of
+  its site. The hottest chunk therefore gets about 1,350 queries/s, not 4,500, a correction is timed at 4 gateways, and P5 is checked by origin.
+  This needed a fix: `bench` reported other datasets' versions as violations of P8 (51e3830).
+- The scenario's churn and other faults are absent.
+
+A 25 s trial for sizing (6678c10, 288 workers, 3 gateways, 10,000 queries/s, no added delay) had no failure and a p99 of 281 ms, cold start included.
+
+| | run 4 (76d825f) | run 5 (fb6e1bb) | target |
+| --- | --- | --- | --- |
+| queries; wrong; violations; unfinished | 19.19 million; 0; 0; 0 | 19.19 million; 0; 0; 0 | |
+| avoidable failures | **14** | 0 | 0 |
+| change p50 / p99 / max, s (500 corrections, 27 appends) | 5.68 / **6.03** / 7.92 | 5.67 / **6.12** / 8.96 | p99 5.4 |
+| correction p99 of the worst benchmark, s | **7.15** | **8.31** | 5.4 |
+| repair p99, s, from the snapshots (chunks) | 17.9 (471) | 18.0 (493) | 21 |
+| query p50 of each benchmark, ms | 81, 81, 6, 8 | 9, 9, 9, 9 | |
+| query p99 / p99.9, ms | **95** / 134 | **100** / 144 | p99 10 |
+| query p99 in the 20 s after the loss, ms | 93 | 103 | |
+| cycle p99, ms | 3.4 | 3.5 | |
+
+CPU over 10 s of run 5, in cores: gateways 11.2 (280 µs a query), workers 9.1 on 19 machines, schedulers 0.9, benchmarks 4.3. With tunnels and kernel threads
+the machines used 61. A worker under this load had 11.6 MB of private memory.
+
+**Corrections miss because of the budget rule.** In run 5 the median is 0.09 s to the acknowledgement, 0.24 s to the first request, 5.08 s of download, 0.27 s to the snapshot and 0.08 s to the gateways.
+A worker across the link from the origin takes 3.6 s x (1 + 80 ms / 200 ms) = 5.04 s ([download-budget.md](download-budget.md)). The scenario shortens the cycle and not the round trip;
+at the default cycle the factor is 1.08. The 8 to 9 s cases had a download on the destroyed machine, and repeated it once that worker was suspect.
+
+**Queries miss because of the link.** Even independent placement leaves one chunk in eight without a replica at a gateway's site, so the p99 is at least one round trip.
+
+### Found by run 4
+
+1. **A read of hung replicas ignored a new one.** Nine chunks had all three replicas on the destroyed machine. A repair listed another after 7 to 9 s, but a read with three pending
+   attempts had no timer before their 15 s timeout, so the client's 10 s came first. These are the 14 failures. Such a read now looks for new replicas periodically (fb6e1bb).
+   In run 5 one chunk lost all its replicas, and its queries succeeded after up to 6.6 s.
+2. **Gateways did not prefer their own site.** Workers at or below the median latency counted as equal, and with half of the reads remote the median was 80 ms. The limit is now at most four
+   times the p10 (f54d5bc). In the model of `TestReadsPreferReplicasAtTheGatewaysSite`, needlessly remote reads fall from 38% to 0.7%, and the single-site tail figures do not change.
+   On the machines, with item 3, answers of 80 ms or more fell from 39% to 31%.
+3. **Replicas were correlated.** 84% of the initial chunks had all replicas at one site, where independent choices give 25%. My guess was that the planner broke ties of fill by worker ID,
+   which follows the order of registration. It did, and now uses a permutation (3fb1393), but the share fell only to 75%; chunks on one machine fell from 48 to 23, against 9 by chance.
+   The likely remaining cause, not tested: workers near the origin finish sooner, so they become idle together and take one chunk's replicas together. Only `--operator` guarantees separation.
+
+Open: in the first seconds of run 5's warmup, when 2,500 queries/s met gateways with no connection to any worker, some queries took over 2 s.
