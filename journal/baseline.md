@@ -23,3 +23,7 @@ Later versions are measured against the tag `baseline`, commit `376c3d999d285dc1
 At 40,000 queries/s the machine is saturated: about 750 µs of CPU a query. That is the cause of the query latency, and the first thing to fix.
 
 In small.yaml two workers join and one leaves a fleet of 16, so the joiners are filled by balance moves, which the required bytes do not count.
+
+## Later
+
+One run of fleet-1000.yaml at a405642, on the same kind of machine, took 14,297 CPU seconds: correction p99 4.18 s, repair p99 19.0 s, query p50 1.3 ms and p99 29 ms. These are single runs, not the three alternations that a comparison needs.

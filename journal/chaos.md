@@ -59,7 +59,7 @@ Three ran at once, each seed once. 17 passed as run, so **the criterion is not m
 | 19 | 661,212 | 7,139 | 0 | 20 ms | 1.0 s |
 | 20 | aborted at 120 s | | | | |
 
-- **Seed 13: the checker was wrong.** A cut-off gateway listed two versions from a stale snapshot, caught up, and then answered `version_expired` for their URLs. They had been replaced 18 s earlier, and the retention is 16 s. The checker now excuses a URL only if it was requested after the retention had provably ended. The same history then has no avoidable failure. This change still needs an independent review.
+- **Seed 13: the checker was wrong.** A cut-off gateway listed two versions from a stale snapshot, caught up, and then answered `version_expired` for their URLs. They had been replaced 18 s earlier, and the retention is 16 s. The checker now excuses a URL only if it was requested after the retention had provably ended. The same history then has no avoidable failure. An independent review accepted this change.
 - **Seed 16: overload.** All six gateways had mean latencies of 0.3 to 1 s for 20 s. At 500 queries/s on 256 connections, a backlog grows above 0.5 s, and 164 queries expired in it.
 - **Seed 20: a worker exited, not fixed.** `fill_disks` hit a joiner 0.2 s after its start, and it exited with status 1. Its log is empty, because the file size limit blocks the log too. The likely cause is that `worker.Run` returns the write error of `chunkstore.Open` or `pki.Obtain` in a new directory. Either the worker must wait for space at its start, or `bench` must restart it as a supervisor would.
 

@@ -37,6 +37,9 @@ Commit 4beb11e, with 256 points a member.
 | cycle p50 / p99, ms | 0.6 / 7.6 | 0.9 / 194 | 0.8 / 190 |
 | wall time, min | 7 | 16 | 17 |
 
+With 2,048 points a member, at a36f346 on an idle machine, the baselines' repair p99 fell to 255 s (`hash-steps`) and 278 s (`hash-ring`), and their
+amplification stayed at 1.63 to 1.64. docs/performance.md has that table.
+
 ## f1-join.yaml
 
 Commit 0d3defa, with 2,048 points a member. The joiners' fair share is 2.97 TB. Every planner fills them in 2.38 h, the limit

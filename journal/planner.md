@@ -42,3 +42,7 @@ All in the simulator. The band was tuned on a variant of fathom.yaml with 20 gat
 | mixed-fleet | correction p99 90 s | its p99 chunk takes 84 s at the median budget |
 
 The bugs that random fleets found are in [property-tests.md](property-tests.md), and the comparison with hash planners in [planner-comparison.md](planner-comparison.md).
+
+## Cycle time
+
+On fathom.yaml the p99 is the cycle that handles a lost worker's 300 chunks, or their confirmations, with cold caches. Three measurements of the same three seeds on an idle machine gave 3.7 to 4.5 ms (`baseline`), 4.1 to 4.8 ms (a405642) and 4.5 to 5.1 ms (a36f346); the target is 5 ms. The whole simulator slowed by the same fifth between them, so I cannot tell a regression from a slower host. Spreading a lost worker's chunks over two cycles should halve the p99 for one second of repair time. I have not tried it.

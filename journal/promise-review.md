@@ -46,7 +46,7 @@ Not checked here: engine queries, revocation, full disks, S3, and power loss tha
 | 2 | A gateway reported a snapshot before queries could pin it, so `--wait` could return first if that goroutine stalled. | reading | fixed: `TestReportedSnapshotIsAlreadyServed` |
 | 3 | When a scheduler with gateways but no worker went silent, the leader gave those gateways no time to reconnect, and `--wait` skipped them. | reading | fixed: `TestGatewayOfASilentSchedulerHasTimeToReconnect` |
 | 4 | A worker never sampled the last number of a burst. If the cluster then stayed quiet, it served replaced versions to an isolated gateway for the whole retention. | reading | fixed: `TestStaleQueryIsRefusedAfterABurstOfCommits` |
-| 5 | If no node of the earlier restore connects during the second, the epoch is still reused. A returning worker's copy could then be listed under a reused ID without a hash check. | reading | open; `docs/failures.md` gives the step. A fix would confirm an unknown copy by hash before listing it |
+| 5 | If no node of the earlier restore connects during the second, the epoch is still reused. A returning worker's copy could then be listed under a reused ID without a hash check. | reading | fixed in 24b2d8f: an unknown copy is recorded only if its hash matches. `TestCopyOfAnotherObjectUnderAKnownIDIsNeverRecorded` |
 | 6 | The docs omitted that refusals start later than W and that a restarted worker delays them, what `--wait` skips, and that a suspended machine stops a gateway's clock. | reading | docs corrected |
 
 The [stale rule](stale-rule.md) is sound: a worker's time of applying a number is never before its commit, so it refuses nothing that P1 covers unless a request is in transit for longer than the attempt timeout.
