@@ -83,3 +83,30 @@ The review found no rule that accuses a correct cluster. `budget_exceeded_on_dis
 
 - A restarted node counts as down until `/readyz` succeeds. A worker that restarts while the schedulers are down serves for up to 20 s before that, and a node that never became ready would go unreported.
 - A failed scan is excused if each copy of one chunk was unusable at some moment of the scan, even at different moments.
+
+## The 20 seeds on 24b2d8f
+
+This commit makes a worker wait when its disk is full before it has joined, the likely cause of the failure of seed 20. Four ran at once, each seed once, on a machine that other work had mostly left. **All 20 passed**: no violation, no wrong answer, no avoidable failure and nothing unfinished. Later commits rename and move code, change messages, and poll for a repaired replica every 125 ms instead of 500 ms.
+
+| seed | queries | failed | avoidable | p99, ms |
+| --- | --- | --- | --- | --- |
+| 1 | 659,704 | 6,820 | 0 | 1032 |
+| 2 | 659,763 | 7,301 | 0 | 708 |
+| 3 | 658,653 | 6,737 | 0 | 1153 |
+| 4 | 660,033 | 5,524 | 0 | 775 |
+| 5 | 659,500 | 7,614 | 0 | 108 |
+| 6 | 659,304 | 7,205 | 0 | 137 |
+| 7 | 660,875 | 7,766 | 0 | 142 |
+| 8 | 658,634 | 6,298 | 0 | 127 |
+| 9 | 659,731 | 4,796 | 0 | 72 |
+| 10 | 661,167 | 6,792 | 0 | 87 |
+| 11 | 660,196 | 6,625 | 0 | 88 |
+| 12 | 659,659 | 7,936 | 0 | 87 |
+| 13 | 659,195 | 5,945 | 0 | 52 |
+| 14 | 660,935 | 5,717 | 0 | 64 |
+| 15 | 659,341 | 6,961 | 0 | 73 |
+| 16 | 660,091 | 7,799 | 0 | 94 |
+| 17 | 659,199 | 5,878 | 0 | 48 |
+| 18 | 659,567 | 6,989 | 0 | 32 |
+| 19 | 661,039 | 6,453 | 0 | 37 |
+| 20 | 660,338 | 7,012 | 0 | 38 |
