@@ -75,5 +75,6 @@ Every run edits its own record in 19 ways, and requires the matching rule to fai
 | c0bc03f | 100 to 107, 3; 1 on two cores | no violation in 77,000 reads, 2,150 submissions and 650 node faults |
 | 1e7a2de | 200 to 207, 3 | no violation in 84,000 reads, 2,200 submissions and 616 node faults |
 | 01e61a9 | 300 to 305, 2 | no violation |
+| 515f3b2 | 900 to 903, 2 | no violation |
 
 The first attempt ended when a paused scheduler shut down, at the moment at which the shell that had put the test in the background exited: probably the SIGHUP for an orphaned process group. Keep the test in the foreground.

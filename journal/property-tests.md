@@ -58,9 +58,9 @@ Bug 10 appeared only after coverage showed that no seed submitted a bulk change.
 | several, while fixing | 1 to 73,000 and 100,001 to 150,000 | the failures above |
 | 5f5fb23 | 200,001 to 300,000 | 2 failed: the rest of bug 10 |
 | 97ed70a, after the last fix | 200,001 to 300,000 | **all 100,000 passed**, in 49 minutes of CPU and 14 minutes on 8 shared cores |
+| 515f3b2, without the excuse for stale refusals | 300,001 to 400,000 | **all 100,000 passed**, in 35 minutes of CPU |
 
-The last range had already exposed two failures, so it is not a fresh sample: another range may find a bug as rare as those.
-The planner and the scheduler core have changed since 97ed70a.
+The range of 97ed70a had already exposed two failures. The last range is a fresh sample.
 
 ## Independent review of the changed checks
 
