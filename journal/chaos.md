@@ -110,3 +110,7 @@ This commit makes a worker wait when its disk is full before it has joined, the 
 | 18 | 659,567 | 6,989 | 0 | 32 |
 | 19 | 661,039 | 6,453 | 0 | 37 |
 | 20 | 660,338 | 7,012 | 0 | 38 |
+
+## Niceness only with proxied reads
+
+On two cores, beside the `e2e` package, small.yaml had 7 avoidable failures and a query p99 of 6.3 s: the other tests starved its workers, which ran at niceness 10. The niceness now applies only to scenarios whose reads pass through proxies, as chaos.yaml's do. Three runs beside `e2e` on two cores then passed, with a p99 of 1.2 to 2.7 s. The fleet-1000.yaml run at a405642 still had the niceness.

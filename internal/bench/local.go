@@ -70,12 +70,17 @@ func (d *localDeployment) startCluster() (err error) {
 		return err
 	}
 	d.network = faults.NewNetwork(r.scenario)
+	// The kernel shares a busy machine by thread, so at equal priority the many workers
+	// starve this process if it carries their reads. A lower priority has its own cost:
+	// any other busy program then starves the workers.
+	var niceness map[localcluster.Role]int
+	if d.network.ProxiesData() {
+		niceness = map[localcluster.Role]int{localcluster.RoleGateway: 5, localcluster.RoleWorker: 10}
+	}
 	d.cluster, err = localcluster.Open(localcluster.Config{
 		Directory: d.directory, Binary: r.options.Binary, Settings: r.scenario.Config, OriginURL: r.origin.URL(),
 		RouteToScheduler: d.network.RouteToScheduler, AdvertiseWorker: d.network.AdvertiseWorker,
-		// The kernel shares a busy machine by thread. At equal priority the many workers
-		// would starve this process, which carries the origin and every proxied link.
-		Niceness: map[localcluster.Role]int{localcluster.RoleGateway: 5, localcluster.RoleWorker: 10},
+		Niceness: niceness,
 		// Each process gets a share of the machine, as it would have a machine of its own size.
 		GetEnvironment: func(node *localcluster.Node) []string {
 			peerCount := map[localcluster.Role]int{localcluster.RoleWorker: workerCount, localcluster.RoleGateway: r.scenario.Gateways}[node.Role]

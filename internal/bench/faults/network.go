@@ -59,6 +59,9 @@ func (n *Network) AdvertiseWorker(worker *localcluster.Node) (string, error) {
 	return n.routeLink(n.proxiesData, nil, worker)
 }
 
+// ProxiesData reports whether reads from workers pass through proxies.
+func (n *Network) ProxiesData() bool { return n.proxiesData }
+
 func (n *Network) routeLink(isProxied bool, from, to *localcluster.Node) (string, error) {
 	if !isProxied {
 		return to.Address, nil
