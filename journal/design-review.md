@@ -23,7 +23,6 @@ A review of the layout, duplication, dead code and names, by someone who wrote n
 
 ## Left
 
-- `internal/controlbench` has a fifth sleep, which returns the context's cause.
 - The constant for "no deadline" is declared in five packages. `precedes` and `isMember` are one-line copies in the planner and the baseline.
 - `internal/forecast` has its own ideal worker in place of `workercore`, so a change of the download order must be made in both.
 - The CLI and the dashboard format enums and durations separately, with slightly different output.

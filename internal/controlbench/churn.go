@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -120,10 +121,8 @@ func (r *run) selectAction(step workerStep) (action workerAction, index int) {
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
+	if !ctxtime.Sleep(ctx, duration) {
 		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
 	}
+	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/chunkstore"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/pki"
 )
@@ -111,10 +112,8 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		config.Logger.Error("cannot store the worker's identity; waiting for disk space", "error", err)
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, noSpaceRetryInterval) {
 			return nil
-		case <-time.After(noSpaceRetryInterval):
 		}
 	}
 }
