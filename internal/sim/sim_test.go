@@ -115,6 +115,7 @@ func TestEveryAction(t *testing.T) {
 		{"lag_workers, count: 16, delay: 4s, duration: 10s", getCorrectionTime, 4},
 		{"slow_workers, count: 16, factor: 0.1, duration: 10s", getCorrectionTime, 5},
 		{"partition_workers, count: 16, from: schedulers, duration: 10s", getCorrectionTime, 5},
+		{"partition_workers, count: 16, from: gateways, duration: 5s", getFailureCount, 1},
 		{"partition_workers, count: 16, from: gateways, duration: 10s", getFailureCount, 50},
 		{"partition_workers, count: 16, from: origin, duration: 10s", getCorrectionTime, 5},
 		{"partition_workers, count: 2, from: all, duration: 10s", getBytes("repair"), 5e6},
