@@ -64,8 +64,15 @@ func (d *readDriver) CancelAttempt(index int) {
 	time.AfterFunc(d.query.router.selector.Snapshot().Settings().HeartbeatInterval, cancelled.abort)
 }
 
+// TryRestart implements gatewaycore.ReadOutput.
+func (d *readDriver) TryRestart() bool { return d.query.restart.trySettle(stateRestarting) }
+
 // FailRead implements gatewaycore.ReadOutput.
 func (d *readDriver) FailRead(err error) {
+	if errors.Is(err, gatewaycore.ErrRestart) {
+		d.err = err
+		return
+	}
 	if errors.Is(err, gatewaycore.ErrDeadline) {
 		d.err = (*Reader)(d).newTimeoutError()
 		return
@@ -127,10 +134,20 @@ func (r *Reader) awaitFirstAnswer() {
 // awaitAnswer runs the state machine until it sets r.winner or r.err.
 func (r *Reader) awaitAnswer() {
 	getTime := r.query.router.getTime
-	timer := time.NewTimer(r.read.NextDeadline() - getTime())
+	timer := time.NewTimer(gatewaycore.Never)
 	defer timer.Stop()
 	for r.err == nil {
+		var viewReplaced <-chan struct{}
+		if r.read.IsExhausted() {
+			// The channel is taken first, so that no snapshot is missed.
+			viewReplaced = r.query.router.published.Load().replaced
+			if r.read.ObserveSnapshot(getTime()); r.err != nil {
+				return
+			}
+		}
+		timer.Reset(r.read.NextDeadline() - getTime())
 		select {
+		case <-viewReplaced:
 		case finished := <-r.results:
 			if r.handleResult(finished) {
 				return
@@ -141,7 +158,6 @@ func (r *Reader) awaitAnswer() {
 			r.read.Cancel()
 			r.err = r.ctx.Err()
 		}
-		timer.Reset(r.read.NextDeadline() - getTime())
 	}
 }
 

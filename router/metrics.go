@@ -27,6 +27,7 @@ type metrics struct {
 	fullHandshakes    prometheus.Counter
 	resumedHandshakes prometheus.Counter
 	resumes           prometheus.Counter
+	restarts          prometheus.Counter
 	reconnects        prometheus.Counter
 }
 
@@ -47,6 +48,7 @@ func (r *Router) newMetrics() (*metrics, error) {
 		fullHandshakes:    handshakes.WithLabelValues("false"),
 		resumedHandshakes: handshakes.WithLabelValues("true"),
 		resumes:           addCounters("read_resumes_total", "Answers of workers that broke, stalled or were too slow in mid-stream.").WithLabelValues(),
+		restarts:          addCounters("query_restarts_total", "Queries restarted on a newer snapshot, because no replica of a replaced version answered.").WithLabelValues(),
 		reconnects:        addCounters("scheduler_switches_total", "Streams abandoned after lost contact or an invalid update.").WithLabelValues(),
 	}
 	attempts := addCounters("read_attempts_total", "Requests sent to workers, by cause.", "kind")

@@ -13,6 +13,11 @@ import (
 // Query is one pinned snapshot. Workers keep its chunks until Deadline, unless
 // it is stale. It is safe for concurrent use, and needs no release.
 type Query struct {
+	pin
+	restart restartState
+}
+
+type pin struct {
 	router   *Router
 	snapshot *Snapshot
 	stale    bool
@@ -40,7 +45,7 @@ func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
 		return nil, fmt.Errorf("%w: it has snapshot %d, expected at least %d", ErrSnapshotBehind, number, minSnapshot)
 	}
 	now := r.getTime()
-	return &Query{router: r, snapshot: view.Snapshot, stale: view.IsStale(now), deadline: now + view.Snapshot.Settings().MaxQueryDuration}, nil
+	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: view.IsStale(now), deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil
 }
 
 // Snapshot returns the pinned snapshot.

@@ -73,6 +73,10 @@ func (r *Reader) ContentType() string { return r.contentType }
 func (r *Reader) Read(buffer []byte) (int, error) {
 	for r.err == nil {
 		byteCount, err := r.readFromWinner(buffer)
+		if r.offset == 0 && byteCount > 0 && !r.query.restart.trySettle(stateCommitted) {
+			r.err = gatewaycore.ErrRestart
+			break
+		}
 		r.offset += int64(byteCount)
 		switch {
 		case r.offset == r.size || r.size < 0 && err == io.EOF: //nolint:errorlint // A wrapped EOF is a broken connection.

@@ -50,32 +50,39 @@ func (h countHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		http.Error(writer, "from and to must be integers, with from below to", http.StatusBadRequest)
 		return
 	}
-	// Every read of one answer goes through the same Query.
 	query, err := h.routing.Pin(request.Context(), 0)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	if start, end, found := query.Snapshot().FindGap(dataset, from, to); found {
-		http.Error(writer, fmt.Sprintf("no chunk of dataset %q covers the keys [%d, %d)", dataset, start, end), http.StatusNotFound)
-		return
-	}
-	rowCount, err := countRows(request.Context(), query, dataset, from, to)
-	if err != nil {
-		status := http.StatusServiceUnavailable
-		if errors.Is(err, router.ErrNotRows) {
-			status = http.StatusUnprocessableEntity
+	var answer map[string]any
+	// Every read of one answer goes through the same Query.
+	err = query.RunWithRestart(request.Context(), func(query *router.Query) error {
+		rowCount, err := countRows(request.Context(), query, dataset, from, to)
+		answer = map[string]any{"snapshot": query.Snapshot().Number(), "row_count": rowCount}
+		return err
+	})
+	switch {
+	case errors.Is(err, errGap):
+		http.Error(writer, err.Error(), http.StatusNotFound)
+	case errors.Is(err, router.ErrNotRows):
+		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	default:
+		writer.Header().Set("Content-Type", "application/json")
+		if err := json.NewEncoder(writer).Encode(answer); err != nil {
+			log.Print(err)
 		}
-		http.Error(writer, err.Error(), status)
-		return
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	if err := json.NewEncoder(writer).Encode(map[string]any{"snapshot": query.Snapshot().Number(), "row_count": rowCount}); err != nil {
-		log.Print(err)
 	}
 }
 
+var errGap = errors.New("no chunk")
+
 func countRows(ctx context.Context, query *router.Query, dataset string, from, to int64) (int64, error) {
+	if start, end, found := query.Snapshot().FindGap(dataset, from, to); found {
+		return 0, fmt.Errorf("%w of dataset %q covers the keys [%d, %d)", errGap, dataset, start, end)
+	}
 	openRows := func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {
 		return query.OpenRows(ctx, chunk, max(from, chunk.Start), min(to, chunk.End))
 	}

@@ -107,11 +107,12 @@ func serveChunks(e *exchange) error {
 func (e *exchange) pinCursor() (cursor, error) {
 	text := e.parameters.Get(cursorParameter)
 	if text == "" {
-		dataset, keys, err := e.pinKeyRange()
-		if err != nil {
-			return cursor{}, err
-		}
-		return cursor{Snapshot: e.query.Snapshot().Number(), Dataset: dataset.Name, From: keys.Start, To: keys.End}, nil
+		var position cursor
+		err := e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) error {
+			position = cursor{Snapshot: e.query.Snapshot().Number(), Dataset: dataset.Name, From: keys.Start, To: keys.End}
+			return nil
+		})
+		return position, err
 	}
 	position, err := decodeCursor(text, e.request.PathValue("dataset"))
 	if err != nil {

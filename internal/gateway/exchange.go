@@ -50,15 +50,19 @@ func (e *exchange) pinSnapshot(minNumber uint64) error {
 		query, _ = e.server.router.Pin(ctx, 0)
 	}
 	if query != nil {
-		e.query = query
-		e.setSnapshotHeader(query.Snapshot().Number())
-		if header := e.writer.Header(); query.IsStale() {
-			header.Set(staleHeader, "true")
-		} else {
-			delete(header, staleHeader)
-		}
+		e.setQuery(query)
 	}
 	return err
+}
+
+func (e *exchange) setQuery(query *router.Query) {
+	e.query = query
+	e.setSnapshotHeader(query.Snapshot().Number())
+	if header := e.writer.Header(); query.IsStale() {
+		header.Set(staleHeader, "true")
+	} else {
+		delete(header, staleHeader)
+	}
 }
 
 func (e *exchange) setSnapshotHeader(number uint64) {

@@ -86,17 +86,35 @@ func (e *exchange) parseRangeRequest() (request rangeRequest, err error) {
 	return request, nil
 }
 
-// pinKeyRange pins a snapshot, and returns the requested dataset and range once
-// it has checked that the range has no gap. An omitted bound is the dataset's
-// own. A request with neither bound asks for whatever exists, so it has no gap.
-func (e *exchange) pinKeyRange() (*router.Dataset, keyRange, error) {
+// serveKeyRange pins a snapshot, and calls serve with the requested dataset and range.
+// Until the first byte of the answer, it may call serve again on a newer snapshot.
+func (e *exchange) serveKeyRange(serve func(*router.Dataset, keyRange) error) error {
 	request, err := e.parseRangeRequest()
 	if err != nil {
-		return nil, keyRange{}, err
+		return err
 	}
 	if err := e.pinSnapshot(0); err != nil {
-		return nil, keyRange{}, err
+		return err
 	}
+	return e.query.RunWithRestart(e.request.Context(), func(query *router.Query) error {
+		if query.Snapshot() != e.query.Snapshot() {
+			e.writer.Header().Del("Content-Length")
+			e.writer.Header().Del("Content-Type")
+			e.setQuery(query)
+		}
+		e.query = query
+		dataset, keys, err := e.resolveKeyRange(request)
+		if err != nil {
+			return err
+		}
+		return serve(dataset, keys)
+	})
+}
+
+// resolveKeyRange returns the requested dataset and range once it has checked
+// that the range has no gap. An omitted bound is the dataset's own. A request
+// with neither bound asks for whatever exists, so it has no gap.
+func (e *exchange) resolveKeyRange(request rangeRequest) (*router.Dataset, keyRange, error) {
 	dataset, err := e.findDataset()
 	if err != nil {
 		return nil, keyRange{}, err

@@ -28,10 +28,10 @@ func serveRows(e *exchange) error {
 	if err := e.requireChunkedEncoding(); err != nil {
 		return err
 	}
-	dataset, keys, err := e.pinKeyRange()
-	if err != nil {
-		return err
-	}
+	return e.serveKeyRange(e.streamRows)
+}
+
+func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
 	e.writer.Header()["Content-Type"] = rowsContentType
 	if e.request.Method == http.MethodHead {
 		return nil
@@ -65,11 +65,13 @@ func serveEngineQuery(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	dataset, keys, err := e.pinKeyRange()
-	if err != nil {
-		return err
-	}
 	request := router.EngineRequest{Body: body, ContentType: e.request.Header.Get("Content-Type"), Accept: e.request.Header.Get("Accept")}
+	return e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) error {
+		return e.streamEngineAnswers(dataset, keys, request)
+	})
+}
+
+func (e *exchange) streamEngineAnswers(dataset *router.Dataset, keys keyRange, request router.EngineRequest) error {
 	readers := router.OpenInOrder(e.request.Context(), e.query.Snapshot().Chunks(dataset.Name, keys.Start, keys.End),
 		func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {
 			return e.query.OpenEngine(ctx, chunk, max(keys.Start, chunk.Start), min(keys.End, chunk.End), request)

@@ -60,6 +60,15 @@ func (r *Read) refreshCandidates() {
 	}
 }
 
+// isReplaced reports whether a snapshot after the pinned one no longer shows the version.
+func (r *Read) isReplaced() bool {
+	if r.refreshedFrom.Number() <= r.request.Snapshot.Number() {
+		return false
+	}
+	chunk := r.refreshedFrom.Version(r.request.Chunk.Version)
+	return chunk == nil || chunk.ReplacedAt != 0
+}
+
 func (r *Read) addCandidates(source *snapshot.Snapshot, chunk *snapshot.Chunk) {
 	for _, id := range chunk.Replicas {
 		worker := source.Worker(id)

@@ -116,6 +116,7 @@ type discardOutput struct{}
 
 func (discardOutput) StartAttempt(int, *snapshot.Worker, gatewaycore.AttemptKind) {}
 func (discardOutput) CancelAttempt(int)                                           {}
+func (discardOutput) TryRestart() bool                                            { return false }
 func (discardOutput) FailRead(error)                                              {}
 
 func BenchmarkRead(b *testing.B) {

@@ -12,6 +12,9 @@ import (
 // rounds after transient failures.
 const retryHeartbeats = 3
 
+// MaxRestarts bounds the restarts of one query, whose chunks may be corrected repeatedly.
+const MaxRestarts = 3
+
 // Outcome is the result of an attempt, known at the first byte of the answer.
 type Outcome uint8
 
@@ -49,6 +52,7 @@ var (
 	ErrNoReplica = errors.New("no replica could serve the read")
 	ErrRejected  = errors.New("a worker rejected the read")
 	ErrDeadline  = errors.New("the query deadline passed")
+	ErrRestart   = errors.New("the query restarts on the newest snapshot")
 )
 
 // ReadOutput receives the actions of a Read. Its methods must not block or call back.
@@ -58,6 +62,9 @@ type ReadOutput interface {
 	StartAttempt(attempt int, worker *snapshot.Worker, kind AttemptKind)
 	// CancelAttempt abandons an attempt. A late answer to it is ignored.
 	CancelAttempt(attempt int)
+	// TryRestart reports whether the query can start again on the newest snapshot,
+	// which has replaced the version. If so, FailRead follows with ErrRestart.
+	TryRestart() bool
 	// FailRead ends the read. No attempt is pending.
 	FailRead(err error)
 }
@@ -90,6 +97,8 @@ type Read struct {
 	attemptCount  int
 	// active is true while the read waits for an answer.
 	active bool
+	// exhausted is true while no candidate is left to try in this round.
+	exhausted bool
 	// winner is the index of the candidate that last succeeded.
 	winner int
 	// sampleBytes of its answer have taken sampleTime since the last throughput sample.
@@ -129,15 +138,16 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		r.startAttempt(next, kind, now)
 		return
 	}
+	// No repair will come for a replaced version.
+	if r.exhausted = true; r.isReplaced() && r.output.TryRestart() {
+		r.failRead(ErrRestart)
+		return
+	}
 	// While an attempt is pending the read waits anyway, so the others keep being
 	// retried: a hung replica must not use up their retry period.
 	isWaiting, retryPeriod := r.hasCandidate(candidatePending), retryHeartbeats*r.selector.getHeartbeatInterval()
 	if isWaiting {
 		retryPeriod = r.selector.Snapshot().Settings().AttemptTimeout()
-		// A repair may list another replica long before the pending attempts time out.
-		if r.bypassAt == Never {
-			r.bypassAt = now + r.selector.getHeartbeatInterval()/16
-		}
 	}
 	switch {
 	case r.hasCandidate(candidateFailed) && now-r.failingSince < retryPeriod:
@@ -150,7 +160,20 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	}
 }
 
+// IsExhausted reports whether the read waits with no replica left to try. The
+// driver must then call ObserveSnapshot after each new snapshot.
+func (r *Read) IsExhausted() bool { return r.active && r.exhausted }
+
+// ObserveSnapshot lets an exhausted read use a repair or a correction, which may
+// come long before its pending attempts time out.
+func (r *Read) ObserveSnapshot(now time.Duration) {
+	if r.IsExhausted() && r.selector.Snapshot() != r.refreshedFrom {
+		r.continueRead(BypassAttempt, now)
+	}
+}
+
 func (r *Read) startAttempt(entry *candidate, kind AttemptKind, now time.Duration) {
+	r.exhausted = false
 	entry.state, entry.attempt, entry.startedAt = candidatePending, r.attemptCount, now
 	r.attemptCount++
 	r.selector.addPending(entry.worker.ID, 1)

@@ -54,12 +54,15 @@ type readHarness struct {
 	now      time.Duration
 	attempts []recordedAttempt
 	err      error
+	// canRestart is the answer of TryRestart.
+	canRestart bool
 }
 
 func (h *readHarness) StartAttempt(_ int, worker *snapshot.Worker, kind gatewaycore.AttemptKind) {
 	h.attempts = append(h.attempts, recordedAttempt{worker: worker, kind: kind, startedAt: h.now})
 }
 func (h *readHarness) CancelAttempt(attempt int) { h.attempts[attempt].ended = true }
+func (h *readHarness) TryRestart() bool          { return h.canRestart }
 func (h *readHarness) FailRead(err error)        { h.err = err }
 
 func newRequest(fleet *snapshot.Snapshot, seed uint64) gatewaycore.ReadRequest {
@@ -80,6 +83,15 @@ func (h *readHarness) finish(attempt int, outcome gatewaycore.Outcome) bool {
 
 func (h *readHarness) finishLast(outcome gatewaycore.Outcome) {
 	h.finish(len(h.attempts)-1, outcome)
+}
+
+// advanceTo runs the timers before the given time, with no attempt answered.
+func (h *readHarness) advanceTo(end time.Duration) {
+	for h.NextDeadline() < end {
+		h.now = h.NextDeadline()
+		h.Tick(h.now)
+	}
+	h.now = end
 }
 
 // reply is the fate of an attempt. A delay of Never is a hung worker.
@@ -188,16 +200,15 @@ func TestReadOfHungReplicasUsesOneThatIsListedLater(t *testing.T) {
 	selector := gatewaycore.NewSelector(fleet)
 	h := startRead(selector, fleet, 0, 0)
 	listedAt := 8*heartbeatInterval + heartbeatInterval/10
-	for h.NextDeadline() < listedAt {
-		h.now = h.NextDeadline()
-		h.Tick(h.now)
-	}
+	h.advanceTo(listedAt)
+	require.True(t, h.IsExhausted())
 	require.Len(t, h.attempts, 3)
 	repaired, _ := advanceSnapshot(t, fleet, &pb.SnapshotDelta{
 		Workers: []*pb.RoutingWorker{newWorker(4, pb.Liveness_LIVENESS_ALIVE)},
 		Chunks:  []*pb.RoutingChunk{{Version: 1, Dataset: "events", End: 1, VisibleFrom: 1, Replicas: []uint32{1, 2, 3, 4}}},
 	})
 	selector.SetSnapshot(repaired)
+	h.ObserveSnapshot(h.now)
 	h.runToEnd(func(attempt recordedAttempt) reply {
 		if attempt.worker.ID == 4 {
 			return reply{}
@@ -205,7 +216,34 @@ func TestReadOfHungReplicasUsesOneThatIsListedLater(t *testing.T) {
 		return reply{delay: gatewaycore.Never}
 	})
 	require.NoError(t, h.err)
-	assert.LessOrEqual(t, h.now, listedAt+heartbeatInterval/16)
+	assert.Equal(t, listedAt, h.now)
+}
+
+func TestReadOfReplacedVersionRestartsOnlyWhenExhausted(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	corrected, _ := advanceSnapshot(t, fleet, &pb.SnapshotDelta{Chunks: []*pb.RoutingChunk{
+		{Version: 1, Dataset: "events", End: 1, VisibleFrom: 1, ReplacedAt: 2, Replicas: []uint32{1, 2, 3}},
+		{Version: 2, Dataset: "events", End: 1, VisibleFrom: 2, Replicas: []uint32{1, 2, 3}},
+	}})
+	for _, canRestart := range []bool{true, false} {
+		for _, correctedAt := range []time.Duration{0, 5 * heartbeatInterval} {
+			selector := gatewaycore.NewSelector(fleet)
+			h := startRead(selector, fleet, 0, 0)
+			h.canRestart = canRestart
+			h.advanceTo(correctedAt)
+			require.NoError(t, h.err)
+			selector.SetSnapshot(corrected)
+			h.ObserveSnapshot(h.now)
+			h.runToEnd(func(recordedAttempt) reply { return reply{delay: gatewaycore.Never} })
+			if !canRestart {
+				require.ErrorIs(t, h.err, gatewaycore.ErrNoReplica)
+				continue
+			}
+			require.ErrorIs(t, h.err, gatewaycore.ErrRestart)
+			assert.Len(t, h.attempts, 3, "every replica is tried first")
+			assert.Less(t, h.now, correctedAt+heartbeatInterval)
+		}
+	}
 }
 
 func TestResumeWithoutProgressEnds(t *testing.T) {

@@ -29,6 +29,8 @@ type gatewayProcess struct {
 	served  *snapshot.Snapshot
 	// readsCountedAt is the end of the modelled reads that the core has been told of.
 	readsCountedAt time.Duration
+	// waitingQueries have a read with no replica left to try.
+	waitingQueries []*query
 }
 
 func (h *gatewayHost) start() {
@@ -83,6 +85,11 @@ func (p *gatewayProcess) receiveUpdate(message any) {
 		p.s.checker.checkServedSnapshot(p.host, p.served)
 		p.host.servedNumber, p.host.isRestarting = max(p.host.servedNumber, p.served.Number()), false
 		p.s.checker.finishServedChanges()
+	}
+	waiting := p.waitingQueries
+	p.waitingQueries = nil
+	for _, q := range waiting {
+		q.observeSnapshot()
 	}
 }
 

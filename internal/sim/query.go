@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
@@ -18,8 +19,13 @@ type query struct {
 	// isStale is the gateway's belief, and isCovered is the truth, at startedAt.
 	isLong, isStale, isCovered bool
 	hasEnded, isWrong          bool
+	// hasBytes is true once the client has received any.
+	hasBytes     bool
+	restartCount int
 
-	chunks []*snapshot.Chunk
+	dataset  string
+	from, to int64
+	chunks   []*snapshot.Chunk
 	// The remaining fields describe the read of chunks[chunkIndex].
 	chunkIndex    int
 	read          *gatewaycore.Read
@@ -30,6 +36,8 @@ type query struct {
 	isOverloaded bool
 	attempts     []*attempt
 	timerAt      time.Duration
+	// isWaitingForSnapshot means that the query is in its gateway's waitingQueries.
+	isWaitingForSnapshot bool
 }
 
 // startArrivals samples short and long queries as two Poisson processes. The
@@ -69,24 +77,31 @@ func (m *loadModel) startQuery(isLong bool) {
 		s.recorder.AddQuery(report.QueryFailedUnavoidable, isLong, 0)
 		return
 	}
-	view := gateway.gateway.View()
-	maxDuration := view.Snapshot.Settings().MaxQueryDuration
+	maxDuration := gateway.served.Settings().MaxQueryDuration
 	q := &query{
-		s: s, gateway: gateway, snapshot: view.Snapshot, startedAt: s.now, timerAt: never,
+		s: s, gateway: gateway, startedAt: s.now, timerAt: never, isLong: isLong,
 		deadline: s.now + min(s.scenario.Queries.Timeout, maxDuration),
-		isLong:   isLong, isStale: view.IsStale(gateway.readClock()), isCovered: s.checker.isCovered(view.Snapshot.Number()),
+		dataset:  s.scenario.Datasets[first.Dataset].Name, from: first.Start, to: first.Start + 1,
 	}
-	if !q.isStale && !q.isCovered {
-		s.checker.addViolation("P6", "%s does not mark snapshot %d stale, which was not the newest within the grace window", gateway.name, q.snapshot.Number())
-	}
-	from, to := first.Start, first.Start+1
 	if isLong {
-		from, to = s.catalog.GetScanRange(first)
+		q.from, q.to = s.catalog.GetScanRange(first)
 		q.deadline = s.now + maxDuration
 	}
+	q.pinSnapshot()
+}
+
+// pinSnapshot starts or restarts the query on the gateway's snapshot.
+func (q *query) pinSnapshot() {
+	s, view := q.s, q.gateway.gateway.View()
+	q.snapshot, q.isStale, q.isCovered = view.Snapshot, view.IsStale(q.gateway.readClock()), s.checker.isCovered(view.Snapshot.Number())
+	if !q.isStale && !q.isCovered {
+		s.checker.addViolation("P6", "%s does not mark snapshot %d stale, which was not the newest within the grace window", q.gateway.host.name, q.snapshot.Number())
+	}
+	from := q.from
+	q.chunks = nil
 	// A client asks only for keys that the gateway has, so a query ends at an
 	// append that is not visible yet. checkVisibility excludes any other gap.
-	for chunk := range q.snapshot.Chunks(s.scenario.Datasets[first.Dataset].Name, from, to) {
+	for chunk := range q.snapshot.Chunks(q.dataset, from, q.to) {
 		if chunk.Start > from {
 			break
 		}
@@ -114,7 +129,18 @@ func (q *query) isRunning() bool {
 	return !q.hasEnded
 }
 
+// observeSnapshot handles a new snapshot of the gateway.
+func (q *query) observeSnapshot() {
+	if q.isWaitingForSnapshot = false; q.isRunning() {
+		q.read.ObserveSnapshot(q.gateway.readClock())
+		q.armTimer()
+	}
+}
+
 func (q *query) armTimer() {
+	if q.read.IsExhausted() && !q.isWaitingForSnapshot {
+		q.isWaitingForSnapshot, q.gateway.waitingQueries = true, append(q.gateway.waitingQueries, q)
+	}
 	if deadline := q.read.NextDeadline(); deadline != never && deadline-q.gateway.clockOffset < q.timerAt {
 		q.timerAt = max(q.s.now, deadline-q.gateway.clockOffset)
 		q.s.schedule(q.timerAt, nil, q, nil)
@@ -142,7 +168,7 @@ func (q *query) handleAnswer(a *attempt) {
 		q.isWrong = true
 		q.s.checker.addViolation("P6", "%s answered a read of version %d with object %d, expected object %d", a.host.Name, a.version, a.object, expected)
 	}
-	if !q.isLong {
+	if q.hasBytes = true; !q.isLong {
 		q.finish(report.QuerySucceeded)
 		return
 	}
@@ -176,9 +202,20 @@ func (q *query) StartAttempt(number int, worker *snapshot.Worker, _ gatewaycore.
 
 func (q *query) CancelAttempt(number int) { q.attempts[number].cancel() }
 
+func (q *query) TryRestart() bool { return !q.hasBytes && q.restartCount < gatewaycore.MaxRestarts }
+
 // FailRead classifies the failure by the state of the listed workers.
 func (q *query) FailRead(cause error) {
 	s, chunk := q.s, q.chunks[q.chunkIndex]
+	if errors.Is(cause, gatewaycore.ErrRestart) {
+		q.restartCount++
+		s.runAfter(0, func() {
+			if q.isRunning() {
+				q.pinSnapshot()
+			}
+		})
+		return
+	}
 	outcome := report.QueryFailedUnavoidable
 	for _, id := range chunk.Replicas {
 		host := s.workersByName[q.snapshot.Worker(id).Name]

@@ -1,0 +1,47 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+)
+
+// restartState decides the race between a query's first byte and its restart.
+type restartState struct{ state atomic.Int32 }
+
+const (
+	// stateCommitted, the zero value, keeps the snapshot to the end.
+	stateCommitted int32 = iota
+	stateRestartable
+	stateRestarting
+)
+
+// trySettle makes the state final unless it already is, and reports whether it is now expected.
+func (s *restartState) trySettle(expected int32) bool {
+	return s.state.CompareAndSwap(stateRestartable, expected) || s.state.Load() == expected
+}
+
+// RunWithRestart calls run with a query on the same snapshot, and returns its error.
+//
+// The cluster does not repair a replaced version. So if no replica of one answers
+// before any Reader of the query has returned a byte, its Readers fail, and run is
+// called again with a query on the newest snapshot. run must look its chunks up
+// by key, and return the errors of its Readers.
+func (q *Query) RunWithRestart(ctx context.Context, run func(*Query) error) error {
+	current := &Query{pin: q.pin}
+	for range gatewaycore.MaxRestarts {
+		current.restart.state.Store(stateRestartable)
+		err := run(current)
+		if !errors.Is(err, gatewaycore.ErrRestart) {
+			return err
+		}
+		q.router.metrics.restarts.Inc()
+		// The selector has a snapshot a moment before Pin does.
+		if current, err = q.router.Pin(ctx, current.snapshot.Number()+1); err != nil {
+			return err
+		}
+	}
+	return run(current)
+}
