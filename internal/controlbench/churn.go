@@ -17,9 +17,13 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
+func hashObject(object uint64) [sha256.Size]byte {
+	return sha256.Sum256(binary.BigEndian.AppendUint64(nil, object))
+}
+
 // describeChunk names an object that nothing fetches.
 func (r *run) describeChunk(chunk scenario.Chunk, spec *pb.ChunkSpec) {
-	hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, chunk.Object))
+	hash := hashObject(chunk.Object)
 	spec.Sha256, spec.Format = hex.EncodeToString(hash[:]), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
 	spec.Url = r.originURL + "/" + r.scenario.Datasets[chunk.Dataset].Name + "/" + spec.Sha256
 }
@@ -90,7 +94,7 @@ func (r *run) playWorkerEvents(ctx context.Context, events []scenario.Event, sta
 		if index < 0 {
 			continue
 		}
-		if err := r.fleet.sendCommand(index, action, 0); err != nil {
+		if err := r.fleet.sendCommand(index, action); err != nil {
 			return err
 		}
 		r.workerEventCount.Add(1)

@@ -45,6 +45,8 @@ type Options struct {
 	PhaseTimeout time.Duration
 	// RepeatCount is the number of cold starts, of mass restarts and of failovers.
 	RepeatCount int
+	// SkipRegistration omits the cluster on which the workers and the catalog are registered.
+	SkipRegistration bool
 	// Progress may be nil.
 	Progress io.Writer
 }
@@ -70,32 +72,42 @@ type run struct {
 
 // Run uses the scenario's settings, fleet, catalog and background rates, and
 // ignores its queries, events and network latency. After an error, the report has
-// the phases that were completed, or is nil if the cluster did not start.
-func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *Report, err error) {
+// the phases that were completed.
+func Run(ctx context.Context, spec *scenario.Scenario, options Options) (*Report, error) {
 	options.Duration, options.PhaseTimeout = cmp.Or(options.Duration, DefaultDuration), cmp.Or(options.PhaseTimeout, DefaultPhaseTimeout)
 	options.RepeatCount, options.Progress = cmp.Or(options.RepeatCount, DefaultRepeatCount), cmp.Or(options.Progress, io.Discard)
-	r := &run{scenario: spec, options: options, catalog: spec.NewCatalog(), fleet: &fleet{Fleet: spec.NewFleet(), isLive: map[int]bool{}}}
+	r := &run{scenario: spec, options: options, catalog: spec.NewCatalog(), fleet: newFleet(spec)}
 	r.gateways.lastReceipts = map[uint64]time.Time{}
 	r.report = Report{Scenario: spec.Name, Workers: len(r.fleet.Workers), Chunks: r.catalog.CountChunks(), Gateways: spec.Gateways}
 	if err := r.checkSizes(); err != nil {
 		return nil, err
 	}
-	directory, err := os.MkdirTemp(options.Directory, "chunksched-control-")
+	defer r.finishReport()
+	if !options.SkipRegistration {
+		if err := r.runCluster(ctx, r.measureRegistration); err != nil {
+			return &r.report, err
+		}
+	}
+	return &r.report, r.runCluster(ctx, r.measureSteadyState)
+}
+
+// runCluster calls measure on a new, empty cluster whose workers have not started.
+func (r *run) runCluster(ctx context.Context, measure func(context.Context) error) (err error) {
+	directory, err := os.MkdirTemp(r.options.Directory, "chunksched-control-")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	r.fleet = newFleet(r.scenario)
 	r.cluster, err = localcluster.Open(localcluster.Config{
-		Directory: directory, Binary: options.Binary, Settings: spec.Config,
+		Directory: directory, Binary: r.options.Binary, Settings: r.scenario.Config,
 		GetEnvironment: func(*localcluster.Node) []string { return []string{"CHUNKSCHED_PROFILING=true"} },
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
-	err = r.driveCluster(ctx, filepath.Join(directory, localcluster.PKIDirectory))
-	r.finishReport()
-	return &r.report, err
+	return r.driveCluster(ctx, filepath.Join(directory, localcluster.PKIDirectory), measure)
 }
 
 func (r *run) checkSizes() error {
@@ -110,7 +122,7 @@ func (r *run) checkSizes() error {
 	return nil
 }
 
-func (r *run) driveCluster(ctx context.Context, pkiDirectory string) error {
+func (r *run) driveCluster(ctx context.Context, pkiDirectory string, measure func(context.Context) error) error {
 	config, err := r.cluster.GetClientConfig()
 	if err != nil {
 		return err
@@ -135,10 +147,7 @@ func (r *run) driveCluster(ctx context.Context, pkiDirectory string) error {
 		return err
 	}
 	defer r.gateways.stopAll()
-	if err := r.loadCluster(ctx); err != nil {
-		return err
-	}
-	return r.runUnderChurn(ctx)
+	return measure(ctx)
 }
 
 // measurePhase runs action and adds its figures to the report.
@@ -163,8 +172,8 @@ func (r *run) measurePhase(ctx context.Context, name string, action func(context
 		phase.GatewayPeakBytes = readPeakResidentBytes(r.realGateway.PID())
 	}
 	r.report.Phases, r.commitTimes = append(r.report.Phases, phase), append(r.commitTimes, observed.commitTimes)
-	fmt.Fprintf(r.options.Progress, "%s: %.2f s; timer delay %s ms; leader %.2f cores, %d MB; load average %.0f\n",
-		name, phase.Seconds, formatMilliseconds(phase.TimerDelay), phase.LeaderCores, phase.LeaderPeakBytes/bytesPerMegabyte, phase.LoadAverage)
+	fmt.Fprintf(r.options.Progress, "%s: %.2f s; timer delay %s ms; leader %.2f cores, %d MB; %d gateway disconnects; load average %.0f\n", name, phase.Seconds,
+		formatMilliseconds(phase.TimerDelay), phase.LeaderCores, phase.LeaderPeakBytes/bytesPerMegabyte, phase.GatewayDisconnects, phase.LoadAverage)
 	return nil
 }
 

@@ -6,13 +6,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/localcluster"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
-)
-
-// The initial placement would take hours at a real budget and cycle, so it has these.
-const (
-	placementBudget = 1e12
-	placementCycle  = 20 * time.Millisecond
 )
 
 const (
@@ -21,35 +16,54 @@ const (
 	localPollInterval = 5 * time.Millisecond
 )
 
-// loadCluster ends with every chunk visible, and the scenario's settings and budgets in force.
-func (r *run) loadCluster(ctx context.Context) error {
-	for _, phase := range []struct {
-		name   string
-		action func(context.Context) error
-	}{
-		{"start_schedulers", func(ctx context.Context) error { return r.cluster.WaitUntilReady(ctx) }},
-		{"start_workers", func(ctx context.Context) error { return r.startWorkers(ctx, placementBudget) }},
-		{"register_catalog", r.registerCatalog},
-		{"place_catalog", r.placeCatalog},
-		{"restart_workers", func(ctx context.Context) error { return r.startWorkers(ctx, 0) }},
-		{"change_settings", func(ctx context.Context) error { return r.setCycle(ctx, r.scenario.Settings.Cycle) }},
-	} {
-		if err := r.measurePhase(ctx, phase.name, phase.action); err != nil {
+// phaseStep is a step that measurePhases times.
+type phaseStep struct {
+	name   string
+	action func(context.Context) error
+}
+
+func (r *run) measurePhases(ctx context.Context, phases ...phaseStep) error {
+	for _, next := range phases {
+		if err := r.measurePhase(ctx, next.name, next.action); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// startWorkers returns once the leader has reached and reconciled each new session.
-func (r *run) startWorkers(ctx context.Context, minBudget float64) error {
-	if err := r.fleet.startAll(minBudget); err != nil {
+// measureRegistration takes an empty cluster.
+func (r *run) measureRegistration(ctx context.Context) error {
+	return r.measurePhases(ctx, phaseStep{"start_schedulers", r.waitForSchedulers}, phaseStep{"register_workers", r.startWorkers}, phaseStep{"register_catalog", r.registerCatalog})
+}
+
+// measureSteadyState takes an empty cluster, and starts it again with the catalog placed.
+func (r *run) measureSteadyState(ctx context.Context) error {
+	err := r.measurePhases(ctx, phaseStep{"preload", r.preloadSchedulers}, phaseStep{"load_checkpoint", r.startSchedulers}, phaseStep{"connect_workers", r.startWorkers})
+	if err != nil {
 		return err
 	}
-	budgets := map[string]float64{}
-	for _, member := range r.fleet.Workers {
-		budgets[member.Name] = max(minBudget, member.Class.DownloadBudget)
+	return r.runUnderChurn(ctx)
+}
+
+func (r *run) startSchedulers(ctx context.Context) error {
+	for _, scheduler := range r.cluster.ListNodes(localcluster.RoleScheduler) {
+		if err := scheduler.Start(); err != nil {
+			return err
+		}
 	}
+	return r.waitForSchedulers(ctx)
+}
+
+func (r *run) waitForSchedulers(ctx context.Context) error { return r.cluster.WaitUntilReady(ctx) }
+
+// startWorkers starts all workers at once, and returns when the leader can place replicas on each.
+func (r *run) startWorkers(ctx context.Context) error {
+	if err := r.fleet.startAll(); err != nil {
+		return err
+	}
+	expectedCount := len(r.fleet.Workers)
+	const progressInterval = 15 * time.Second
+	printedAt := time.Now()
 	return r.waitUntil(ctx, 4*statusPollInterval, func() error {
 		nodes, err := r.client.ListNodes(ctx)
 		if err != nil {
@@ -57,16 +71,19 @@ func (r *run) startWorkers(ctx context.Context, minBudget float64) error {
 		}
 		connectedCount := 0
 		for _, member := range nodes.Workers {
-			status := member.GetStatus()
-			if status.GetLiveness() == pb.Liveness_LIVENESS_ALIVE && status.GetReconciled() && status.GetReachable() &&
-				member.GetSpec().GetDownloadBudget() == budgets[member.Name] {
+			if status := member.GetStatus(); status.GetLiveness() == pb.Liveness_LIVENESS_ALIVE && status.GetReconciled() && status.GetReachable() && member.GetApplied() > 0 {
 				connectedCount++
 			}
 		}
-		if connectedCount < len(budgets) {
-			return fmt.Errorf("%d of %d workers are connected", connectedCount, len(budgets))
+		if connectedCount >= expectedCount {
+			return nil
 		}
-		return nil
+		err = fmt.Errorf("%d of %d workers are connected", connectedCount, expectedCount)
+		if time.Since(printedAt) >= progressInterval {
+			printedAt = time.Now()
+			fmt.Fprintln(r.options.Progress, err)
+		}
+		return err
 	})
 }
 
@@ -89,29 +106,4 @@ func (r *run) registerCatalog(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (r *run) placeCatalog(ctx context.Context) error {
-	if err := r.setCycle(ctx, min(placementCycle, r.scenario.Settings.Cycle)); err != nil {
-		return err
-	}
-	const progressInterval = 15 * time.Second
-	printedAt := time.Now()
-	return r.waitUntil(ctx, statusPollInterval, func() error {
-		status, err := r.client.GetStatus(ctx)
-		if err != nil || status.VisibleChunks == int64(r.report.Chunks) {
-			return err
-		}
-		err = fmt.Errorf("%d of %d chunks are visible", status.VisibleChunks, r.report.Chunks)
-		if time.Since(printedAt) >= progressInterval {
-			printedAt = time.Now()
-			fmt.Fprintln(r.options.Progress, err)
-		}
-		return err
-	})
-}
-
-func (r *run) setCycle(ctx context.Context, cycle time.Duration) error {
-	_, err := r.client.UpdateSettings(ctx, map[string]string{"cycle": cycle.String()})
-	return err
 }

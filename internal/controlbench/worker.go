@@ -1,7 +1,7 @@
 package controlbench
 
 import (
-	"math/rand/v2"
+	"encoding/hex"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/controlstream"
@@ -20,13 +20,18 @@ type worker struct {
 	completions []func(now time.Duration)
 }
 
-func newWorker(credentials *pki.Credentials, spec *pb.WorkerSpec) (*worker, error) {
+func newWorker(credentials *pki.Credentials, spec *pb.WorkerSpec, command workerCommand) (*worker, error) {
 	client, err := newStreamClient(credentials)
 	if err != nil {
 		return nil, err
 	}
 	w := &worker{credentials: credentials}
-	w.logic = workercore.New(workercore.Config{Seed: rand.Uint64(), Spec: spec}, w, 0)
+	copies := make([]workercore.Copy, len(command.Copies))
+	for index, held := range command.Copies {
+		hash := hashObject(held.Object)
+		copies[index] = workercore.Copy{Version: held.Version, Size: held.Size, SHA256: hex.EncodeToString(hash[:])}
+	}
+	w.logic = workercore.New(workercore.Config{Seed: command.Seed, Spec: spec, Copies: copies}, w, 0)
 	w.createdAt, w.core, w.finishEvent = time.Now(), w.logic, w.runCompletions
 	w.stream = controlstream.NewWorkerStream(client, w)
 	return w, nil
@@ -37,12 +42,6 @@ func (w *worker) runCompletions(now time.Duration) {
 		w.completions[index](now)
 	}
 	w.completions = nil
-}
-
-// isStarting reports whether the worker is running, and no scheduler has reached it yet.
-func (w *worker) isStarting() (isStarting bool) {
-	w.runEvent(func(time.Duration) { isStarting = !w.logic.GetStatus().Worker.GetReachable() })
-	return isStarting
 }
 
 // isDrained reports whether a leaving worker can be switched off.

@@ -3,13 +3,12 @@ package controlbench
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,12 +21,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const (
-	drainCheckInterval = time.Second
-	// maxStartingWorkers paces a fleet's start, because all handshakes, of both
-	// sides, use the cores of one machine.
-	maxStartingWorkers = 400
-)
+const drainCheckInterval = time.Second
 
 type workerAction string
 
@@ -41,12 +35,19 @@ const (
 	actionDrain   workerAction = "drain"
 )
 
-// workerCommand is one line of a worker host's input.
+// workerCommand is one message of a worker host's input.
 type workerCommand struct {
 	Action         workerAction
 	Name, Operator string
 	Capacity       int64
 	DownloadBudget float64
+	// Seed and Copies apply to a worker's first start.
+	Seed   uint64
+	Copies []heldCopy
+}
+
+func (c workerCommand) buildSpec(address string) *pb.WorkerSpec {
+	return &pb.WorkerSpec{Address: address, Capacity: c.Capacity, DownloadBudget: c.DownloadBudget}
 }
 
 // workerHost runs many workers behind one listener.
@@ -56,13 +57,11 @@ type workerHost struct {
 	// credentials maps the name of each running worker to its *pki.Credentials.
 	credentials      sync.Map
 	workers, leaving map[string]*worker
-	// starting holds the workers that may not be connected yet.
-	starting []*worker
 }
 
-// RunWorkerHost is the child process of Run. It runs the workers that input
-// describes, with certificates from the CA in pkiDirectory, until input or ctx ends.
-func RunWorkerHost(ctx context.Context, pkiDirectory string, input io.Reader) error {
+// RunWorkerHost is the child process of Run. It writes its address to output, and runs the
+// workers that input describes, with certificates from the CA in pkiDirectory, until input or ctx ends.
+func RunWorkerHost(ctx context.Context, pkiDirectory string, input io.Reader, output io.Writer) error {
 	authority, err := pki.LoadAuthority(pkiDirectory)
 	if err != nil {
 		return err
@@ -72,6 +71,9 @@ func RunWorkerHost(ctx context.Context, pkiDirectory string, input io.Reader) er
 		return err
 	}
 	host := &workerHost{authority: authority, address: listener.Addr().String(), workers: map[string]*worker{}, leaving: map[string]*worker{}}
+	if _, err := fmt.Fprintln(output, host.address); err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	probes := http.NewServeMux()
 	probes.HandleFunc(workerapi.ProbePath, func(http.ResponseWriter, *http.Request) {})
 	group, ctx := errgroup.WithContext(ctx)
@@ -99,7 +101,7 @@ func (h *workerHost) runCommands(ctx context.Context, input io.Reader) error {
 	defer cancel(nil)
 	commands := make(chan workerCommand)
 	go func() {
-		for decoder := json.NewDecoder(input); ctx.Err() == nil; {
+		for decoder := gob.NewDecoder(input); ctx.Err() == nil; {
 			var command workerCommand
 			if err := decoder.Decode(&command); err != nil {
 				cancel(err)
@@ -114,7 +116,7 @@ func (h *workerHost) runCommands(ctx context.Context, input io.Reader) error {
 		select {
 		case <-ctx.Done():
 		case command := <-commands:
-			if err := h.runCommand(ctx, command); err != nil {
+			if err := h.runCommand(command); err != nil {
 				cancel(err)
 			}
 		case <-ticks:
@@ -128,11 +130,11 @@ func (h *workerHost) runCommands(ctx context.Context, input io.Reader) error {
 	return context.Cause(ctx)
 }
 
-func (h *workerHost) runCommand(ctx context.Context, command workerCommand) error {
+func (h *workerHost) runCommand(command workerCommand) error {
 	target := h.workers[command.Name]
 	switch {
 	case command.Action == actionStart:
-		return h.startWorker(ctx, command)
+		return h.startWorker(command)
 	case target == nil:
 		return fmt.Errorf("action %q names the unknown worker %q", command.Action, command.Name)
 	case command.Action == actionDrain:
@@ -144,14 +146,8 @@ func (h *workerHost) runCommand(ctx context.Context, command workerCommand) erro
 	return nil
 }
 
-func (h *workerHost) startWorker(ctx context.Context, command workerCommand) error {
-	for len(h.starting) >= maxStartingWorkers {
-		if err := sleep(ctx, statusPollInterval); err != nil {
-			return err
-		}
-		h.starting = slices.DeleteFunc(h.starting, func(started *worker) bool { return !started.isStarting() })
-	}
-	spec := &pb.WorkerSpec{Address: h.address, Capacity: command.Capacity, DownloadBudget: command.DownloadBudget}
+func (h *workerHost) startWorker(command workerCommand) error {
+	spec := command.buildSpec(h.address)
 	target := h.workers[command.Name]
 	if target != nil {
 		target.stopNode()
@@ -161,14 +157,13 @@ func (h *workerHost) startWorker(ctx context.Context, command workerCommand) err
 		if err != nil {
 			return err
 		}
-		if target, err = newWorker(credentials, spec); err != nil {
+		if target, err = newWorker(credentials, spec, command); err != nil {
 			return err
 		}
 		h.workers[command.Name] = target
 	}
 	h.credentials.Store(command.Name, target.credentials)
 	target.start()
-	h.starting = append(h.starting, target)
 	return nil
 }
 

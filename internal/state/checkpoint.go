@@ -95,6 +95,15 @@ func (c *Checkpoint) EncodeBackup(writer io.Writer, lock sync.Locker) error {
 }
 
 func (c *Checkpoint) encode(writer io.Writer, lock sync.Locker, format string) error {
+	return encodeFormat(writer, format, c.iterateRecords(lock, format == backupFormat))
+}
+
+// EncodeRecords writes a checkpoint that has the given records, for Decode.
+func EncodeRecords(writer io.Writer, records iter.Seq[*pb.CheckpointRecord]) error {
+	return encodeFormat(writer, checkpointFormat, records)
+}
+
+func encodeFormat(writer io.Writer, format string, records iter.Seq[*pb.CheckpointRecord]) error {
 	if _, err := fmt.Fprintf(writer, formatLine, format, formatVersion); err != nil {
 		return err
 	}
@@ -103,7 +112,7 @@ func (c *Checkpoint) encode(writer io.Writer, lock sync.Locker, format string) e
 		return err
 	}
 	buffer := bufio.NewWriterSize(compressor, 1<<16)
-	for record := range c.iterateRecords(lock, format == backupFormat) {
+	for record := range records {
 		if _, err := protodelim.MarshalTo(buffer, record); err != nil {
 			return err
 		}
