@@ -25,8 +25,14 @@ type ChangeOptions struct {
 	// Replace removes every chunk inside these ranges.
 	Replace  []*pb.KeyRange
 	Priority pb.ChangePriority
+	// Force permits a change that repeats earlier contents and so undoes a later
+	// change. Without it, or the current ExpectedVersions, such a change is refused.
+	Force bool
 	// DryRun validates and describes the change without committing it.
 	DryRun bool
+
+	// skipOutdated and newObjects are the fields of pb.ChangeRequest.
+	skipOutdated, newObjects bool
 }
 
 func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *pb.ChangeRequest {
@@ -40,6 +46,9 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 		IdempotencyKey:   o.IdempotencyKey,
 		ExpectedVersions: o.ExpectedVersions,
 		Priority:         o.Priority,
+		Force:            o.Force,
+		SkipOutdated:     o.skipOutdated,
+		NewObjects:       o.newObjects,
 	}
 }
 
@@ -51,7 +60,8 @@ func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.Chu
 	return response.GetChange(), err
 }
 
-// Delete commits a change that removes every chunk inside keys.
+// Delete commits a change that removes every chunk inside keys. Repeating it changes
+// nothing, and is refused if a chunk has been submitted there since.
 func (c *Client) Delete(ctx context.Context, dataset string, keys *pb.KeyRange, options ChangeOptions) (*pb.Change, error) {
 	options.Replace = append([]*pb.KeyRange{keys}, options.Replace...)
 	return c.Submit(ctx, dataset, nil, options)

@@ -38,8 +38,11 @@ type ImportOptions struct {
 // Import registers objects that are already in the origin, and returns the changes
 // in key order. Every change is validated before the first is submitted. After an
 // error, the changes committed so far are returned, and repeating the import is
-// safe: a chunk that is identical to the current one is left alone.
+// safe: a chunk that is identical to the current one is left alone, and one that a
+// later change has replaced or deleted is counted in Change.SkippedCount. An atomic
+// import with such a chunk is refused.
 func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions) ([]*pb.Change, error) {
+	options.skipOutdated = !options.Atomic && len(options.Replace) == 0 && len(options.ExpectedVersions) == 0
 	switch {
 	case len(chunks) == 0:
 		return nil, errors.New("an import needs at least one chunk")
@@ -49,7 +52,7 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 			return nil, err
 		}
 		return []*pb.Change{change}, nil
-	case len(options.Replace) > 0 || len(options.ExpectedVersions) > 0:
+	case !options.skipOutdated:
 		return nil, errors.New("an import that replaces a range or expects versions must be atomic")
 	}
 	batches, err := buildBatches(dataset, chunks, options.ChangeOptions)

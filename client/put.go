@@ -34,7 +34,8 @@ type PutOptions struct {
 
 // Put validates an object, uploads it to the origin and submits it: as an append,
 // or as a correction if a chunk has its range. Nothing is uploaded for a change
-// that the scheduler would refuse, or in a dry run.
+// that the scheduler would refuse, or in a dry run. Bytes that the range had before a
+// later change are refused, unless options.Force is set.
 func (c *Client) Put(ctx context.Context, dataset string, object Object, options PutOptions) (*pb.Change, error) {
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
@@ -51,7 +52,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if err != nil {
 		return nil, err
 	}
-	chunk.Url = upload.Url
+	chunk.Url, options.newObjects = upload.Url, true
 	if len(upload.Parts) > 0 && !options.DryRun {
 		validation := options.ChangeOptions
 		validation.DryRun = true

@@ -105,12 +105,23 @@ func printChange(call invocation, change *pb.Change) error {
 		}
 		output.addLine("change %d is %s: %s", change.Id, formatEnum(change.State), describeChangeState(change))
 		output.addLine("  it %s", effect)
+		writeSkipped(output, change)
 	})
+}
+
+func writeSkipped(output table, change *pb.Change) {
+	if change.SkippedCount > 0 {
+		output.addLine("  it skips %s, to keep later changes; --force reverts those", formatCount(int(change.SkippedCount), "outdated chunk"))
+		output.addLine("  first skipped: %s", change.SkipReason)
+	}
 }
 
 // describeEffect completes a sentence whose subject is the change.
 func describeEffect(change *pb.Change) string {
 	if change.AddedCount == 0 && change.RemovedCount == 0 {
+		if change.SkippedCount > 0 {
+			return "changes nothing"
+		}
 		return "changes nothing: the dataset already has this content"
 	}
 	return fmt.Sprintf("adds %s (%s) and removes %d", formatCount(int(change.AddedCount), "chunk"), units.FormatSize(change.AddedBytes), change.RemovedCount)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,10 @@ func newChunkPutCommand() *cobra.Command {
 		Short: "Upload a file, and append it or correct the chunk with its range",
 		Long: `Upload FILE (- for standard input) to the origin, and submit it as an append, or as
 a correction if a chunk has exactly its range. A JSON Lines file must be sorted by
-the dataset's key field, with every key in the range.`,
+the dataset's key field, with every key in the range.
+
+Bytes that the range had before a later correction or deletion are refused, so that
+the rerun of a job cannot undo it. --force reverts to them.`,
 		Example: `  chunksched chunk put blocks part-7.jsonl --range 7000:8000 --wait
   chunksched chunk put blocks merged.parquet --range 0:8000 --replace 0:8000`,
 		Args: requireArguments("DATASET", "FILE"),
@@ -99,7 +103,10 @@ func newChunkImportCommand() *cobra.Command {
 		Short: "Register objects that are already in the origin",
 		Long: `Register the objects listed in MANIFEST (- for standard input), a CSV or JSON Lines
 file with the fields start, end, url, size and sha256. Nothing is submitted unless
-the whole manifest is valid. Repeating an import changes nothing.`,
+the whole manifest is valid.
+
+Repeating an import changes nothing. A chunk that has been corrected or deleted since
+is skipped, or with --atomic the import is refused. --force reverts such chunks.`,
 		Example: `  chunksched chunk import blocks backfill.csv --priority bulk
   chunksched chunk import blocks repartition.jsonl --atomic --replace 0:8000 --wait`,
 		Args: requireArguments("DATASET", "MANIFEST"),
@@ -152,18 +159,22 @@ func printImport(call invocation, changes []*pb.Change, flags submitFlags) error
 		total.AddedCount += change.AddedCount
 		total.RemovedCount += change.RemovedCount
 		total.AddedBytes += change.AddedBytes
+		total.SkippedCount += change.SkippedCount
+		total.SkipReason = cmp.Or(total.SkipReason, change.SkipReason)
 		if flags.wait {
 			total.Snapshot = max(total.Snapshot, change.Snapshot)
 		}
 	}
 	result := map[string]any{
 		"added_count": total.AddedCount, "removed_count": total.RemovedCount, "added_bytes": total.AddedBytes,
+		"skipped_count": total.SkippedCount, "skip_reason": total.SkipReason,
 		"snapshot": total.Snapshot, "changes": convertMessages(changes),
 	}
 	return call.print(result, func(output table) {
 		switch {
 		case flags.options.DryRun:
 			output.addLine("dry run: the import %s", describeEffect(total))
+			writeSkipped(output, total)
 			return
 		case flags.wait:
 			output.addLine("the import is visible: snapshot %d", total.Snapshot)
@@ -173,14 +184,19 @@ func printImport(call invocation, changes []*pb.Change, flags submitFlags) error
 			output.addLine("the import is submitted as %d changes, from %d to %d", len(changes), changes[0].Id, changes[len(changes)-1].Id)
 		}
 		output.addLine("  it %s", describeEffect(total))
+		writeSkipped(output, total)
 	})
 }
 
 func newChunkDeleteCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "delete DATASET --range START:END",
-		Short:   "Remove every chunk inside a key range",
-		Long:    "Remove every chunk inside a key range, atomically. The range may not cut a chunk. The objects stay in the origin.",
+		Use:   "delete DATASET --range START:END",
+		Short: "Remove every chunk inside a key range",
+		Long: `Remove every chunk inside a key range, atomically. The range may not cut a chunk. The
+objects stay in the origin.
+
+Repeating a deletion changes nothing. If a chunk has been submitted in the range since,
+it is refused unless --force or --expect is given.`,
 		Example: "  chunksched chunk delete blocks --range 0:1000 --wait",
 		Args:    requireArguments("DATASET"),
 	}

@@ -74,6 +74,7 @@ func (f *submitFlags) bind(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.options.IdempotencyKey, "idempotency-key", "", "a repeated submission with this `KEY` returns the first change")
 	flags.StringSliceVar(&f.expectedVersions, "expect", nil, "refuse the change unless it removes exactly this `VERSION`; repeatable; 0 for none")
+	flags.BoolVar(&f.options.Force, "force", false, "apply a repeated submission even if it undoes a later change, as a deliberate revert does")
 	flags.BoolVar(&f.options.DryRun, "dry-run", false, "validate and describe the change without submitting it")
 }
 

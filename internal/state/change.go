@@ -17,6 +17,8 @@ type Change struct {
 	State    pb.ChangeState
 	// Started means that its footprint is reserved and its additions may be assigned.
 	Started bool
+	// NewObjects means that no worker can have its additions before it downloads them.
+	NewObjects bool
 	// Adds and Removes are in key order. Their elements are never modified, and
 	// they are nil once the change has ended.
 	Adds, Removes []*Version
@@ -26,6 +28,11 @@ type Change struct {
 
 	// dependencies are the earlier changes that overlap this one. Some may have ended.
 	dependencies []*Change
+	// skippedCount additions of the request were outdated, the first for skipReason.
+	skippedCount uint32
+	skipReason   string
+	// replacementKey is set during the submission of a request with ranges to replace.
+	replacementKey *contentKey
 }
 
 // IsPending reports whether the change has not ended.
@@ -51,6 +58,7 @@ func (c *Change) toProto() *pb.Change {
 	status := &pb.Change{
 		Id: c.ID, Dataset: c.Dataset.Name, State: c.State, Priority: c.Priority,
 		AddedCount: uint32(len(c.Adds)), RemovedCount: uint32(len(c.Removes)), AddedBytes: c.AddedBytes,
+		SkippedCount: c.skippedCount, SkipReason: c.skipReason,
 	}
 	if len(c.Adds) > 0 {
 		status.FirstVersion = c.Adds[0].ID
@@ -121,6 +129,7 @@ func (s *State) abortChange(root *Change, ending pb.ChangeState, message string)
 		change := aborted[id]
 		for _, version := range change.Adds {
 			change.Dataset.head.Delete(version.Start)
+			s.addTombstone(tombstone{getChunkKey(version, nil), id, version.ID})
 			s.endVersion(version, Expired)
 		}
 		for _, version := range change.Removes {

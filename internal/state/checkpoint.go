@@ -158,6 +158,10 @@ func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*p
 			record := &pb.ReceiptRecord{KeyHigh: entry.keyHigh, KeyLow: entry.keyLow, RequestHash: entry.requestHash, Change: entry.change}
 			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Receipt{Receipt: record}})
 		})
+		c.history.tombstones.Scan(func(entry tombstone) bool {
+			record := &pb.TombstoneRecord{Key: entry.key[:], Change: entry.change, Version: entry.version}
+			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Tombstone{Tombstone: record}})
+		})
 		c.staged.Scan(func(id uint64, parts []*pb.ChangeRequest) bool {
 			for _, part := range parts {
 				emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Staged{Staged: &pb.StageChunks{StagingId: id, Part: part}}})
@@ -199,7 +203,10 @@ func (v *Version) toRecord() *pb.VersionRecord {
 }
 
 func (c *Change) toRecord() *pb.PendingChangeRecord {
-	record := &pb.PendingChangeRecord{Id: c.ID, Dataset: c.Dataset.Name, Priority: c.Priority, Started: c.Started}
+	record := &pb.PendingChangeRecord{
+		Id: c.ID, Dataset: c.Dataset.Name, Priority: c.Priority, Started: c.Started,
+		SkippedCount: c.skippedCount, SkipReason: c.skipReason, NewObjects: c.NewObjects,
+	}
 	for _, version := range c.Adds {
 		record.Adds = append(record.Adds, version.ID)
 	}

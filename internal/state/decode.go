@@ -109,10 +109,17 @@ func (s *State) loadRecord(record *pb.CheckpointRecord) error {
 		if err != nil {
 			return err
 		}
+		if successor := record.Outcome.GetSupersededBy(); record.Outcome.GetState() == pb.ChangeState_CHANGE_STATE_SUPERSEDED && successor <= record.Outcome.GetId() {
+			return fmt.Errorf("change %d is superseded by change %d, which is not later", record.Outcome.GetId(), successor)
+		}
 		s.history.recordOutcome(dataset, record.Outcome)
 	case *pb.CheckpointRecord_Receipt:
 		entry := record.Receipt
 		s.history.receipts.Set(receipt{entry.GetKeyHigh(), entry.GetKeyLow(), entry.GetRequestHash(), entry.GetChange()})
+	case *pb.CheckpointRecord_Tombstone:
+		entry := tombstone{change: record.Tombstone.GetChange(), version: record.Tombstone.GetVersion()}
+		copy(entry.key[:], record.Tombstone.GetKey())
+		s.history.tombstones.Set(entry)
 	case *pb.CheckpointRecord_Staged:
 		s.applyStageChunks(record.Staged)
 	default:
@@ -178,7 +185,10 @@ func (s *State) loadVersion(record *pb.VersionRecord) error {
 }
 
 func (s *State) loadPendingChange(record *pb.PendingChangeRecord) (err error) {
-	change := &Change{ID: record.GetId(), Priority: record.GetPriority(), Started: record.GetStarted(), State: pb.ChangeState_CHANGE_STATE_PENDING}
+	change := &Change{
+		ID: record.GetId(), Priority: record.GetPriority(), Started: record.GetStarted(), State: pb.ChangeState_CHANGE_STATE_PENDING,
+		skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(), NewObjects: record.GetNewObjects(),
+	}
 	if change.Dataset, err = s.RequireDataset(record.GetDataset()); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/fnv"
@@ -16,12 +17,14 @@ import (
 // maxRecentChanges is the number of ended changes whose full status is kept.
 const maxRecentChanges = 10_000
 
-// changeHistory remembers ended changes. Receipts and outcomes are never removed,
-// because a retry may come at any time; together they take about 100 bytes a change.
+// changeHistory remembers ended changes. Receipts, outcomes and tombstones are never
+// removed, because a retry may come at any time. The first two take about 100 bytes
+// a change, and a tombstone has 32 bytes.
 type changeHistory struct {
-	receipts *btree.BTreeG[receipt]
-	outcomes *btree.Map[uint64, outcome]
-	recent   *btree.Map[uint64, *pb.Change]
+	receipts   *btree.BTreeG[receipt]
+	outcomes   *btree.Map[uint64, outcome]
+	recent     *btree.Map[uint64, *pb.Change]
+	tombstones *btree.BTreeG[tombstone]
 }
 
 // receipt maps a hash of the dataset and the idempotency key to a change.
@@ -43,15 +46,16 @@ func newChangeHistory() changeHistory {
 		return a.keyHigh < b.keyHigh || (a.keyHigh == b.keyHigh && a.keyLow < b.keyLow)
 	}
 	return changeHistory{
-		receipts: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
-		outcomes: &btree.Map[uint64, outcome]{},
-		recent:   &btree.Map[uint64, *pb.Change]{},
+		receipts:   btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
+		outcomes:   &btree.Map[uint64, outcome]{},
+		recent:     &btree.Map[uint64, *pb.Change]{},
+		tombstones: btree.NewBTreeGOptions(func(a, b tombstone) bool { return bytes.Compare(a.key[:], b.key[:]) < 0 }, btree.Options{NoLocks: true}),
 	}
 }
 
 // clone is copy-on-write, and takes constant time.
 func (h changeHistory) clone() changeHistory {
-	return changeHistory{h.receipts.Copy(), h.outcomes.Copy(), h.recent.Copy()}
+	return changeHistory{h.receipts.Copy(), h.outcomes.Copy(), h.recent.Copy(), h.tombstones.Copy()}
 }
 
 func (h changeHistory) recordOutcome(dataset *Dataset, status *pb.Change) {

@@ -33,25 +33,43 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 		return nil, Errorf(Unavailable, "%d changes are pending, which is the limit", maxPendingChanges)
 	case len(request.GetAdd()) == 0 && len(request.GetReplace()) == 0:
 		return nil, Errorf(Invalid, "the change has no chunk to add and no range to replace")
+	case request.GetSkipOutdated() && len(request.GetReplace()) > 0:
+		return nil, Errorf(Invalid, "skip_outdated is not valid with replace: a skipped chunk would leave its range empty")
 	}
 	adds, err := parseAdditions(dataset, request.GetAdd())
 	if err != nil {
 		return nil, err
 	}
+	change := &Change{Dataset: dataset, Priority: request.GetPriority(), NewObjects: request.GetNewObjects(), State: pb.ChangeState_CHANGE_STATE_PENDING}
+	if len(request.GetReplace()) > 0 {
+		change.replacementKey = new(getReplacementKey(dataset, adds, request.GetReplace()))
+	}
+	isGuarded := !isDeliberate(request)
+	if isGuarded && request.GetSkipOutdated() {
+		adds = s.skipOutdated(change, adds)
+	} else if isGuarded {
+		if err := s.refuseOutdated(adds); err != nil {
+			return nil, err
+		}
+	}
 	matched, err := matchRemovals(dataset, adds, request.GetReplace())
 	if err != nil {
 		return nil, err
 	}
-	if len(adds) == 0 && len(matched) == 0 {
+	if _, isRepeated := s.findEarlierReplacement(change); len(request.GetAdd()) == 0 && len(matched) == 0 && !isRepeated {
 		keys := request.GetReplace()[0]
 		return nil, Errorf(NotFound, "dataset %q has no chunk in range %d:%d", dataset.Name, keys.GetStart(), keys.GetEnd())
 	}
 
-	change := &Change{Dataset: dataset, Priority: request.GetPriority(), State: pb.ChangeState_CHANGE_STATE_PENDING}
 	change.Adds, change.Removes = subtractIdentical(adds, matched), subtractIdentical(matched, adds)
 	// The rerun of a job that has succeeded is no conflict.
 	if len(change.Adds) > 0 || len(change.Removes) > 0 {
 		if err := checkExpectedVersions(matched, request.GetExpectedVersions()); err != nil {
+			return nil, err
+		}
+	}
+	if isGuarded {
+		if err := s.refuseRepeatedReplacement(change); err != nil {
 			return nil, err
 		}
 	}
@@ -146,13 +164,12 @@ func matchRemovals(dataset *Dataset, adds []*Version, replace []*pb.KeyRange) ([
 func subtractIdentical(versions, others []*Version) []*Version {
 	return slices.DeleteFunc(slices.Clone(versions), func(version *Version) bool {
 		index, found := slices.BinarySearchFunc(others, version, compareStarts)
-		if !found {
-			return false
-		}
-		other := others[index]
-		return other.End == version.End && other.Size == version.Size && other.SHA256 == version.SHA256 &&
-			other.URL == version.URL && other.Format == version.Format
+		return found && others[index].isIdentical(version)
 	})
+}
+
+func (v *Version) isIdentical(other *Version) bool {
+	return other.Start == v.Start && other.End == v.End && other.Size == v.Size && other.SHA256 == v.SHA256 && other.URL == v.URL && other.Format == v.Format
 }
 
 func checkExpectedVersions(matched []*Version, expected []uint64) error {

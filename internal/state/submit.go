@@ -63,7 +63,10 @@ func buildStagedCommands(request *pb.ChangeRequest, stagingID uint64) []*pb.Comm
 		reserveBytes(maxVarintBytes)
 		part.ExpectedVersions = append(part.ExpectedVersions, id)
 	}
-	header := &pb.ChangeRequest{Dataset: request.GetDataset(), IdempotencyKey: request.GetIdempotencyKey(), Priority: request.GetPriority()}
+	header := &pb.ChangeRequest{
+		Dataset: request.GetDataset(), IdempotencyKey: request.GetIdempotencyKey(), Priority: request.GetPriority(),
+		Force: request.GetForce(), SkipOutdated: request.GetSkipOutdated(), NewObjects: request.GetNewObjects(),
+	}
 	submit := &pb.SubmitChanges{Requests: []*pb.ChangeRequest{header}, StagingId: stagingID, StagedPartCount: uint32(len(commands))}
 	return append(commands, &pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: submit}})
 }
@@ -145,6 +148,7 @@ func (s *State) acceptChange(change *Change, requestReceipt *receipt) (*pb.Chang
 		s.versions.Set(version.ID, version)
 		change.Dataset.head.Set(version.Start, version)
 	}
+	s.recordRemovals(change)
 	s.supersedeDependencies(change)
 	s.linkChange(change)
 	s.touchChange(change)

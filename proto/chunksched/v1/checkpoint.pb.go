@@ -37,6 +37,7 @@ type CheckpointRecord struct {
 	//	*CheckpointRecord_Receipt
 	//	*CheckpointRecord_Staged
 	//	*CheckpointRecord_End
+	//	*CheckpointRecord_Tombstone
 	Record        isCheckpointRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -160,6 +161,15 @@ func (x *CheckpointRecord) GetEnd() bool {
 	return false
 }
 
+func (x *CheckpointRecord) GetTombstone() *TombstoneRecord {
+	if x != nil {
+		if x, ok := x.Record.(*CheckpointRecord_Tombstone); ok {
+			return x.Tombstone
+		}
+	}
+	return nil
+}
+
 type isCheckpointRecord_Record interface {
 	isCheckpointRecord_Record()
 }
@@ -203,6 +213,10 @@ type CheckpointRecord_End struct {
 	End bool `protobuf:"varint,9,opt,name=end,proto3,oneof"`
 }
 
+type CheckpointRecord_Tombstone struct {
+	Tombstone *TombstoneRecord `protobuf:"bytes,10,opt,name=tombstone,proto3,oneof"`
+}
+
 func (*CheckpointRecord_Header) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Worker) isCheckpointRecord_Record() {}
@@ -220,6 +234,8 @@ func (*CheckpointRecord_Receipt) isCheckpointRecord_Record() {}
 func (*CheckpointRecord_Staged) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_End) isCheckpointRecord_Record() {}
+
+func (*CheckpointRecord_Tombstone) isCheckpointRecord_Record() {}
 
 type CheckpointHeader struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -672,6 +688,9 @@ type PendingChangeRecord struct {
 	Adds          []uint64               `protobuf:"varint,5,rep,packed,name=adds,proto3" json:"adds,omitempty"`
 	Removes       []uint64               `protobuf:"varint,6,rep,packed,name=removes,proto3" json:"removes,omitempty"`
 	Dependencies  []uint64               `protobuf:"varint,7,rep,packed,name=dependencies,proto3" json:"dependencies,omitempty"`
+	SkippedCount  uint32                 `protobuf:"varint,8,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	SkipReason    string                 `protobuf:"bytes,9,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
+	NewObjects    bool                   `protobuf:"varint,10,opt,name=new_objects,json=newObjects,proto3" json:"new_objects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +774,88 @@ func (x *PendingChangeRecord) GetDependencies() []uint64 {
 	return nil
 }
 
+func (x *PendingChangeRecord) GetSkippedCount() uint32 {
+	if x != nil {
+		return x.SkippedCount
+	}
+	return 0
+}
+
+func (x *PendingChangeRecord) GetSkipReason() string {
+	if x != nil {
+		return x.SkipReason
+	}
+	return ""
+}
+
+func (x *PendingChangeRecord) GetNewObjects() bool {
+	if x != nil {
+		return x.NewObjects
+	}
+	return false
+}
+
+// TombstoneRecord lets the state recognize a request that repeats earlier contents.
+type TombstoneRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Change        uint64                 `protobuf:"varint,2,opt,name=change,proto3" json:"change,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TombstoneRecord) Reset() {
+	*x = TombstoneRecord{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TombstoneRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TombstoneRecord) ProtoMessage() {}
+
+func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
+func (*TombstoneRecord) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TombstoneRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *TombstoneRecord) GetChange() uint64 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
+}
+
+func (x *TombstoneRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type ReceiptRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KeyHigh       uint64                 `protobuf:"fixed64,1,opt,name=key_high,json=keyHigh,proto3" json:"key_high,omitempty"`
@@ -767,7 +868,7 @@ type ReceiptRecord struct {
 
 func (x *ReceiptRecord) Reset() {
 	*x = ReceiptRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +880,7 @@ func (x *ReceiptRecord) String() string {
 func (*ReceiptRecord) ProtoMessage() {}
 
 func (x *ReceiptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +893,7 @@ func (x *ReceiptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRecord.ProtoReflect.Descriptor instead.
 func (*ReceiptRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReceiptRecord) GetKeyHigh() uint64 {
@@ -827,7 +928,7 @@ var File_chunksched_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\x8a\x04\n" +
+	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xca\x04\n" +
 	"\x10CheckpointRecord\x129\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.chunksched.v1.CheckpointHeaderH\x00R\x06header\x125\n" +
 	"\x06worker\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerRecordH\x00R\x06worker\x128\n" +
@@ -837,7 +938,9 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\aoutcome\x18\x06 \x01(\v2\x15.chunksched.v1.ChangeH\x00R\aoutcome\x128\n" +
 	"\areceipt\x18\a \x01(\v2\x1c.chunksched.v1.ReceiptRecordH\x00R\areceipt\x124\n" +
 	"\x06staged\x18\b \x01(\v2\x1a.chunksched.v1.StageChunksH\x00R\x06staged\x12\x12\n" +
-	"\x03end\x18\t \x01(\bH\x00R\x03endB\b\n" +
+	"\x03end\x18\t \x01(\bH\x00R\x03end\x12>\n" +
+	"\ttombstone\x18\n" +
+	" \x01(\v2\x1e.chunksched.v1.TombstoneRecordH\x00R\ttombstoneB\b\n" +
 	"\x06record\"\xaa\x04\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
@@ -886,7 +989,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x04R\x05since\"\xe6\x01\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\"\xcd\x02\n" +
 	"\x13PendingChangeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
@@ -894,7 +997,17 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\astarted\x18\x04 \x01(\bR\astarted\x12\x12\n" +
 	"\x04adds\x18\x05 \x03(\x04R\x04adds\x12\x18\n" +
 	"\aremoves\x18\x06 \x03(\x04R\aremoves\x12\"\n" +
-	"\fdependencies\x18\a \x03(\x04R\fdependencies\"~\n" +
+	"\fdependencies\x18\a \x03(\x04R\fdependencies\x12#\n" +
+	"\rskipped_count\x18\b \x01(\rR\fskippedCount\x12\x1f\n" +
+	"\vskip_reason\x18\t \x01(\tR\n" +
+	"skipReason\x12\x1f\n" +
+	"\vnew_objects\x18\n" +
+	" \x01(\bR\n" +
+	"newObjects\"U\n" +
+	"\x0fTombstoneRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"~\n" +
 	"\rReceiptRecord\x12\x19\n" +
 	"\bkey_high\x18\x01 \x01(\x06R\akeyHigh\x12\x17\n" +
 	"\akey_low\x18\x02 \x01(\x06R\x06keyLow\x12!\n" +
@@ -913,7 +1026,7 @@ func file_chunksched_v1_checkpoint_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_checkpoint_proto_rawDescData
 }
 
-var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*CheckpointRecord)(nil),    // 0: chunksched.v1.CheckpointRecord
 	(*CheckpointHeader)(nil),    // 1: chunksched.v1.CheckpointHeader
@@ -921,41 +1034,43 @@ var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*VersionRecord)(nil),       // 3: chunksched.v1.VersionRecord
 	(*ReplicaRecord)(nil),       // 4: chunksched.v1.ReplicaRecord
 	(*PendingChangeRecord)(nil), // 5: chunksched.v1.PendingChangeRecord
-	(*ReceiptRecord)(nil),       // 6: chunksched.v1.ReceiptRecord
-	(*Change)(nil),              // 7: chunksched.v1.Change
-	(*StageChunks)(nil),         // 8: chunksched.v1.StageChunks
-	(*Settings)(nil),            // 9: chunksched.v1.Settings
-	(*Dataset)(nil),             // 10: chunksched.v1.Dataset
-	(*Registration)(nil),        // 11: chunksched.v1.Registration
-	(*WorkerStatus)(nil),        // 12: chunksched.v1.WorkerStatus
-	(ChunkFormat)(0),            // 13: chunksched.v1.ChunkFormat
-	(ReplicaState)(0),           // 14: chunksched.v1.ReplicaState
-	(Reason)(0),                 // 15: chunksched.v1.Reason
-	(ChangePriority)(0),         // 16: chunksched.v1.ChangePriority
+	(*TombstoneRecord)(nil),     // 6: chunksched.v1.TombstoneRecord
+	(*ReceiptRecord)(nil),       // 7: chunksched.v1.ReceiptRecord
+	(*Change)(nil),              // 8: chunksched.v1.Change
+	(*StageChunks)(nil),         // 9: chunksched.v1.StageChunks
+	(*Settings)(nil),            // 10: chunksched.v1.Settings
+	(*Dataset)(nil),             // 11: chunksched.v1.Dataset
+	(*Registration)(nil),        // 12: chunksched.v1.Registration
+	(*WorkerStatus)(nil),        // 13: chunksched.v1.WorkerStatus
+	(ChunkFormat)(0),            // 14: chunksched.v1.ChunkFormat
+	(ReplicaState)(0),           // 15: chunksched.v1.ReplicaState
+	(Reason)(0),                 // 16: chunksched.v1.Reason
+	(ChangePriority)(0),         // 17: chunksched.v1.ChangePriority
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	1,  // 0: chunksched.v1.CheckpointRecord.header:type_name -> chunksched.v1.CheckpointHeader
 	2,  // 1: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
 	3,  // 2: chunksched.v1.CheckpointRecord.version:type_name -> chunksched.v1.VersionRecord
 	5,  // 3: chunksched.v1.CheckpointRecord.pending_change:type_name -> chunksched.v1.PendingChangeRecord
-	7,  // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
-	7,  // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
-	6,  // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
-	8,  // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
-	9,  // 8: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
-	10, // 9: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
-	11, // 10: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	12, // 11: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	13, // 12: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
-	4,  // 13: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	14, // 14: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	15, // 15: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	16, // 16: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
+	8,  // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
+	7,  // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
+	9,  // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
+	6,  // 8: chunksched.v1.CheckpointRecord.tombstone:type_name -> chunksched.v1.TombstoneRecord
+	10, // 9: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
+	11, // 10: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
+	12, // 11: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	13, // 12: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	14, // 13: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
+	4,  // 14: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	15, // 15: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	16, // 16: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	17, // 17: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }
@@ -975,6 +1090,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 		(*CheckpointRecord_Receipt)(nil),
 		(*CheckpointRecord_Staged)(nil),
 		(*CheckpointRecord_End)(nil),
+		(*CheckpointRecord_Tombstone)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -982,7 +1098,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_checkpoint_proto_rawDesc), len(file_chunksched_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -627,8 +627,10 @@ type WorkerSpec struct {
 	// Chunk reads per second. Zero selects the setting worker_query_capacity.
 	QueryCapacity   float64 `protobuf:"fixed64,4,opt,name=query_capacity,json=queryCapacity,proto3" json:"query_capacity,omitempty"`
 	SoftwareVersion string  `protobuf:"bytes,5,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It has files to adopt.
+	Adopts        bool `protobuf:"varint,6,opt,name=adopts,proto3" json:"adopts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerSpec) Reset() {
@@ -696,6 +698,13 @@ func (x *WorkerSpec) GetSoftwareVersion() string {
 	return ""
 }
 
+func (x *WorkerSpec) GetAdopts() bool {
+	if x != nil {
+		return x.Adopts
+	}
+	return false
+}
+
 // WorkerStatus is the committed condition of a worker.
 type WorkerStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -705,10 +714,12 @@ type WorkerStatus struct {
 	// A scheduler has reached the advertised address in this incarnation.
 	Reachable bool `protobuf:"varint,3,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	// Why the last probe of the advertised address failed.
-	ProbeError    string `protobuf:"bytes,4,opt,name=probe_error,json=probeError,proto3" json:"probe_error,omitempty"`
-	Draining      bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProbeError string `protobuf:"bytes,4,opt,name=probe_error,json=probeError,proto3" json:"probe_error,omitempty"`
+	Draining   bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Only the worker has asked for the drain, so it can end it too.
+	DrainIsVoluntary bool `protobuf:"varint,6,opt,name=drain_is_voluntary,json=drainIsVoluntary,proto3" json:"drain_is_voluntary,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WorkerStatus) Reset() {
@@ -776,6 +787,13 @@ func (x *WorkerStatus) GetDraining() bool {
 	return false
 }
 
+func (x *WorkerStatus) GetDrainIsVoluntary() bool {
+	if x != nil {
+		return x.DrainIsVoluntary
+	}
+	return false
+}
+
 // ChangeRequest atomically removes and adds chunks of one dataset. It is
 // evaluated against the catalog with all pending changes applied.
 type ChangeRequest struct {
@@ -791,8 +809,15 @@ type ChangeRequest struct {
 	// value 0 requires that nothing is removed.
 	ExpectedVersions []uint64       `protobuf:"varint,5,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
 	Priority         ChangePriority `protobuf:"varint,6,opt,name=priority,proto3,enum=chunksched.v1.ChangePriority" json:"priority,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A request is refused if it repeats earlier contents and would undo a later
+	// change. force permits that, as does naming the current versions.
+	Force bool `protobuf:"varint,7,opt,name=force,proto3" json:"force,omitempty"`
+	// Leaves out each such addition and applies the others. Not valid with replace.
+	SkipOutdated bool `protobuf:"varint,8,opt,name=skip_outdated,json=skipOutdated,proto3" json:"skip_outdated,omitempty"`
+	// No worker can have the objects yet, so a migration does not hold their downloads.
+	NewObjects    bool `protobuf:"varint,9,opt,name=new_objects,json=newObjects,proto3" json:"new_objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
@@ -867,6 +892,27 @@ func (x *ChangeRequest) GetPriority() ChangePriority {
 	return ChangePriority_CHANGE_PRIORITY_UNSPECIFIED
 }
 
+func (x *ChangeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetSkipOutdated() bool {
+	if x != nil {
+		return x.SkipOutdated
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetNewObjects() bool {
+	if x != nil {
+		return x.NewObjects
+	}
+	return false
+}
+
 // Change is the status of a submitted change.
 type Change struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -884,6 +930,9 @@ type Change struct {
 	SupersededBy uint64 `protobuf:"varint,10,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
 	// Why it failed or was cancelled.
 	Error string `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`
+	// The additions that skip_outdated left out, and why it left out the first.
+	SkippedCount uint32 `protobuf:"varint,15,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	SkipReason   string `protobuf:"bytes,16,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
 	// The remaining fields are observations of the leader, and are not stored.
 	WaitingReason string `protobuf:"bytes,12,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
 	// Additions that have their floor of confirmed replicas.
@@ -1001,6 +1050,20 @@ func (x *Change) GetError() string {
 	return ""
 }
 
+func (x *Change) GetSkippedCount() uint32 {
+	if x != nil {
+		return x.SkippedCount
+	}
+	return 0
+}
+
+func (x *Change) GetSkipReason() string {
+	if x != nil {
+		return x.SkipReason
+	}
+	return ""
+}
+
 func (x *Change) GetWaitingReason() string {
 	if x != nil {
 		return x.WaitingReason
@@ -1045,14 +1108,15 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x05 \x01(\tR\x06sha256\x122\n" +
-	"\x06format\x18\x06 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\xbd\x01\n" +
+	"\x06format\x18\x06 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\xd5\x01\n" +
 	"\n" +
 	"WorkerSpec\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x03R\bcapacity\x12'\n" +
 	"\x0fdownload_budget\x18\x03 \x01(\x01R\x0edownloadBudget\x12%\n" +
 	"\x0equery_capacity\x18\x04 \x01(\x01R\rqueryCapacity\x12)\n" +
-	"\x10software_version\x18\x05 \x01(\tR\x0fsoftwareVersion\"\xbe\x01\n" +
+	"\x10software_version\x18\x05 \x01(\tR\x0fsoftwareVersion\x12\x16\n" +
+	"\x06adopts\x18\x06 \x01(\bR\x06adopts\"\xec\x01\n" +
 	"\fWorkerStatus\x123\n" +
 	"\bliveness\x18\x01 \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\x12\x1e\n" +
 	"\n" +
@@ -1061,14 +1125,19 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\treachable\x18\x03 \x01(\bR\treachable\x12\x1f\n" +
 	"\vprobe_error\x18\x04 \x01(\tR\n" +
 	"probeError\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdraining\"\x99\x02\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\x12,\n" +
+	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\"\xf5\x02\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
 	"\areplace\x18\x03 \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12+\n" +
 	"\x11expected_versions\x18\x05 \x03(\x04R\x10expectedVersions\x129\n" +
-	"\bpriority\x18\x06 \x01(\x0e2\x1d.chunksched.v1.ChangePriorityR\bpriority\"\xe2\x03\n" +
+	"\bpriority\x18\x06 \x01(\x0e2\x1d.chunksched.v1.ChangePriorityR\bpriority\x12\x14\n" +
+	"\x05force\x18\a \x01(\bR\x05force\x12#\n" +
+	"\rskip_outdated\x18\b \x01(\bR\fskipOutdated\x12\x1f\n" +
+	"\vnew_objects\x18\t \x01(\bR\n" +
+	"newObjects\"\xa8\x04\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x120\n" +
@@ -1083,7 +1152,10 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\bsnapshot\x18\t \x01(\x04R\bsnapshot\x12#\n" +
 	"\rsuperseded_by\x18\n" +
 	" \x01(\x04R\fsupersededBy\x12\x14\n" +
-	"\x05error\x18\v \x01(\tR\x05error\x12%\n" +
+	"\x05error\x18\v \x01(\tR\x05error\x12#\n" +
+	"\rskipped_count\x18\x0f \x01(\rR\fskippedCount\x12\x1f\n" +
+	"\vskip_reason\x18\x10 \x01(\tR\n" +
+	"skipReason\x12%\n" +
 	"\x0ewaiting_reason\x18\f \x01(\tR\rwaitingReason\x12\x1f\n" +
 	"\vready_count\x18\r \x01(\rR\n" +
 	"readyCount\x12\x16\n" +

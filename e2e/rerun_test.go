@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestRerunWithDefaultFlagsKeepsLaterChanges(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "3", "--gateways", "1")
+	w.runCommand("dataset create events")
+	manifest := manifestHeader
+	for start := 0; start < 40; start += 10 {
+		manifest += w.storeObject(dev, fmt.Sprint("part-", start), start, start+10, buildRows(start, start+10, 0))
+	}
+	w.writeFile("manifest.csv", manifest)
+	w.writeFile("first.jsonl", buildRows(0, 10, 1))
+	w.writeFile("second.jsonl", buildRows(0, 10, 2))
+	w.writeFile("refill.jsonl", buildRows(30, 40, 3))
+	const (
+		importManifest = "chunk import events manifest.csv --wait"
+		putFirst       = "chunk put events first.jsonl --range 0:10 --wait"
+		deleteLast     = "chunk delete events --range 30:40 --wait"
+	)
+	queryAll := func() string { return w.runCommand("query events --from 0 --to 40 --allow-gaps") }
+	for _, command := range []string{importManifest, putFirst, strings.Replace(putFirst, "first", "second", 1), deleteLast} {
+		w.runCommand("%s", command)
+		assert.Contains(t, w.runCommand("%s", command), "changes nothing")
+	}
+
+	assert.Regexp(t, "skips 2 outdated chunks.*\n.*chunk 0:10 is outdated", w.runCommand(importManifest))
+	assert.Contains(t, w.runCommand(importManifest+" --json"), `"skipped_count": 2`)
+	assert.Regexp(t, "chunk 0:10 is outdated.*--force", w.runFailingCommand(importManifest+" --atomic"))
+	assert.Regexp(t, "chunk 0:10 is outdated.*--force", w.runFailingCommand(putFirst))
+	assert.Equal(t, buildRows(0, 10, 2)+buildRows(10, 30, 0), queryAll())
+
+	w.runCommand("chunk put events refill.jsonl --range 30:40 --wait")
+	assert.Regexp(t, "would remove chunk 30:40.*--force", w.runFailingCommand(deleteLast))
+	w.runCommand(putFirst + " --force")
+	assert.Equal(t, buildRows(0, 10, 1)+buildRows(10, 30, 0)+buildRows(30, 40, 3), queryAll())
+	w.runCommand(deleteLast + " --force")
+	assert.Contains(t, w.runCommand(importManifest+" --force"), "adds 2 chunks")
+	assert.Equal(t, buildRows(0, 40, 0), queryAll())
+}
