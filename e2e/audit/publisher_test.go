@@ -42,6 +42,7 @@ func (c *cluster) prepareChange(s *submission, ends ...int64) publication {
 	request := object{"dataset": "events", "idempotencyKey": fmt.Sprint("key-", tag), "add": adds}
 	if s.IsReplace {
 		request["replace"] = []object{{"start": s.From, "end": s.To}}
+		request["force"] = len(s.Adds) == 0 // A later deletion of the same range is no rerun.
 	}
 	p := publication{s, request}
 	c.updateHistory(func(*history) { c.publications = append(c.publications, p) })

@@ -58,6 +58,7 @@ func (m *editModel) drawSubmission(random *rand.Rand) *pb.Command {
 	}
 	if isDeletion || random.IntN(3) > 0 {
 		submitted.request.Replace = []*pb.KeyRange{{Start: start, End: end}}
+		submitted.request.Force = len(change.Add) == 0 // A later deletion of the same range is no rerun.
 	}
 	if len(change.Add) > 0 && random.IntN(8) == 0 {
 		// An empty chunk is never fetched, so only its hash can be wrong.
