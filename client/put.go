@@ -59,7 +59,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 		if _, err := c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, validation); err != nil {
 			return nil, err
 		}
-		if err := c.uploadObject(ctx, dataset, chunk, upload, object.Content, options.OnProgress); err != nil {
+		if err := c.storeObject(ctx, dataset, chunk, upload, object.Content, options.OnProgress); err != nil {
 			return nil, fmt.Errorf("upload to the origin: %w", err)
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -133,7 +134,8 @@ func (c *Client) requestRows(ctx context.Context, gateway string, query Query, t
 		err = fmt.Errorf("%w: if the gateway's CA is private, set gateway_ca in the client configuration", err)
 	}
 	if err != nil {
-		return nil, transientError{error: err}
+		_, isRejected := errors.AsType[*tls.CertificateVerificationError](err)
+		return nil, transientError{error: err, isNodeUnusable: isRejected}
 	}
 	if httpserver.IsCloseDelimited(response) {
 		return nil, fmt.Errorf("the answer of %s has neither a Content-Length nor chunked encoding, so a truncation would go undetected: configure its proxy for HTTP/1.1", gateway)

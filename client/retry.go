@@ -39,6 +39,8 @@ func (e *RefusalError) Error() string { return e.Message }
 type transientError struct {
 	error
 	timedOut bool
+	// isNodeUnusable means that only another node can succeed.
+	isNodeUnusable bool
 }
 
 // retry calls attempt on the nodes in turn, from the preferred one, until it
@@ -46,7 +48,7 @@ type transientError struct {
 func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.Int64, attempt func(index int, timeout time.Duration) error) error {
 	started := time.Now()
 	timeout, backoff := c.config.AttemptTimeout, initialBackoff
-	first := int(preferred.Load())
+	first, unusableCount := int(preferred.Load()), 0
 	for count := 1; ; count++ {
 		index := (first + count - 1) % len(nodes)
 		err := attempt(index, timeout)
@@ -54,6 +56,11 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 		if !isTransient {
 			preferred.Store(int64(index))
 			return err
+		}
+		if unusableCount++; !failure.isNodeUnusable {
+			unusableCount = 0
+		} else if unusableCount == len(nodes) {
+			return failure.error
 		}
 		if failure.timedOut {
 			timeout *= 2

@@ -24,6 +24,30 @@ const (
 	completionTimeoutFactor = 100
 )
 
+// maxUploadCount limits the uploads that one Put creates.
+const maxUploadCount = 3
+
+// obsoleteUploadError means that the origin no longer accepts an upload's URLs: the
+// object has been stored meanwhile, or the credentials that signed them have expired.
+type obsoleteUploadError struct{ error }
+
+// storeObject sends the parts of upload, and sets the chunk's URL. It replaces an
+// obsolete upload by a new one, which verifies the object if that now exists.
+func (c *Client) storeObject(ctx context.Context, dataset string, chunk *pb.ChunkSpec, upload *pb.CreateUploadResponse,
+	content io.ReaderAt, onProgress func(int64),
+) error {
+	for uploadCount := 1; ; uploadCount++ {
+		chunk.Url = upload.Url
+		err := c.uploadObject(ctx, dataset, chunk, upload, content, onProgress)
+		if _, isObsolete := errors.AsType[obsoleteUploadError](err); !isObsolete || uploadCount == maxUploadCount {
+			return err
+		}
+		if upload, err = c.createUpload(ctx, dataset, chunk); err != nil {
+			return err
+		}
+	}
+}
+
 // createUpload returns the first generation whose object is missing or correct.
 // An origin may have stored other bytes than it was sent, and a version may name
 // that object, so it is neither reused nor replaced.
@@ -148,6 +172,8 @@ func (c *Client) sendToOrigin(request *http.Request) (*http.Response, error) {
 	err = fmt.Errorf("the origin answered %s: %.512q", response.Status, detail)
 	if isTransientStatus(response.StatusCode) || code == origin.CodeRequestTimeout {
 		err = transientError{error: err}
+	} else if origin.IsWriteConflict(response.StatusCode) || origin.IsSignatureError(code, detail) {
+		err = obsoleteUploadError{err}
 	}
 	return nil, err
 }

@@ -16,7 +16,9 @@ func newSchedulerCommand() *cobra.Command {
 		Use:   "scheduler --credentials DIR --data-dir DIR --peers NAME=ADDRESS,... --origin URL",
 		Short: "Run one of the three schedulers",
 		Long: `Run one of the three schedulers. All three need the same origins, in the same order.
-An s3:// origin takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
+An s3:// origin takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY,
+or else from a web identity or container role, or else from AWS_SHARED_CREDENTIALS_FILE.
+All but the first are refreshed without a restart.`,
 		Example: `  chunksched scheduler --credentials cluster/scheduler-1 --data-dir /var/lib/chunksched \
     --advertise-address s1.example.org:7400 --origin s3://archive/chunks \
     --peers scheduler-2=s2.example.org:7400,scheduler-3=s3.example.org:7400`,
@@ -33,6 +35,7 @@ An s3:// origin takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCE
 	flags.StringArrayVar(&config.Origins, "origin", nil, "s3://, https:// or http:// `URL` below which chunks lie, or FORMER=CURRENT for one that moved; repeatable")
 	flags.StringVar(&config.S3.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible service (default: AWS_ENDPOINT_URL, or Amazon S3)")
 	flags.StringVar(&config.S3.Region, "s3-region", "", "`REGION` of the bucket (default: AWS_REGION, or us-east-1)")
+	flags.BoolVar(&config.S3.UseInstanceRole, "s3-instance-role", false, "take the S3 credentials from the instance metadata service")
 	flags.DurationVar(&config.S3.URLLifetime, "s3-url-lifetime", 0, "`DURATION` for which a presigned download URL is valid (default: 1h)")
 	addParsedFlag(flags, &config.S3.PartSize, parsePositiveSize, "s3-part-size", "", "`SIZE` above which an upload is multipart (default: 64MiB)")
 	addSettingsFlag(flags, &assignments, "setting `KEY=VALUE` of a new cluster; repeatable")

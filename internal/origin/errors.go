@@ -78,7 +78,7 @@ func classifyResponse(response *http.Response) *Error {
 	case response.Header.Get(fileOriginHeader) != "" && (status == http.StatusForbidden || status == http.StatusUnauthorized):
 		// A file origin refuses clients, never objects.
 		result.Kind = KindTransient
-	case response.Request.URL.Query().Has("X-Amz-Signature") && isSignatureError(code, detail):
+	case response.Request.URL.Query().Has("X-Amz-Signature") && IsSignatureError(code, detail):
 		result.Kind = KindExpired
 	case status == http.StatusRequestedRangeNotSatisfiable:
 		detail = fmt.Sprintf("the object is shorter than its declared size (Content-Range %q)", response.Header.Get("Content-Range"))
@@ -102,9 +102,9 @@ func ReadErrorBody(response *http.Response) (code, detail string) {
 	return document.Code, document.Code + ": " + document.Message
 }
 
-// isSignatureError reports whether S3 objects to the signer's credentials or
+// IsSignatureError reports whether S3 objects to the signer's credentials or
 // clock, and not to the object.
-func isSignatureError(code, detail string) bool {
+func IsSignatureError(code, detail string) bool {
 	switch code {
 	case "ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch", "RequestTimeTooSkewed":
 		return true

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -32,6 +30,8 @@ const (
 	maxPartCount = 1000
 	// Amazon S3 documents that it verifies checksumHeader. SeaweedFS 4.18 does not.
 	checksumHeader = "X-Amz-Checksum-Sha256"
+	// conditionHeader, with the value *, makes a write fail if the object exists.
+	conditionHeader = "If-None-Match"
 	// Limits of S3.
 	maxURLLifetime = 7 * 24 * time.Hour
 	minPartSize    = 5 << 20
@@ -39,8 +39,8 @@ const (
 )
 
 // S3Config describes an S3-compatible service. An empty field takes the value of
-// the environment variable named. There is no other source of credentials: in
-// particular, no instance metadata service is ever contacted.
+// the environment variable named. Without keys, the credentials come from the role
+// that the environment names, or else from the shared AWS files.
 type S3Config struct {
 	// Endpoint is a URL: AWS_ENDPOINT_URL_S3, AWS_ENDPOINT_URL, or else Amazon S3.
 	// Workers and publishers must be able to reach it.
@@ -49,6 +49,9 @@ type S3Config struct {
 	Region string
 	// These three are AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.
 	AccessKeyID, SecretAccessKey, SessionToken string
+	// UseInstanceRole takes the credentials from the instance metadata service, which
+	// is never contacted otherwise.
+	UseInstanceRole bool
 	// URLLifetime is the validity of a download URL. Zero selects one hour.
 	URLLifetime time.Duration
 	// PartSize is the size above which an upload is multipart. Zero selects 64 MiB.
@@ -80,8 +83,6 @@ func newS3Backend(config S3Config, bucket string) (*s3Backend, error) {
 	switch {
 	case err != nil || endpoint.scheme == schemeS3 || endpoint.key != "":
 		return nil, fmt.Errorf("invalid S3 endpoint %q: expected https://HOST[:PORT] or http://HOST[:PORT]", redactURL(config.Endpoint))
-	case config.AccessKeyID == "" || config.SecretAccessKey == "":
-		return nil, errors.New("no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a public bucket by its https:// URL")
 	case config.URLLifetime < time.Second || config.URLLifetime > maxURLLifetime:
 		return nil, fmt.Errorf("invalid S3 URL lifetime %s: expected 1s to %s", config.URLLifetime, maxURLLifetime)
 	case config.PartSize < minPartSize || config.PartSize > maxPartSize:
@@ -90,8 +91,12 @@ func newS3Backend(config S3Config, bucket string) (*s3Backend, error) {
 	if err := s3utils.CheckValidBucketName(bucket); err != nil {
 		return nil, err
 	}
+	signer, err := newS3Credentials(config)
+	if err != nil {
+		return nil, err
+	}
 	core, err := minio.NewCore(endpoint.host, &minio.Options{
-		Creds:      credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, config.SessionToken),
+		Creds:      signer,
 		Secure:     endpoint.scheme == "https",
 		Region:     config.Region,
 		MaxRetries: 3,
@@ -131,15 +136,16 @@ func (b *s3Backend) createUpload(ctx context.Context, object location, size int6
 	case size > b.partSize:
 		return b.createMultipartUpload(ctx, object, size)
 	}
-	// The signature covers the checksum, so a service that verifies it stores no
-	// other bytes under this key. The last segment of the key starts with the SHA-256.
+	// The signature covers the condition, so the URL cannot replace the object, and the
+	// checksum, so a service that verifies it stores no other bytes.
+	// The last segment of the key starts with the SHA-256.
 	digest, err := hex.DecodeString(path.Base(object.key)[:2*sha256.Size])
 	if err != nil {
 		return nil, err
 	}
 	checksum := base64.StdEncoding.EncodeToString(digest)
-	putURL, err := b.presign(ctx, http.MethodPut, object, uploadURLLifetime, nil, http.Header{checksumHeader: {checksum}})
-	part := &pb.UploadPart{PutUrl: putURL, Size: size, Headers: map[string]string{checksumHeader: checksum}}
+	putURL, err := b.presign(ctx, http.MethodPut, object, uploadURLLifetime, nil, http.Header{checksumHeader: {checksum}, conditionHeader: {"*"}})
+	part := &pb.UploadPart{PutUrl: putURL, Size: size, Headers: map[string]string{checksumHeader: checksum, conditionHeader: "*"}}
 	return &pb.CreateUploadResponse{Parts: []*pb.UploadPart{part}}, err
 }
 
@@ -178,14 +184,22 @@ func (b *s3Backend) completeUpload(ctx context.Context, object location, uploadI
 	for index, etag := range etags {
 		parts[index] = minio.CompletePart{PartNumber: index + 1, ETag: etag}
 	}
-	_, err = b.core.CompleteMultipartUpload(ctx, object.host, object.key, uploadID, parts, minio.PutObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchUpload {
-		// An earlier attempt, whose answer was lost, may have finished since the first check.
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	_, err = b.core.CompleteMultipartUpload(ctx, object.host, object.key, uploadID, parts, options)
+	if response := minio.ToErrorResponse(err); response.Code == minio.NoSuchUpload || IsWriteConflict(response.StatusCode) {
+		// Another upload, or an attempt whose answer was lost, may have finished since the first check.
 		if _, exists, sizeErr := b.getSize(ctx, object); exists || sizeErr != nil {
 			return sizeErr
 		}
 	}
 	return classifyS3Error(err)
+}
+
+// IsWriteConflict reports whether S3 refused a conditional write because the object
+// exists, or because another write of it was in progress.
+func IsWriteConflict(status int) bool {
+	return status == http.StatusPreconditionFailed || status == http.StatusConflict
 }
 
 func classifyS3Error(err error) error {

@@ -69,3 +69,21 @@ func TestS3ErrorsThatARetryResolves(t *testing.T) {
 		assert.Equal(t, testCase.expected, connect.CodeOf(err), "%s: %v", code, err)
 	}
 }
+
+func TestCompleteUploadDoesNotReplaceAConcurrentUpload(t *testing.T) {
+	var exists atomic.Bool
+	set := newMockS3Set(t, func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodPost:
+			assert.Equal(t, "*", request.Header.Get("If-None-Match"))
+			exists.Store(true)
+			writer.WriteHeader(http.StatusPreconditionFailed)
+		case exists.Load():
+			writer.Header().Set("Last-Modified", "Mon, 01 Jan 2001 00:00:00 GMT")
+		default:
+			writer.WriteHeader(http.StatusNotFound)
+		}
+	})
+	_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest(nil), UploadId: "1", Etags: []string{"a"}})
+	assert.NoError(t, err)
+}

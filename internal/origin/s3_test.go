@@ -71,8 +71,8 @@ func TestS3(t *testing.T) {
 		upload, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", []byte("declared")))
 		require.NoError(t, err)
 		part, declared, modified := upload.Parts[0], sha256.Sum256([]byte("declared")), sha256.Sum256([]byte("modified"))
-		require.Equal(t, map[string]string{"X-Amz-Checksum-Sha256": base64.StdEncoding.EncodeToString(declared[:])}, part.Headers)
-		for _, part.Headers = range []map[string]string{nil, {"X-Amz-Checksum-Sha256": base64.StdEncoding.EncodeToString(modified[:])}} {
+		require.Equal(t, map[string]string{"X-Amz-Checksum-Sha256": base64.StdEncoding.EncodeToString(declared[:]), "If-None-Match": "*"}, part.Headers)
+		for _, part.Headers = range []map[string]string{nil, {"X-Amz-Checksum-Sha256": base64.StdEncoding.EncodeToString(modified[:]), "If-None-Match": "*"}} {
 			response := uploadPart(t, client.HTTP, part, []byte("modified"))
 			assert.Contains(t, []int{http.StatusBadRequest, http.StatusForbidden}, response.status, response.body)
 		}
@@ -109,6 +109,35 @@ func TestS3(t *testing.T) {
 			require.NoError(t, err)
 			assert.Equal(t, request.Sha256, getDigest(received))
 			assert.Equal(t, getDigest(wrong), getDigest([]byte(sendRequest(t, client.HTTP, http.MethodGet, first.ExistingUrl, nil).body)))
+		})
+	}
+
+	for _, size := range []int64{3000, 7 << 20} {
+		t.Run("stored object of "+strconv.FormatInt(size, 10)+" bytes is never replaced", func(t *testing.T) {
+			content := generateContent(size)
+			request := newUploadRequest("blocks", content)
+			first, err := set.CreateUpload(t.Context(), request)
+			require.NoError(t, err)
+			concurrent, err := set.CreateUpload(t.Context(), request)
+			require.NoError(t, err)
+			sendUpload := func(upload *pb.CreateUploadResponse, content []byte) {
+				completion := &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: request.Sha256, UploadId: upload.UploadId}
+				for _, part := range upload.Parts {
+					completion.Etags = append(completion.Etags, uploadPart(t, client.HTTP, part, content).header.Get("ETag"))
+				}
+				if upload.UploadId != "" {
+					_, err := set.CompleteUpload(t.Context(), completion)
+					require.NoError(t, err)
+				}
+			}
+			sendUpload(first, content)
+			sendUpload(first, make([]byte, size))
+			sendUpload(concurrent, make([]byte, size))
+			delete(concurrent.Parts[0].Headers, "If-None-Match")
+			sendUpload(concurrent, make([]byte, size))
+			received, err := readObject(t, set, first.Url, newRange(0, size, size))
+			require.NoError(t, err)
+			assert.Equal(t, request.Sha256, getDigest(received))
 		})
 	}
 

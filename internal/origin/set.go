@@ -50,7 +50,7 @@ type SetConfig struct {
 	Credentials *pki.Credentials
 }
 
-// NewSet validates the configuration. It makes no network call.
+// NewSet validates the configuration. It contacts no origin.
 func NewSet(config SetConfig) (*Set, error) {
 	set := &Set{}
 	for _, text := range config.URLs {
@@ -113,7 +113,7 @@ func (s *Set) getPrefixes() []string {
 }
 
 // ResolveURL returns the HTTP or HTTPS URL from which a worker downloads a chunk,
-// presigned for S3. It makes no network call.
+// presigned for S3. It contacts no origin, but may refresh the S3 credentials.
 func (s *Set) ResolveURL(ctx context.Context, chunkURL string) (string, error) {
 	backend, object, err := s.findOrigin(chunkURL)
 	if err != nil {

@@ -83,8 +83,7 @@ func FuzzResolveURL(f *testing.F) {
 }
 
 func TestNewSetRefusesInvalidConfiguration(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
+	isolateCredentials(t)
 	withEndpointPath := offlineS3
 	withEndpointPath.Endpoint += "/path"
 	for message, config := range map[string]origin.SetConfig{
