@@ -27,12 +27,12 @@ func (c *Client) DownloadCheckpoint(ctx context.Context, destination io.Writer) 
 }
 
 func (c *Client) downloadState(ctx context.Context, request *pb.BackupRequest, destination io.Writer) error {
-	return c.retryScheduler(ctx, func(scheduler schedulerService, timeout time.Duration) error {
+	return c.retryScheduler(ctx, func(addresses []string, index int, timeout time.Duration) error {
 		attemptContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		firstMessageTimer := time.AfterFunc(timeout, cancel)
 		defer firstMessageTimer.Stop()
-		stream, err := scheduler.Backup(attemptContext, request)
+		stream, err := c.newSchedulerService(addresses[index]).Backup(attemptContext, request)
 		if err != nil {
 			return err
 		}
@@ -70,7 +70,8 @@ func (c *Client) Restore(ctx context.Context, backup io.Reader) (uint64, error) 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := c.schedulers[c.schedulerIndex.Load()].Restore(ctx)
+	addresses := c.schedulers.GetAll()
+	stream, err := c.newSchedulerService(addresses[int(c.schedulerIndex.Load())%len(addresses)]).Restore(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -18,10 +18,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/time/rate"
 
+	"github.com/fathom-archive/chunksched/internal/addresslist"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/pki"
@@ -39,7 +39,8 @@ const maxResponseBytes = 64 << 20
 
 // Config says how to reach a cluster. LoadConfig reads it from a file.
 type Config struct {
-	// Schedulers are host:port addresses. Queries need none.
+	// Schedulers are host:port addresses. Queries need none. The client learns the
+	// address of a replaced scheduler, unless these are the addresses of proxies.
 	Schedulers []string
 	// SchedulerTLS presents the client's certificate and verifies a scheduler.
 	SchedulerTLS *tls.Config
@@ -49,8 +50,8 @@ type Config struct {
 	GatewayTLS *tls.Config
 	// RetryTimeout is how long a call keeps starting new attempts.
 	RetryTimeout time.Duration
-	// AttemptTimeout is how long a node may stay silent before the next one is
-	// tried; a scheduler must accept the connection in a third of it. It doubles
+	// AttemptTimeout is how long a node may take before the next one is tried. A
+	// scheduler that answers no probe is left after about a third of it. It doubles
 	// after each timeout, so that a slow call completes too.
 	AttemptTimeout time.Duration
 
@@ -61,11 +62,13 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	config     Config
-	schedulers []chunkschedv1connect.SchedulerServiceClient
+	schedulers *addresslist.List
 
 	schedulerHTTP, originHTTP, gatewayHTTP *http.Client
 	// The indexes of the nodes to try first.
 	schedulerIndex, gatewayIndex atomic.Int64
+	// isSchedulerResponsive means that the last attempt on a scheduler got an answer.
+	isSchedulerResponsive atomic.Bool
 	// minSnapshot is the highest snapshot number seen.
 	minSnapshot atomic.Uint64
 	renewal     rate.Sometimes
@@ -93,17 +96,13 @@ func New(config Config) (*Client, error) {
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, DefaultAttemptTimeout)
 	c := &Client{
-		config:        config,
-		renewal:       rate.Sometimes{Interval: time.Hour},
-		schedulerHTTP: newHTTPClient(config.SchedulerTLS),
-		originHTTP:    origin.NewHTTPClient(config.credentials),
-		gatewayHTTP:   newHTTPClient(config.GatewayTLS),
+		config:      config,
+		renewal:     rate.Sometimes{Interval: time.Hour},
+		schedulers:  openSchedulerList(config),
+		originHTTP:  origin.NewHTTPClient(config.credentials),
+		gatewayHTTP: &http.Client{Transport: newTransport(config.GatewayTLS)},
 	}
-	for _, address := range config.Schedulers {
-		transport := connecthttp.NewTransport(c.schedulerHTTP, "https://"+address,
-			append(httpserver.ConnectOptions(), connecthttp.WithReadMaxBytes(maxResponseBytes))...)
-		c.schedulers = append(c.schedulers, chunkschedv1connect.NewSchedulerServiceClient(connect.NewClient(transport)))
-	}
+	c.schedulerHTTP = &http.Client{Transport: addresslist.Transport{Transport: newTransport(config.SchedulerTLS), List: c.schedulers}}
 	// Short-lived clients would otherwise all load the first gateway.
 	c.gatewayIndex.Store(rand.Int64N(int64(max(1, len(config.Gateways)))))
 	return c, nil
@@ -126,8 +125,20 @@ func (c *Client) observeSnapshot(number uint64) {
 	}
 }
 
-func newHTTPClient(tlsConfig *tls.Config) *http.Client {
-	return &http.Client{Transport: &http.Transport{
+// openSchedulerList prefers the list of the credentials, which stores what it learns.
+func openSchedulerList(config Config) *addresslist.List {
+	if config.credentials != nil && addresslist.AreEqual(config.Schedulers, config.credentials.Schedulers()) {
+		return config.credentials.SchedulerList()
+	}
+	return addresslist.New(addresslist.Config{Addresses: config.Schedulers, IsOverride: true})
+}
+
+func (c *Client) newSchedulerService(address string) schedulerService {
+	return chunkschedv1connect.NewSchedulerServiceClient(httpserver.NewConnectClient(c.schedulerHTTP, address, connecthttp.WithReadMaxBytes(maxResponseBytes)))
+}
+
+func newTransport(tlsConfig *tls.Config) *http.Transport {
+	return &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		TLSClientConfig:     tlsConfig.Clone(),
 		TLSHandshakeTimeout: 10 * time.Second,
@@ -136,5 +147,5 @@ func newHTTPClient(tlsConfig *tls.Config) *http.Client {
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: 10 * time.Second, PingTimeout: 10 * time.Second},
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     time.Minute,
-	}}
+	}
 }

@@ -1,11 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,13 +20,15 @@ import (
 const (
 	initialBackoff = 20 * time.Millisecond
 	maxBackoff     = 250 * time.Millisecond
-	// An attempt must have its connection after this fraction of its timeout.
-	connectTimeoutDivisor = 3
 )
 
 // ErrUnavailable means that every attempt failed for a transient reason. A change
 // may have been committed all the same: submit it again with the same idempotency key.
 var ErrUnavailable = errors.New("cluster unavailable")
+
+// ErrResponseTooLarge means that a scheduler's answer exceeded the client's limit
+// of 64 MiB. The call may have taken effect.
+var ErrResponseTooLarge = errors.New("the call may have taken effect, but its response is too large")
 
 // RefusalError is a scheduler's final answer to a request. Nothing was changed.
 type RefusalError struct {
@@ -41,6 +44,8 @@ type transientError struct {
 	timedOut bool
 	// isNodeUnusable means that only another node can succeed.
 	isNodeUnusable bool
+	// node is set if the attempt went to another node than the one that it was given.
+	node string
 }
 
 // retry calls attempt on the nodes in turn, from the preferred one, until it
@@ -70,11 +75,11 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 			backoff = min(2*backoff, maxBackoff)
 		}
 		if ctx.Err() != nil {
-			return fmt.Errorf("%w (last attempt, on %s: %w)", ctx.Err(), nodes[index], failure.error)
+			return fmt.Errorf("%w (last attempt, on %s: %w)", ctx.Err(), cmp.Or(failure.node, nodes[index]), failure.error)
 		}
 		if count >= len(nodes) && time.Since(started) >= c.config.RetryTimeout {
 			return fmt.Errorf("%w for %s; last attempt, on %s: %w",
-				ErrUnavailable, time.Since(started).Round(100*time.Millisecond), nodes[index], failure.error)
+				ErrUnavailable, time.Since(started).Round(100*time.Millisecond), cmp.Or(failure.node, nodes[index]), failure.error)
 		}
 	}
 }
@@ -82,8 +87,10 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 type schedulerService = chunkschedv1connect.SchedulerServiceClient
 
 // retryScheduler is retry over the schedulers, for an attempt that returns Connect errors.
-func (c *Client) retryScheduler(ctx context.Context, attempt func(scheduler schedulerService, timeout time.Duration) error) error {
-	if len(c.schedulers) == 0 {
+// attempt gets the addresses and the index of its scheduler.
+func (c *Client) retryScheduler(ctx context.Context, attempt func(addresses []string, index int, timeout time.Duration) error) error {
+	addresses := c.schedulers.GetAll()
+	if len(addresses) == 0 {
 		return errors.New("the client configuration names no scheduler")
 	}
 	if credentials := c.config.credentials; credentials != nil && credentials.IsExpired() {
@@ -92,8 +99,27 @@ func (c *Client) retryScheduler(ctx context.Context, attempt func(scheduler sche
 			credentials.Identity(), credentials.ExpiresAt().Format(time.RFC3339))}
 	}
 	c.renewCertificate(ctx)
-	return c.retry(ctx, c.config.Schedulers, &c.schedulerIndex, func(index int, timeout time.Duration) error {
-		return classifyError(attempt(c.schedulers[index], timeout))
+	// retry would store the index that it chose, and not the one that answered.
+	var firstIndex atomic.Int64
+	firstIndex.Store(c.schedulerIndex.Load())
+	needsSelection := !c.isSchedulerResponsive.Load()
+	return c.retry(ctx, addresses, &firstIndex, func(index int, timeout time.Duration) (err error) {
+		if needsSelection && len(addresses) > 1 {
+			index, err = c.selectScheduler(ctx, addresses, index, timeout)
+		}
+		if err == nil {
+			err = classifyError(attempt(addresses, index, timeout))
+		}
+		failure, isTransient := errors.AsType[transientError](err)
+		needsSelection = isTransient
+		c.isSchedulerResponsive.Store(!isTransient)
+		if isTransient {
+			failure.node = addresses[index]
+			return failure
+		}
+		// The answer may have changed the list.
+		c.schedulerIndex.Store(int64(max(0, slices.Index(c.schedulers.GetAll(), addresses[index]))))
+		return err
 	})
 }
 
@@ -116,22 +142,17 @@ func callScheduler[Request, Response any](ctx context.Context, c *Client,
 	return callSchedulerWithTimeoutFactor(ctx, c, 1, method, request)
 }
 
-// callSchedulerWithTimeoutFactor multiplies each attempt's timeout for the answer, but not that for the connection.
+// callSchedulerWithTimeoutFactor multiplies each attempt's timeout for the answer, but not those of the probes.
 func callSchedulerWithTimeoutFactor[Request, Response any](ctx context.Context, c *Client, timeoutFactor int,
 	method func(schedulerService, context.Context, *Request) (*Response, error), request *Request,
 ) (response *Response, err error) {
-	err = c.retryScheduler(ctx, func(scheduler schedulerService, timeout time.Duration) (err error) {
+	err = c.retryScheduler(ctx, func(addresses []string, index int, timeout time.Duration) error {
 		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(timeoutFactor)*timeout)
 		defer cancel()
-		// A lost machine refuses no connection, and a handshake takes only two round trips.
-		connectTimer := time.AfterFunc(timeout/connectTimeoutDivisor, cancel)
-		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectTimer.Stop() }}
-		defer connectTimer.Stop()
-		response, err = method(scheduler, httptrace.WithClientTrace(attemptContext, trace), request)
-		if err != nil && errors.Is(attemptContext.Err(), context.Canceled) && ctx.Err() == nil {
-			return transientError{error: errors.New("no connection before the timeout"), timedOut: true}
-		}
-		return err
+		return c.runWatched(attemptContext, addresses, index, timeout, func(ctx context.Context) (err error) {
+			response, err = method(c.newSchedulerService(addresses[index]), ctx, request)
+			return err
+		})
 	})
 	return response, err
 }
@@ -151,9 +172,12 @@ func classifyError(err error) error {
 	case connect.CodeUnavailable, connect.CodeCanceled, connect.CodeUnknown, connect.CodeInternal:
 		return transientError{error: err}
 	default:
-		// The transport reports a truncated response under other codes, too.
-		if !connectError.IsRemote() && code == connect.CodeInvalidArgument {
+		switch {
+		case !connectError.IsRemote() && code == connect.CodeInvalidArgument:
+			// The transport reports a truncated response under other codes, too.
 			return transientError{error: err}
+		case !connectError.IsRemote() && code == connect.CodeResourceExhausted:
+			return fmt.Errorf("%w: %s", ErrResponseTooLarge, connectError.Message())
 		}
 		return &RefusalError{Code: code, Message: connectError.Message()}
 	}

@@ -64,7 +64,7 @@ func TestLostSchedulerIsReplacedAtANewAddressAfterCompaction(t *testing.T) {
 	assert.Contains(t, w.runCommand("change list filler"), "cancelled")
 	w.putRows(100, 2)
 
-	// The replacement is now part of every quorum, and no node knows its address.
+	// The replacement is now part of every quorum.
 	for _, scheduler := range dev.listNodes("scheduler") {
 		if scheduler.Name != lost.Name {
 			killNode(t, scheduler)

@@ -193,6 +193,10 @@ func loadClusterDirectory(directory string) (*pki.Authority, clientfile.File, er
 	if err != nil && !os.IsNotExist(err) {
 		return nil, clientfile.File{}, fmt.Errorf("%s: %w", configPath, err)
 	}
+	// The administrator's credentials hold the addresses that its commands have learned.
+	if credentials, err := pki.Load(cluster.Credentials); cluster.Credentials != "" && err == nil && credentials.SetSchedulers(cluster.Schedulers) == nil {
+		cluster.Schedulers = credentials.Schedulers()
+	}
 	return authority, cluster, nil
 }
 

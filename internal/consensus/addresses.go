@@ -41,6 +41,13 @@ func (b *addressBook) getActive() string {
 	return b.active
 }
 
+// getAdvertised returns the configured address until the peer has advertised one.
+func (b *addressBook) getAdvertised() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return cmp.Or(b.record.Moved, b.record.Baseline, b.record.Configured)
+}
+
 // recordAnnouncement handles the address in an inbound query.
 func (b *addressBook) recordAnnouncement(advertised string) error {
 	return b.update(func(record *addressRecord) {

@@ -68,6 +68,20 @@ func (n *Node) ListMembers(ctx context.Context) []Member {
 	return members
 }
 
+// Addresses has one host:port for each member, in the order of their names.
+type Addresses [memberCount]string
+
+// GetAdvertisedAddresses returns what each member last advertised, without a query.
+func (n *Node) GetAdvertisedAddresses() (addresses Addresses) {
+	for index, name := range n.members {
+		addresses[index] = n.config.AdvertiseAddress
+		if peer, isPeer := n.peers[name]; isPeer {
+			addresses[index] = peer.addresses.getAdvertised()
+		}
+	}
+	return addresses
+}
+
 func (n *Node) getState() MemberState {
 	instance := n.raft.Load()
 	switch {

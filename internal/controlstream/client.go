@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
+	"github.com/fathom-archive/chunksched/internal/addresslist"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/settings"
@@ -37,7 +37,7 @@ const (
 
 // Client reaches the schedulers of one cluster. It is safe for concurrent use.
 type Client struct {
-	addresses []string
+	addresses *addresslist.List
 	role      pki.Role
 	transport *http.Transport
 	options   []connecthttp.Option
@@ -50,14 +50,14 @@ type Client struct {
 	established atomic.Pointer[connection]
 }
 
-// NewClient returns a client of credentials.Schedulers. logger may be nil, for
+// NewClient returns a client of credentials.SchedulerList. logger may be nil, for
 // slog.Default. options apply to every connection.
 func NewClient(credentials *pki.Credentials, logger *slog.Logger, options ...connecthttp.Option) (*Client, error) {
 	if len(credentials.Schedulers()) == 0 {
 		return nil, fmt.Errorf("the credentials of %s have no scheduler address", credentials.Identity())
 	}
 	client := &Client{
-		addresses: credentials.Schedulers(),
+		addresses: credentials.SchedulerList(),
 		role:      credentials.Identity().Role,
 		transport: &http.Transport{TLSClientConfig: credentials.ClientTLS(pki.RoleScheduler, ""), Protocols: new(http.Protocols)},
 		options:   options,
@@ -84,14 +84,18 @@ func (c *Client) observeSettings(message *pb.Settings) {
 // getTimeout doubles with each round in which every scheduler timed out, so that
 // a node behind a slow link, or an overloaded cluster, still connects.
 func (c *Client) getTimeout(timeoutCount int) time.Duration {
-	return min(max(2*c.getHeartbeatInterval(), minTimeout)<<min(timeoutCount/len(c.addresses), 6), maxTimeout)
+	return c.getDoubledTimeout(timeoutCount / len(c.addresses.GetCurrent()))
+}
+
+func (c *Client) getDoubledTimeout(doublingCount int) time.Duration {
+	return min(max(2*c.getHeartbeatInterval(), minTimeout)<<min(doublingCount, 6), maxTimeout)
 }
 
 // connection is one HTTP/2 connection outside any pool: a retry must never reuse
 // the connection to a paused or partitioned scheduler.
 type connection struct {
 	*http.ClientConn
-	index   int
+	address string
 	service chunkschedv1connect.NodeServiceClient
 }
 
@@ -107,17 +111,17 @@ func getPingConfig(role pki.Role, heartbeatInterval time.Duration) *http.HTTP2Co
 	return &http.HTTP2Config{SendPingTimeout: idleTimeout + interval/16, PingTimeout: interval / 2}
 }
 
-func (c *Client) dial(ctx context.Context, index int) (*connection, error) {
+func (c *Client) dial(ctx context.Context, address string) (*connection, error) {
 	transport := c.transport.Clone()
 	// The clones would otherwise append to one array.
 	transport.TLSClientConfig.NextProtos = slices.Clip(transport.TLSClientConfig.NextProtos)
 	transport.HTTP2 = getPingConfig(c.role, c.getHeartbeatInterval())
-	clientConn, err := transport.NewClientConn(ctx, "https", c.addresses[index])
+	clientConn, err := transport.NewClientConn(ctx, "https", address)
 	if err != nil {
 		return nil, err
 	}
-	service := chunkschedv1connect.NewNodeServiceClient(httpserver.NewConnectClient(&http.Client{Transport: clientConn}, c.addresses[index], c.options...))
-	return &connection{ClientConn: clientConn, index: index, service: service}, nil
+	service := chunkschedv1connect.NewNodeServiceClient(httpserver.NewConnectClient(&http.Client{Transport: clientConn}, address, c.options...))
+	return &connection{ClientConn: clientConn, address: address, service: service}, nil
 }
 
 // GetChunkSources asks each scheduler in turn, starting with the stream's, until
@@ -137,19 +141,19 @@ func (c *Client) FindVersions(ctx context.Context, sha256 []string) (*pb.FindVer
 type unaryMethod[Request, Response any] = func(chunkschedv1connect.NodeServiceClient, context.Context, *Request) (*Response, error)
 
 func callSchedulers[Request, Response any](ctx context.Context, c *Client, action string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
-	shared, first := c.established.Load(), rand.IntN(len(c.addresses))
+	shared, addresses := c.established.Load(), c.addresses.GetShuffled()
 	if shared != nil {
-		first = shared.index
+		// Only without a stream can an address that is no longer announced be the last one that works.
+		addresses = slices.Insert(slices.DeleteFunc(c.addresses.GetCurrent(), func(address string) bool { return address == shared.address }), 0, shared.address)
 	}
 	var failure error
-	for offset := range c.addresses {
-		index := (first + offset) % len(c.addresses)
-		response, err := callScheduler(ctx, c, shared, index, method, request)
+	for _, address := range addresses {
+		response, err := callScheduler(ctx, c, shared, address, method, request)
 		if err == nil {
 			return response, nil
 		}
 		if failure == nil || connect.CodeOf(failure) == connect.CodeNotFound {
-			failure = fmt.Errorf("%s from scheduler %s: %w", action, c.addresses[index], err)
+			failure = fmt.Errorf("%s from scheduler %s: %w", action, address, err)
 		}
 		if ctx.Err() != nil {
 			return nil, errors.Join(ctx.Err(), failure)
@@ -158,7 +162,7 @@ func callSchedulers[Request, Response any](ctx context.Context, c *Client, actio
 	return nil, failure
 }
 
-func callScheduler[Request, Response any](ctx context.Context, c *Client, shared *connection, index int, method unaryMethod[Request, Response], request *Request) (_ *Response, err error) {
+func callScheduler[Request, Response any](ctx context.Context, c *Client, shared *connection, address string, method unaryMethod[Request, Response], request *Request) (_ *Response, err error) {
 	target, startedAt, timeoutCount := shared, time.Now(), c.callTimeoutCount.Load()
 	timeout := c.getTimeout(int(timeoutCount))
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -171,8 +175,8 @@ func callScheduler[Request, Response any](ctx context.Context, c *Client, shared
 			c.callTimeoutCount.CompareAndSwap(timeoutCount, timeoutCount-1)
 		}
 	}()
-	if shared == nil || shared.index != index {
-		if target, err = c.dial(ctx, index); err != nil {
+	if shared == nil || shared.address != address {
+		if target, err = c.dial(ctx, address); err != nil {
 			return nil, err
 		}
 		defer target.Close()

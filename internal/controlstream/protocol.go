@@ -23,6 +23,7 @@ type NodeMessage interface {
 // NodeUpdate is a message from a scheduler to a node.
 type NodeUpdate interface {
 	GetWelcome() *pb.Welcome
+	GetSchedulers() *pb.SchedulerAddresses
 }
 
 // rpcStream is what the generated stream types have in common.

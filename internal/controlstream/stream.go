@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -51,6 +52,10 @@ type Stream[Message NodeMessage, Update NodeUpdate] struct {
 	// cancelEstablished is nil until the connection's Welcome.
 	cancelEstablished atomic.Pointer[context.CancelCauseFunc]
 	failure           atomic.Pointer[error]
+	// failureMutex serializes recordFailure, which parallel dials call.
+	failureMutex sync.Mutex
+	// loggedErrors maps an address to the text of its last logged error.
+	loggedErrors sync.Map
 }
 
 // Send queues a message and never blocks. A report replaces an unsent older one,
@@ -83,16 +88,16 @@ func (s *Stream[Message, Update]) Err() error {
 
 // Run keeps the stream connected until ctx ends. Call it once.
 func (s *Stream[Message, Update]) Run(ctx context.Context) {
-	addresses := s.client.addresses
 	// retryCount and timeoutCount count since the last stream that lasted.
 	retryCount, timeoutCount := 0, 0
-	loggedErrors := make([]string, len(addresses))
-	// With one order for all nodes, restarting each scheduler in turn would leave
-	// every node on the same one.
-	order := rand.Perm(len(addresses))
-	for attempt := 0; ; attempt++ {
-		index := order[attempt%len(order)]
-		establishedAt, err := s.runConnection(ctx, index, s.client.getTimeout(timeoutCount))
+	order, previousAddress := dialOrder{list: s.client.addresses}, ""
+	for {
+		connection, err := s.client.dialAny(ctx, order.getAddresses(previousAddress), s.recordFailure)
+		if err != nil {
+			return
+		}
+		previousAddress = connection.address
+		establishedAt, err := s.runConnection(ctx, connection, s.client.getTimeout(timeoutCount))
 		if ctx.Err() != nil {
 			return
 		}
@@ -102,16 +107,14 @@ func (s *Stream[Message, Update]) Run(ctx context.Context) {
 			// A scheduler that accepts streams and ends them at once gets the backoff.
 			if time.Since(establishedAt) >= s.client.getHeartbeatInterval() {
 				retryCount = 0
-				clear(loggedErrors)
+				s.loggedErrors.Clear()
 			}
 		} else if errors.Is(err, errHandshakeTimeout) {
 			timeoutCount++
 		}
-		s.recordFailure(fmt.Errorf("scheduler %s: %w", addresses[index], markRefusal(err)), &loggedErrors[index])
-		select {
-		case <-ctx.Done():
+		s.recordFailure(connection.address, err)
+		if !ctxtime.Sleep(ctx, getBackoff(retryCount, s.client.getHeartbeatInterval())) {
 			return
-		case <-time.After(getBackoff(retryCount, s.client.getHeartbeatInterval())):
 		}
 		retryCount++
 	}
@@ -138,15 +141,17 @@ func markRefusal(err error) error {
 
 // recordFailure logs each scheduler's error once, however often it repeats. A
 // refusal by one scheduler stays in Err when the next one is merely down.
-func (s *Stream[Message, Update]) recordFailure(err error, loggedError *string) {
+func (s *Stream[Message, Update]) recordFailure(address string, err error) {
+	s.failureMutex.Lock()
+	defer s.failureMutex.Unlock()
+	err = fmt.Errorf("scheduler %s: %w", address, markRefusal(err))
 	refused := errors.Is(err, ErrRefused)
 	if previous := s.failure.Load(); refused || previous == nil || !errors.Is(*previous, ErrRefused) {
 		s.failure.Store(&err)
 	}
-	if *loggedError == err.Error() {
+	if logged, _ := s.loggedErrors.Swap(address, err.Error()); logged == err.Error() {
 		return
 	}
-	*loggedError = err.Error()
 	if refused {
 		s.client.logger.Error("the cluster refuses this node; retrying", "error", err)
 	} else {
@@ -156,16 +161,12 @@ func (s *Stream[Message, Update]) recordFailure(err error, loggedError *string) 
 
 // runConnection returns when the Welcome arrived, if it did, and why the
 // connection ended.
-func (s *Stream[Message, Update]) runConnection(ctx context.Context, index int, timeout time.Duration) (establishedAt time.Time, err error) {
+func (s *Stream[Message, Update]) runConnection(ctx context.Context, connection *connection, timeout time.Duration) (establishedAt time.Time, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	handshakeTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w after %s", errHandshakeTimeout, timeout)) })
 	defer handshakeTimer.Stop()
 
-	connection, err := s.client.dial(ctx, index)
-	if err != nil {
-		return time.Time{}, getCause(ctx, err)
-	}
 	// Closing the connection unblocks every send and receive on it.
 	context.AfterFunc(ctx, func() { connection.Close() })
 	rpc, err := s.open(ctx, connection.service)
@@ -184,12 +185,12 @@ func (s *Stream[Message, Update]) runConnection(ctx context.Context, index int, 
 	s.outbox.Store(outbox)
 	s.handler.Connected()
 
-	err = getCause(ctx, s.receiveUpdates(ctx, rpc, func() {
+	err = getCause(ctx, s.receiveUpdates(ctx, rpc, connection.address, func() {
 		handshakeTimer.Stop()
 		establishedAt = time.Now()
 		s.client.established.Store(connection)
 		s.cancelEstablished.Store(&cancel)
-		s.client.logger.Info("connected to a scheduler", "address", s.client.addresses[index])
+		s.client.logger.Info("connected to a scheduler", "address", connection.address)
 	}))
 
 	s.outbox.Store(nil)
@@ -202,7 +203,7 @@ func (s *Stream[Message, Update]) runConnection(ctx context.Context, index int, 
 	return establishedAt, err
 }
 
-func (s *Stream[Message, Update]) receiveUpdates(ctx context.Context, rpc rpcStream[Message, Update], onWelcome func()) error {
+func (s *Stream[Message, Update]) receiveUpdates(ctx context.Context, rpc rpcStream[Message, Update], address string, onWelcome func()) error {
 	for first := true; ; first = false {
 		update, err := rpc.Receive()
 		switch {
@@ -219,6 +220,10 @@ func (s *Stream[Message, Update]) receiveUpdates(ctx context.Context, rpc rpcStr
 				return err
 			}
 			onWelcome()
+		}
+		if announcement := update.GetSchedulers(); announcement != nil {
+			s.client.addresses.Learn(address, announcement.GetAddresses(), s.client.logger)
+			continue
 		}
 		s.client.observeSettings(s.getSettings(update))
 		s.handler.Received(update)

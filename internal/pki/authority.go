@@ -76,7 +76,7 @@ func (a *Authority) Issue(identity Identity, hosts ...string) (*Credentials, err
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := newCredentials(a.certificate, &tls.Certificate{Leaf: leaf, PrivateKey: key}, a.schedulers)
+	credentials, err := newCredentials(a.certificate, &tls.Certificate{Leaf: leaf, PrivateKey: key}, a.schedulers, "")
 	if err == nil && identity.Role == RoleScheduler {
 		credentials.authority = a
 	}

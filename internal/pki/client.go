@@ -5,13 +5,15 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/addresslist"
+	"github.com/fathom-archive/chunksched/internal/hedge"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -25,39 +27,47 @@ type refusedError struct{ error }
 
 func (e refusedError) Unwrap() error { return e.error }
 
+// minStagger allows for a call on a new connection at 80 ms round trips.
+const minStagger = 250 * time.Millisecond
+
 // callSchedulers tries each scheduler once, in random order, until one answers.
-func callSchedulers(ctx context.Context, config *tls.Config, addresses []string, timeout time.Duration, call func(context.Context, identityClient) error) error {
+// Attempts overlap, so the method must be idempotent.
+func callSchedulers[Request, Response any](ctx context.Context, config *tls.Config, list *addresslist.List, timeout time.Duration,
+	method func(identityClient, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	addresses := list.GetShuffled()
 	if err := validateAddresses(addresses); err != nil {
-		return refusedError{err}
+		return nil, refusedError{err}
 	}
 	// A dial outlives its request, so the transport needs timeouts of its own.
-	httpClient := &http.Client{Transport: &http.Transport{
+	httpClient := &http.Client{Transport: addresslist.Transport{List: list, Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: timeout}).DialContext,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: timeout,
 		DisableKeepAlives:   true,
-	}}
-	var failures []error
-	wrongServerCount := 0
-	for _, index := range rand.Perm(len(addresses)) {
-		callCtx, cancel := context.WithTimeout(ctx, timeout)
-		err := call(callCtx, chunkschedv1connect.NewIdentityServiceClient(httpserver.NewConnectClient(httpClient, addresses[index])))
-		cancel()
+	}}}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	var wrongServerCount atomic.Int64
+	response, err := hedge.Race(ctx, len(addresses), max(timeout/8, minStagger), func(ctx context.Context, index int, _ func()) (*Response, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		response, err := method(chunkschedv1connect.NewIdentityServiceClient(httpserver.NewConnectClient(httpClient, addresses[index])), ctx, request)
 		if err == nil {
-			return nil
+			return response, nil
 		}
 		err = fmt.Errorf("scheduler %s: %w", addresses[index], err)
 		switch connect.CodeOf(err) {
 		case connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeInvalidArgument:
-			return refusedError{err}
+			abort(refusedError{err})
 		}
-		if errors.Is(err, ErrOtherCluster) || errors.Is(err, errNotScheduler) {
-			wrongServerCount++
+		if (errors.Is(err, ErrOtherCluster) || errors.Is(err, errNotScheduler)) && wrongServerCount.Add(1) == int64(len(addresses)) {
+			abort(refusedError{err})
 		}
-		failures = append(failures, err)
+		return nil, err
+	}, nil)
+	if refusal, isRefused := errors.AsType[refusedError](context.Cause(ctx)); isRefused {
+		return nil, refusal
 	}
-	if wrongServerCount == len(addresses) {
-		return refusedError{failures[0]}
-	}
-	return errors.Join(failures...)
+	return response, err
 }

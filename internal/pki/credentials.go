@@ -13,6 +13,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fathom-archive/chunksched/internal/addresslist"
 )
 
 // sessionCacheSize covers one TLS session with each worker of a large fleet.
@@ -25,7 +27,7 @@ type Credentials struct {
 	identity   Identity
 	ca         *x509.Certificate
 	roots      *x509.CertPool
-	schedulers []string
+	schedulers *addresslist.List
 	// authority is nil except on a scheduler.
 	authority *Authority
 	// directory is empty if the credentials are in memory only.
@@ -40,7 +42,7 @@ type Credentials struct {
 	requests     requestSet
 }
 
-func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate, schedulers []string) (*Credentials, error) {
+func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate, schedulers []string, directory string) (*Credentials, error) {
 	identity, err := readIdentity(keyPair.Leaf)
 	if err != nil {
 		return nil, err
@@ -49,7 +51,8 @@ func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate, schedulers [
 	if err != nil {
 		return nil, err
 	}
-	credentials := &Credentials{identity: identity, ca: ca, roots: newPool(ca), schedulers: schedulers, sessions: sessionCache{sessions}}
+	credentials := &Credentials{identity: identity, ca: ca, roots: newPool(ca), directory: directory, sessions: sessionCache{sessions}}
+	credentials.schedulers = openAddressList(directory, schedulers, false)
 	if err := credentials.checkKeyPair(keyPair); err != nil {
 		return nil, err
 	}
@@ -90,22 +93,6 @@ func (c *Credentials) installKeyPair(keyPair *tls.Certificate) {
 
 // Identity returns the node's own identity, which never changes.
 func (c *Credentials) Identity() Identity { return c.identity }
-
-// Schedulers returns the host:port addresses of the schedulers.
-func (c *Credentials) Schedulers() []string { return c.schedulers }
-
-// SetSchedulers replaces the scheduler addresses, in memory only, unless the list
-// is empty. Call it before the credentials are in use.
-func (c *Credentials) SetSchedulers(addresses []string) error {
-	if len(addresses) == 0 {
-		return nil
-	}
-	if err := validateAddresses(addresses); err != nil {
-		return err
-	}
-	c.schedulers = addresses
-	return nil
-}
 
 // Authority returns the CA, or nil unless the node is a scheduler.
 func (c *Credentials) Authority() *Authority { return c.authority }

@@ -57,11 +57,10 @@ func readCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := newCredentials(ca, keyPair, metadata.Schedulers)
+	credentials, err := newCredentials(ca, keyPair, metadata.Schedulers, directory)
 	if err != nil {
 		return nil, err
 	}
-	credentials.directory = directory
 	if credentials.identity.Role == RoleScheduler {
 		if credentials.authority, err = readAuthority(directory); err != nil {
 			return nil, err
@@ -136,7 +135,7 @@ func readMetadata(directory string) (metadata directoryMetadata, err error) {
 
 // Save writes the credentials to a directory, creating it if necessary, for Load.
 func (c *Credentials) Save(directory string) error {
-	if err := writeTrust(directory, c.ca, c.schedulers); err != nil {
+	if err := writeTrust(directory, c.ca, c.schedulers.GetConfigured()); err != nil {
 		return err
 	}
 	if c.authority != nil {

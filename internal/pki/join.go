@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/addresslist"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -66,13 +67,15 @@ func Obtain(ctx context.Context, config JoinConfig) (*Credentials, error) {
 	}
 	credentials, err := loadForToken(config.Directory, token)
 	if errors.Is(err, errJoinRequired) {
-		credentials, err = joinAndSave(ctx, config, token, addresses)
+		// Addresses that were learned before the certificate expired still apply.
+		credentials, err = joinAndSave(ctx, config, token, openAddressList(config.Directory, addresses, !addresslist.AreEqual(addresses, token.Schedulers)))
 	}
 	if err != nil {
 		return nil, err
 	}
-	credentials.schedulers, credentials.joinToken = addresses, config.Token
-	return credentials, nil
+	credentials.joinToken = config.Token
+	credentials.schedulers = openAddressList(config.Directory, token.Schedulers, false)
+	return credentials, credentials.SetSchedulers(config.Schedulers)
 }
 
 func loadWithoutToken(config JoinConfig) (*Credentials, error) {
@@ -119,7 +122,7 @@ func loadForToken(directory string, token *Token) (*Credentials, error) {
 	return credentials, nil
 }
 
-func joinAndSave(ctx context.Context, config JoinConfig, token *Token, addresses []string) (*Credentials, error) {
+func joinAndSave(ctx context.Context, config JoinConfig, token *Token, addresses *addresslist.List) (*Credentials, error) {
 	key, certificateRequest, err := createCertificateRequest()
 	if err != nil {
 		return nil, err
@@ -133,22 +136,17 @@ func joinAndSave(ctx context.Context, config JoinConfig, token *Token, addresses
 	if caErr != nil || leafErr != nil || sha256.Sum256(ca.Raw) != token.CAFingerprint {
 		return nil, fmt.Errorf("join as %s: the scheduler returned invalid certificates", token.Identity)
 	}
-	credentials, err := newCredentials(ca, &tls.Certificate{Leaf: leaf, PrivateKey: key}, token.Schedulers)
+	credentials, err := newCredentials(ca, &tls.Certificate{Leaf: leaf, PrivateKey: key}, token.Schedulers, config.Directory)
 	if err != nil || config.Directory == "" {
 		return credentials, err
 	}
-	credentials.directory = config.Directory
 	return credentials, credentials.Save(config.Directory)
 }
 
-func callJoin(ctx context.Context, logger *slog.Logger, token *Token, addresses []string, request *pb.JoinRequest) (*pb.JoinResponse, error) {
+func callJoin(ctx context.Context, logger *slog.Logger, token *Token, addresses *addresslist.List, request *pb.JoinRequest) (*pb.JoinResponse, error) {
 	timeout, delay := minJoinTimeout, minJoinDelay
 	for round := 0; ; round++ {
-		var response *pb.JoinResponse
-		err := callSchedulers(ctx, newPinnedTLS(token.CAFingerprint), addresses, timeout, func(ctx context.Context, client identityClient) (err error) {
-			response, err = client.Join(ctx, request)
-			return err
-		})
+		response, err := callSchedulers(ctx, newPinnedTLS(token.CAFingerprint), addresses, timeout, identityClient.Join, request)
 		if err == nil || errors.As(err, new(refusedError)) {
 			return response, err
 		}

@@ -69,26 +69,24 @@ func (p *RevocationPoller) Run(ctx context.Context, interval time.Duration, logg
 	}
 }
 
-// Refresh asks a scheduler about the names now.
+// Refresh asks a scheduler about the names now. It also asks if there is none,
+// because the answer announces the schedulers' addresses.
 func (p *RevocationPoller) Refresh(ctx context.Context, names ...string) error {
 	config := p.credentials.ClientTLS(RoleScheduler, "")
-	for page := range slices.Chunk(names, namesPerRequest) {
-		findRevoked := func(ctx context.Context, client identityClient) error {
-			response, err := client.FindRevoked(ctx, &pb.FindRevokedRequest{Names: page})
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			for _, name := range response.GetNames() {
-				p.revoked[name] = true
-			}
-			return err
-		}
-		err := callSchedulers(ctx, config, p.credentials.schedulers, shortPollTimeout, findRevoked)
+	for start := 0; start == 0 || start < len(names); start += namesPerRequest {
+		request := &pb.FindRevokedRequest{Names: names[start:min(start+namesPerRequest, len(names))]}
+		response, err := callSchedulers(ctx, config, p.credentials.schedulers, shortPollTimeout, identityClient.FindRevoked, request)
 		if errors.Is(err, context.DeadlineExceeded) {
-			err = callSchedulers(ctx, config, p.credentials.schedulers, longPollTimeout, findRevoked)
+			response, err = callSchedulers(ctx, config, p.credentials.schedulers, longPollTimeout, identityClient.FindRevoked, request)
 		}
 		if err != nil {
 			return err
 		}
+		p.mutex.Lock()
+		for _, name := range response.GetNames() {
+			p.revoked[name] = true
+		}
+		p.mutex.Unlock()
 	}
 	return nil
 }

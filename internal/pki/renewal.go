@@ -91,23 +91,17 @@ func (c *Credentials) requestKeyPair(ctx context.Context) (*tls.Certificate, err
 		keyPair.Leaf, err = c.authority.signIdentity(c.identity, &key.PublicKey, hosts)
 		return keyPair, err
 	}
+	var response interface{ GetCertificate() []byte }
 	if c.IsExpired() && c.joinToken != "" {
 		// The node was suspended or cut off past its expiry, so Renew would fail at the handshake.
-		err = callSchedulers(ctx, newPinnedTLS(c.CAFingerprint()), c.schedulers, renewalTimeout, func(ctx context.Context, client identityClient) error {
-			response, err := client.Join(ctx, &pb.JoinRequest{Token: c.joinToken, CertificateRequest: certificateRequest})
-			if err == nil {
-				keyPair.Leaf, err = x509.ParseCertificate(response.Certificate)
-			}
-			return err
-		})
-		return keyPair, err
+		response, err = callSchedulers(ctx, newPinnedTLS(c.CAFingerprint()), c.schedulers, renewalTimeout,
+			identityClient.Join, &pb.JoinRequest{Token: c.joinToken, CertificateRequest: certificateRequest})
+	} else {
+		response, err = callSchedulers(ctx, c.ClientTLS(RoleScheduler, ""), c.schedulers, renewalTimeout,
+			identityClient.Renew, &pb.RenewRequest{CertificateRequest: certificateRequest})
 	}
-	err = callSchedulers(ctx, c.ClientTLS(RoleScheduler, ""), c.schedulers, renewalTimeout, func(ctx context.Context, client identityClient) error {
-		response, err := client.Renew(ctx, &pb.RenewRequest{CertificateRequest: certificateRequest})
-		if err == nil {
-			keyPair.Leaf, err = x509.ParseCertificate(response.Certificate)
-		}
-		return err
-	})
+	if err == nil {
+		keyPair.Leaf, err = x509.ParseCertificate(response.GetCertificate())
+	}
 	return keyPair, err
 }

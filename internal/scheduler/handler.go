@@ -78,7 +78,7 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	mux.Handle("/healthz", monitoringMux)
 	mux.Handle("/readyz", monitoringMux)
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))
-	mux.Handle("/", s.requireReady(services))
+	mux.Handle("/", s.requireReady(s.announceAddresses(services)))
 	return mux
 }
 

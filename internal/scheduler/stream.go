@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/fathom-archive/chunksched/internal/consensus"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -39,6 +40,8 @@ type nodeStream[Message nodeMessage, Update any] struct {
 	send    func(Update) error
 	// emit turns a queued update into calls of send.
 	emit func(ctx context.Context, update queuedUpdate, send func(Update) error) error
+	// wrapAddresses returns the update that announces the schedulers' addresses.
+	wrapAddresses func(*pb.SchedulerAddresses) Update
 	// open and deliver run as events of the core, through queue.
 	queue   *sync.Mutex
 	open    func(id schedulercore.StreamID, hello *pb.Hello, now time.Duration) error
@@ -51,6 +54,9 @@ func (s nodeService) StreamWorker(ctx context.Context, stream chunkschedv1connec
 		receive: stream.Receive,
 		send:    stream.Send,
 		queue:   &s.workerQueue,
+		wrapAddresses: func(addresses *pb.SchedulerAddresses) *pb.WorkerUpdate {
+			return &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Schedulers{Schedulers: addresses}}
+		},
 		emit: func(_ context.Context, update queuedUpdate, send func(*pb.WorkerUpdate) error) error {
 			return send(update.worker)
 		},
@@ -73,6 +79,9 @@ func (s nodeService) StreamGateway(ctx context.Context, stream chunkschedv1conne
 		receive: stream.Receive,
 		send:    stream.Send,
 		queue:   &s.gatewayQueue,
+		wrapAddresses: func(addresses *pb.SchedulerAddresses) *pb.GatewayUpdate {
+			return &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Schedulers{Schedulers: addresses}}
+		},
 		emit: func(ctx context.Context, update queuedUpdate, send func(*pb.GatewayUpdate) error) error {
 			switch {
 			case update.snapshot != nil:
@@ -187,5 +196,16 @@ func (n nodeStream[Message, Update]) sendUpdates(ctx context.Context, s *server,
 		defer stallTimer.Stop()
 		return n.send(update)
 	}
-	return outbox.drainUpdates(ctx, func(update queuedUpdate) error { return n.emit(ctx, update, send) })
+	var announced consensus.Addresses
+	return outbox.drainUpdates(ctx, func(update queuedUpdate) error {
+		if err := n.emit(ctx, update, send); err != nil {
+			return err
+		}
+		// Every stream gets heartbeats, so a new address follows within their interval.
+		if current := s.node.GetAdvertisedAddresses(); current != announced {
+			announced = current
+			return send(n.wrapAddresses(&pb.SchedulerAddresses{Addresses: announced[:]}))
+		}
+		return nil
+	})
 }

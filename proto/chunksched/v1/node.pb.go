@@ -209,6 +209,52 @@ func (x *Welcome) GetSettings() *Settings {
 	return nil
 }
 
+// SchedulerAddresses follows the Welcome, and is repeated when it changes.
+type SchedulerAddresses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The advertised host:port of each scheduler.
+	Addresses     []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SchedulerAddresses) Reset() {
+	*x = SchedulerAddresses{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchedulerAddresses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchedulerAddresses) ProtoMessage() {}
+
+func (x *SchedulerAddresses) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchedulerAddresses.ProtoReflect.Descriptor instead.
+func (*SchedulerAddresses) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SchedulerAddresses) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // Heartbeat relays a committed barrier.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -226,7 +272,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	mi := &file_chunksched_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +284,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	mi := &file_chunksched_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +297,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Heartbeat) GetNumber() uint64 {
@@ -288,7 +334,7 @@ type WorkerMessage struct {
 
 func (x *WorkerMessage) Reset() {
 	*x = WorkerMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[3]
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +346,7 @@ func (x *WorkerMessage) String() string {
 func (*WorkerMessage) ProtoMessage() {}
 
 func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[3]
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +359,7 @@ func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerMessage.ProtoReflect.Descriptor instead.
 func (*WorkerMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WorkerMessage) GetMessage() isWorkerMessage_Message {
@@ -365,6 +411,7 @@ type WorkerUpdate struct {
 	//	*WorkerUpdate_Assignment
 	//	*WorkerUpdate_Heartbeat
 	//	*WorkerUpdate_Unregistered
+	//	*WorkerUpdate_Schedulers
 	Update        isWorkerUpdate_Update `protobuf_oneof:"update"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -372,7 +419,7 @@ type WorkerUpdate struct {
 
 func (x *WorkerUpdate) Reset() {
 	*x = WorkerUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +431,7 @@ func (x *WorkerUpdate) String() string {
 func (*WorkerUpdate) ProtoMessage() {}
 
 func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +444,7 @@ func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerUpdate.ProtoReflect.Descriptor instead.
 func (*WorkerUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WorkerUpdate) GetUpdate() isWorkerUpdate_Update {
@@ -443,6 +490,15 @@ func (x *WorkerUpdate) GetUnregistered() *Unregistered {
 	return nil
 }
 
+func (x *WorkerUpdate) GetSchedulers() *SchedulerAddresses {
+	if x != nil {
+		if x, ok := x.Update.(*WorkerUpdate_Schedulers); ok {
+			return x.Schedulers
+		}
+	}
+	return nil
+}
+
 type isWorkerUpdate_Update interface {
 	isWorkerUpdate_Update()
 }
@@ -465,6 +521,10 @@ type WorkerUpdate_Unregistered struct {
 	Unregistered *Unregistered `protobuf:"bytes,4,opt,name=unregistered,proto3,oneof"`
 }
 
+type WorkerUpdate_Schedulers struct {
+	Schedulers *SchedulerAddresses `protobuf:"bytes,5,opt,name=schedulers,proto3,oneof"`
+}
+
 func (*WorkerUpdate_Welcome) isWorkerUpdate_Update() {}
 
 func (*WorkerUpdate_Assignment) isWorkerUpdate_Update() {}
@@ -472,6 +532,8 @@ func (*WorkerUpdate_Assignment) isWorkerUpdate_Update() {}
 func (*WorkerUpdate_Heartbeat) isWorkerUpdate_Update() {}
 
 func (*WorkerUpdate_Unregistered) isWorkerUpdate_Update() {}
+
+func (*WorkerUpdate_Schedulers) isWorkerUpdate_Update() {}
 
 type Unregistered struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -481,7 +543,7 @@ type Unregistered struct {
 
 func (x *Unregistered) Reset() {
 	*x = Unregistered{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +555,7 @@ func (x *Unregistered) String() string {
 func (*Unregistered) ProtoMessage() {}
 
 func (x *Unregistered) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +568,7 @@ func (x *Unregistered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unregistered.ProtoReflect.Descriptor instead.
 func (*Unregistered) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 // Assignment is a delta of one worker's records, or a page of all of them.
@@ -535,7 +597,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +609,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +622,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Assignment) GetNumber() uint64 {
@@ -647,7 +709,7 @@ type AssignmentEntry struct {
 
 func (x *AssignmentEntry) Reset() {
 	*x = AssignmentEntry{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +721,7 @@ func (x *AssignmentEntry) String() string {
 func (*AssignmentEntry) ProtoMessage() {}
 
 func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +734,7 @@ func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentEntry.ProtoReflect.Descriptor instead.
 func (*AssignmentEntry) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AssignmentEntry) GetVersion() uint64 {
@@ -718,7 +780,7 @@ type DownloadOrder struct {
 
 func (x *DownloadOrder) Reset() {
 	*x = DownloadOrder{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +792,7 @@ func (x *DownloadOrder) String() string {
 func (*DownloadOrder) ProtoMessage() {}
 
 func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +805,7 @@ func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadOrder.ProtoReflect.Descriptor instead.
 func (*DownloadOrder) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DownloadOrder) GetDataset() string {
@@ -824,7 +886,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +898,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +911,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WorkerReport) GetName() string {
@@ -976,7 +1038,7 @@ type UnknownCopy struct {
 
 func (x *UnknownCopy) Reset() {
 	*x = UnknownCopy{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1050,7 @@ func (x *UnknownCopy) String() string {
 func (*UnknownCopy) ProtoMessage() {}
 
 func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1063,7 @@ func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownCopy.ProtoReflect.Descriptor instead.
 func (*UnknownCopy) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UnknownCopy) GetVersion() uint64 {
@@ -1036,7 +1098,7 @@ type DownloadFailure struct {
 
 func (x *DownloadFailure) Reset() {
 	*x = DownloadFailure{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1110,7 @@ func (x *DownloadFailure) String() string {
 func (*DownloadFailure) ProtoMessage() {}
 
 func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1123,7 @@ func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadFailure.ProtoReflect.Descriptor instead.
 func (*DownloadFailure) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DownloadFailure) GetVersion() uint64 {
@@ -1097,7 +1159,7 @@ type DownloadProgress struct {
 
 func (x *DownloadProgress) Reset() {
 	*x = DownloadProgress{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1171,7 @@ func (x *DownloadProgress) String() string {
 func (*DownloadProgress) ProtoMessage() {}
 
 func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1184,7 @@ func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadProgress.ProtoReflect.Descriptor instead.
 func (*DownloadProgress) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DownloadProgress) GetVersion() uint64 {
@@ -1155,7 +1217,7 @@ type GetChunkSourcesRequest struct {
 
 func (x *GetChunkSourcesRequest) Reset() {
 	*x = GetChunkSourcesRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1229,7 @@ func (x *GetChunkSourcesRequest) String() string {
 func (*GetChunkSourcesRequest) ProtoMessage() {}
 
 func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1242,7 @@ func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetChunkSourcesRequest) GetVersion() uint64 {
@@ -1202,7 +1264,7 @@ type GetChunkSourcesResponse struct {
 
 func (x *GetChunkSourcesResponse) Reset() {
 	*x = GetChunkSourcesResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1276,7 @@ func (x *GetChunkSourcesResponse) String() string {
 func (*GetChunkSourcesResponse) ProtoMessage() {}
 
 func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1289,7 @@ func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetChunkSourcesResponse) GetUrl() string {
@@ -1254,7 +1316,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1328,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1341,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -1298,7 +1360,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1372,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1385,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -1344,7 +1406,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1418,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1431,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -1399,7 +1461,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1473,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1486,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -1475,6 +1537,7 @@ type GatewayUpdate struct {
 	//	*GatewayUpdate_Welcome
 	//	*GatewayUpdate_Delta
 	//	*GatewayUpdate_Heartbeat
+	//	*GatewayUpdate_Schedulers
 	Update        isGatewayUpdate_Update `protobuf_oneof:"update"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1482,7 +1545,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1557,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1570,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -1544,6 +1607,15 @@ func (x *GatewayUpdate) GetHeartbeat() *Heartbeat {
 	return nil
 }
 
+func (x *GatewayUpdate) GetSchedulers() *SchedulerAddresses {
+	if x != nil {
+		if x, ok := x.Update.(*GatewayUpdate_Schedulers); ok {
+			return x.Schedulers
+		}
+	}
+	return nil
+}
+
 type isGatewayUpdate_Update interface {
 	isGatewayUpdate_Update()
 }
@@ -1560,11 +1632,17 @@ type GatewayUpdate_Heartbeat struct {
 	Heartbeat *Heartbeat `protobuf:"bytes,3,opt,name=heartbeat,proto3,oneof"`
 }
 
+type GatewayUpdate_Schedulers struct {
+	Schedulers *SchedulerAddresses `protobuf:"bytes,4,opt,name=schedulers,proto3,oneof"`
+}
+
 func (*GatewayUpdate_Welcome) isGatewayUpdate_Update() {}
 
 func (*GatewayUpdate_Delta) isGatewayUpdate_Update() {}
 
 func (*GatewayUpdate_Heartbeat) isGatewayUpdate_Update() {}
+
+func (*GatewayUpdate_Schedulers) isGatewayUpdate_Update() {}
 
 // GatewayReport is sent every heartbeat interval, after a Hello, and after a
 // snapshot in which a change became visible.
@@ -1588,7 +1666,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1678,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1691,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -1675,7 +1753,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1765,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1778,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -1753,7 +1831,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1843,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1856,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -1911,7 +1989,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2001,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2014,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2015,7 +2093,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2105,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2118,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -2091,7 +2169,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2181,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2194,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -2187,7 +2265,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2277,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2290,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -2247,7 +2325,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2337,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2350,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -2297,7 +2375,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2387,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2400,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -2340,7 +2418,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x123\n" +
-	"\bsettings\x18\x03 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"w\n" +
+	"\bsettings\x18\x03 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"2\n" +
+	"\x12SchedulerAddresses\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"w\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
@@ -2349,14 +2429,17 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rWorkerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerReportH\x00R\x06reportB\t\n" +
-	"\amessage\"\x86\x02\n" +
+	"\amessage\"\xcb\x02\n" +
 	"\fWorkerUpdate\x122\n" +
 	"\awelcome\x18\x01 \x01(\v2\x16.chunksched.v1.WelcomeH\x00R\awelcome\x12;\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\v2\x19.chunksched.v1.AssignmentH\x00R\n" +
 	"assignment\x128\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x18.chunksched.v1.HeartbeatH\x00R\theartbeat\x12A\n" +
-	"\funregistered\x18\x04 \x01(\v2\x1b.chunksched.v1.UnregisteredH\x00R\funregisteredB\b\n" +
+	"\funregistered\x18\x04 \x01(\v2\x1b.chunksched.v1.UnregisteredH\x00R\funregistered\x12C\n" +
+	"\n" +
+	"schedulers\x18\x05 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
+	"schedulersB\b\n" +
 	"\x06update\"\x0e\n" +
 	"\fUnregistered\"\xf8\x02\n" +
 	"\n" +
@@ -2429,11 +2512,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0eGatewayMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1c.chunksched.v1.GatewayReportH\x00R\x06reportB\t\n" +
-	"\amessage\"\xbd\x01\n" +
+	"\amessage\"\x82\x02\n" +
 	"\rGatewayUpdate\x122\n" +
 	"\awelcome\x18\x01 \x01(\v2\x16.chunksched.v1.WelcomeH\x00R\awelcome\x124\n" +
 	"\x05delta\x18\x02 \x01(\v2\x1c.chunksched.v1.SnapshotDeltaH\x00R\x05delta\x128\n" +
-	"\theartbeat\x18\x03 \x01(\v2\x18.chunksched.v1.HeartbeatH\x00R\theartbeatB\b\n" +
+	"\theartbeat\x18\x03 \x01(\v2\x18.chunksched.v1.HeartbeatH\x00R\theartbeat\x12C\n" +
+	"\n" +
+	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
+	"schedulersB\b\n" +
 	"\x06update\"\xb1\x02\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -2525,102 +2611,105 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(FailureKind)(0),                // 0: chunksched.v1.FailureKind
 	(*Hello)(nil),                   // 1: chunksched.v1.Hello
 	(*Welcome)(nil),                 // 2: chunksched.v1.Welcome
-	(*Heartbeat)(nil),               // 3: chunksched.v1.Heartbeat
-	(*WorkerMessage)(nil),           // 4: chunksched.v1.WorkerMessage
-	(*WorkerUpdate)(nil),            // 5: chunksched.v1.WorkerUpdate
-	(*Unregistered)(nil),            // 6: chunksched.v1.Unregistered
-	(*Assignment)(nil),              // 7: chunksched.v1.Assignment
-	(*AssignmentEntry)(nil),         // 8: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),           // 9: chunksched.v1.DownloadOrder
-	(*WorkerReport)(nil),            // 10: chunksched.v1.WorkerReport
-	(*UnknownCopy)(nil),             // 11: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),         // 12: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),        // 13: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),  // 14: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil), // 15: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),     // 16: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),    // 17: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),            // 18: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),          // 19: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 20: chunksched.v1.GatewayUpdate
-	(*GatewayReport)(nil),           // 21: chunksched.v1.GatewayReport
-	(*VersionReads)(nil),            // 22: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 23: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 24: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 25: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 26: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 27: chunksched.v1.ReportBatch
-	(*BatchID)(nil),                 // 28: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 29: chunksched.v1.ForwardReportsResponse
-	(*Settings)(nil),                // 30: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 31: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 32: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 33: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 34: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 35: chunksched.v1.WorkerSpec
-	(*durationpb.Duration)(nil),     // 36: google.protobuf.Duration
-	(*Dataset)(nil),                 // 37: chunksched.v1.Dataset
-	(Liveness)(0),                   // 38: chunksched.v1.Liveness
+	(*SchedulerAddresses)(nil),      // 3: chunksched.v1.SchedulerAddresses
+	(*Heartbeat)(nil),               // 4: chunksched.v1.Heartbeat
+	(*WorkerMessage)(nil),           // 5: chunksched.v1.WorkerMessage
+	(*WorkerUpdate)(nil),            // 6: chunksched.v1.WorkerUpdate
+	(*Unregistered)(nil),            // 7: chunksched.v1.Unregistered
+	(*Assignment)(nil),              // 8: chunksched.v1.Assignment
+	(*AssignmentEntry)(nil),         // 9: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),           // 10: chunksched.v1.DownloadOrder
+	(*WorkerReport)(nil),            // 11: chunksched.v1.WorkerReport
+	(*UnknownCopy)(nil),             // 12: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),         // 13: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),        // 14: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),  // 15: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil), // 16: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),     // 17: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),    // 18: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),            // 19: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),          // 20: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),           // 21: chunksched.v1.GatewayUpdate
+	(*GatewayReport)(nil),           // 22: chunksched.v1.GatewayReport
+	(*VersionReads)(nil),            // 23: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 24: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 25: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 26: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 27: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 28: chunksched.v1.ReportBatch
+	(*BatchID)(nil),                 // 29: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 30: chunksched.v1.ForwardReportsResponse
+	(*Settings)(nil),                // 31: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 32: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 33: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 34: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 35: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 36: chunksched.v1.WorkerSpec
+	(*durationpb.Duration)(nil),     // 37: google.protobuf.Duration
+	(*Dataset)(nil),                 // 38: chunksched.v1.Dataset
+	(Liveness)(0),                   // 39: chunksched.v1.Liveness
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	30, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	31, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	1,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	10, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	11, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	2,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
-	7,  // 4: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
-	3,  // 5: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	6,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
-	8,  // 7: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	31, // 8: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	30, // 9: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	32, // 10: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	9,  // 11: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	33, // 12: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	34, // 13: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	35, // 14: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	11, // 15: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	12, // 16: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	13, // 17: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	0,  // 18: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	25, // 19: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	18, // 20: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	9,  // 21: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	1,  // 22: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	21, // 23: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	2,  // 24: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	23, // 25: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	3,  // 26: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	22, // 27: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	36, // 28: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	30, // 29: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	37, // 30: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	25, // 31: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	26, // 32: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	24, // 33: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	38, // 34: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	28, // 35: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	10, // 36: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	21, // 37: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	4,  // 38: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	19, // 39: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	14, // 40: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	16, // 41: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	27, // 42: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	5,  // 43: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	20, // 44: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	15, // 45: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	17, // 46: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	29, // 47: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	43, // [43:48] is the sub-list for method output_type
-	38, // [38:43] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	8,  // 4: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
+	4,  // 5: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	7,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
+	3,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	9,  // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	32, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	31, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	33, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	10, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	34, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	35, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	36, // 15: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	12, // 16: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	13, // 17: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	14, // 18: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	0,  // 19: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	26, // 20: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	19, // 21: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	10, // 22: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	1,  // 23: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	22, // 24: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	2,  // 25: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	24, // 26: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	4,  // 27: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	3,  // 28: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	23, // 29: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	37, // 30: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	31, // 31: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	38, // 32: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	26, // 33: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	27, // 34: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	25, // 35: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	39, // 36: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	29, // 37: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	11, // 38: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	22, // 39: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	5,  // 40: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	20, // 41: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	15, // 42: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	17, // 43: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	28, // 44: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	6,  // 45: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	21, // 46: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	16, // 47: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	18, // 48: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	30, // 49: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	45, // [45:50] is the sub-list for method output_type
+	40, // [40:45] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -2629,24 +2718,26 @@ func file_chunksched_v1_node_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
-	file_chunksched_v1_node_proto_msgTypes[3].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[4].OneofWrappers = []any{
 		(*WorkerMessage_Hello)(nil),
 		(*WorkerMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[4].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[5].OneofWrappers = []any{
 		(*WorkerUpdate_Welcome)(nil),
 		(*WorkerUpdate_Assignment)(nil),
 		(*WorkerUpdate_Heartbeat)(nil),
 		(*WorkerUpdate_Unregistered)(nil),
+		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[18].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[19].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[19].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[20].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
+		(*GatewayUpdate_Schedulers)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2654,7 +2745,7 @@ func file_chunksched_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,0 +1,78 @@
+package controlstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http/httptrace"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/addresslist"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/hedge"
+	"github.com/fathom-archive/chunksched/internal/pki"
+)
+
+// staggerDivisor gives the part of the handshake timeout after which the next
+// address is dialed too: 250 ms at the default settings.
+const staggerDivisor = 16
+
+// dialOrder is the order in which one stream tries the addresses. With one order
+// for all nodes, restarting each scheduler in turn would leave every node on the same one.
+type dialOrder struct {
+	list *addresslist.List
+	// current is the list's current addresses when addresses was shuffled.
+	current, addresses []string
+}
+
+// getAddresses starts after previousAddress, so that comes last among the current
+// addresses. Configured addresses that are no longer announced follow them.
+func (o *dialOrder) getAddresses(previousAddress string) []string {
+	if current := o.list.GetCurrent(); !addresslist.AreEqual(current, o.current) {
+		o.current, o.addresses = current, o.list.GetShuffled()
+	}
+	currentCount := min(len(o.current), len(o.addresses))
+	first := slices.Index(o.addresses[:currentCount], previousAddress) + 1
+	return slices.Concat(o.addresses[first:currentCount], o.addresses[:first], o.addresses[currentCount:])
+}
+
+// dialAny returns a connection to the first address that completes a TLS handshake.
+// Each address has its own retries and timeout, so it fails only when ctx ends.
+func (c *Client) dialAny(ctx context.Context, addresses []string, onFailure func(address string, err error)) (*connection, error) {
+	return hedge.Race(ctx, len(addresses), c.getTimeout(0)/2, func(ctx context.Context, index int, startNext func()) (*connection, error) {
+		stagger := time.AfterFunc(c.getTimeout(0)/staggerDivisor, startNext)
+		defer stagger.Stop()
+		if c.role == pki.RoleWorker {
+			// Workers reconnect in thousands, and their handshakes queue at a live
+			// scheduler. Early parallel handshakes would multiply that load.
+			ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
+				if err == nil {
+					stagger.Stop()
+				}
+			}})
+		}
+		for retryCount, doublingCount := 1, 0; ; retryCount++ {
+			connection, err := c.dialWithTimeout(ctx, addresses[index], c.getDoubledTimeout(doublingCount))
+			if err == nil || ctx.Err() != nil {
+				return connection, err
+			}
+			if errors.Is(err, errHandshakeTimeout) {
+				doublingCount++
+			}
+			onFailure(addresses[index], err)
+			startNext()
+			ctxtime.Sleep(ctx, getBackoff(retryCount, c.getHeartbeatInterval()))
+		}
+	}, func(unused *connection) { unused.Close() })
+}
+
+func (c *Client) dialWithTimeout(ctx context.Context, address string, timeout time.Duration) (*connection, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("%w after %s", errHandshakeTimeout, timeout))
+	defer cancel()
+	connection, err := c.dial(ctx, address)
+	if err != nil {
+		return nil, getCause(ctx, err)
+	}
+	return connection, nil
+}

@@ -1,0 +1,19 @@
+package scheduler
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/fathom-archive/chunksched/internal/addresslist"
+)
+
+// announceAddresses adds the schedulers' addresses to each response to a member of the cluster.
+func (s *server) announceAddresses(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, err := s.credentials.Authorize(request.TLS); err == nil {
+			addresses := s.node.GetAdvertisedAddresses()
+			writer.Header().Set(addresslist.Header, strings.Join(addresses[:], ","))
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
