@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -14,6 +15,14 @@ import (
 
 // maxQueuedUpdates is the backlog at which a node is disconnected.
 const maxQueuedUpdates = 8192
+
+// One barrier gives every worker a heartbeat. They are sent in heartbeatSlotCount
+// groups over the first 1/heartbeatSpreadDivisor of the interval: workers that share
+// a machine would otherwise all wake at once, and delay queries (journal/data-path.md).
+const (
+	heartbeatSlotCount     = 64
+	heartbeatSpreadDivisor = 8
+)
 
 var errSlowNode = connect.NewError(connect.CodeResourceExhausted, "the node does not read its stream fast enough")
 
@@ -55,16 +64,23 @@ type outbox struct {
 	cancel context.CancelCauseFunc
 	// isReady has capacity 1.
 	isReady chan struct{}
+	// delayTimer also starts the sending of the queue.
+	delayTimer *time.Timer
 
 	mutex   sync.Mutex
 	updates []queuedUpdate
 }
 
 func newOutbox(cancel context.CancelCauseFunc) *outbox {
-	return &outbox{cancel: cancel, isReady: make(chan struct{}, 1)}
+	delayTimer := time.NewTimer(time.Hour)
+	delayTimer.Stop()
+	return &outbox{cancel: cancel, isReady: make(chan struct{}, 1), delayTimer: delayTimer}
 }
 
-func (o *outbox) addUpdate(update queuedUpdate) {
+func (o *outbox) addUpdate(update queuedUpdate) { o.addDelayedUpdate(update, 0) }
+
+// addDelayedUpdate holds the update for delay at most. A later update releases it.
+func (o *outbox) addDelayedUpdate(update queuedUpdate, delay time.Duration) {
 	if o == nil {
 		return
 	}
@@ -75,7 +91,10 @@ func (o *outbox) addUpdate(update queuedUpdate) {
 		o.cancel(errSlowNode)
 		return
 	}
-	o.updates = append(o.updates, update)
+	if o.updates = append(o.updates, update); delay > 0 && len(o.updates) == 1 {
+		o.delayTimer.Reset(delay)
+		return
+	}
 	select {
 	case o.isReady <- struct{}{}:
 	default:
@@ -89,6 +108,7 @@ func (o *outbox) drainUpdates(ctx context.Context, send func(queuedUpdate) error
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-o.isReady:
+		case <-o.delayTimer.C:
 		}
 		o.mutex.Lock()
 		updates := o.updates
@@ -110,8 +130,16 @@ func (o *outbox) drainUpdates(ctx context.Context, send func(queuedUpdate) error
 }
 
 // SendToWorker implements schedulercore.Output.
-func (d *driver) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerUpdate) {
-	d.streams[stream].addUpdate(queuedUpdate{worker: update})
+func (s *server) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerUpdate) {
+	s.streams[stream].addDelayedUpdate(queuedUpdate{worker: update}, getSendDelay(stream, update, s.getSettings().HeartbeatInterval))
+}
+
+// getSendDelay is constant for a stream, so that its heartbeats stay one interval apart.
+func getSendDelay(stream schedulercore.StreamID, update *pb.WorkerUpdate, heartbeatInterval time.Duration) time.Duration {
+	if heartbeat := update.GetHeartbeat(); heartbeat == nil || heartbeat.GetReportNow() {
+		return 0
+	}
+	return heartbeatInterval / heartbeatSpreadDivisor / heartbeatSlotCount * time.Duration(stream%heartbeatSlotCount)
 }
 
 // SendToGateway implements schedulercore.Output.
