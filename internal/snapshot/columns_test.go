@@ -41,6 +41,8 @@ func TestMalformedColumnsAreRefused(t *testing.T) {
 		"the column has 3 left":      func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.ReplicaCounts[1] = math.MaxUint32 },
 		"1 replicas of no chunk":     func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.Replicas = append(c.Replicas, 1) },
 		"overlaps":                   func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.Gaps[1] = -1 },
+		"is repeated":                func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.VersionDifferences[1] = 0 },
+		"unknown worker 9":           func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.Replicas[5] = 9 },
 		"checksum mismatch":          func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.Sizes[0]++ },
 		"without full":               func(d *pb.SnapshotDelta, _ *pb.ChunkColumns) { d.Full = false },
 	} {

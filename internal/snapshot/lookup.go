@@ -14,28 +14,14 @@ func (s *Snapshot) Lookup(dataset string, key int64) *Chunk {
 }
 
 // Lookup returns the visible chunk that contains key, or nil.
-func (d *Dataset) Lookup(key int64) *Chunk {
-	if _, chunk := d.visible.findFloor(key); chunk != nil && key < chunk.End {
-		return chunk
-	}
-	return nil
-}
+func (d *Dataset) Lookup(key int64) *Chunk { return d.visible.findChunk(key) }
 
 // Chunks returns the visible chunks of the dataset that overlap [from, to), in key order.
 func (s *Snapshot) Chunks(dataset string, from, to int64) iter.Seq[*Chunk] {
 	return func(yield func(*Chunk) bool) {
 		if index := s.Dataset(dataset); index != nil {
-			index.scanVisible(from, to, yield)
+			index.visible.scanRange(from, to, yield)
 		}
-	}
-}
-
-func (d *Dataset) scanVisible(from, to int64, yield func(*Chunk) bool) {
-	if from < to {
-		d.visible.scanFromFloor(from, func(chunk *Chunk) bool {
-			// Testing End avoids the cache miss on the chunk after the range.
-			return chunk.End <= from || chunk.Start < to && yield(chunk) && chunk.End < to
-		})
 	}
 }
 
@@ -65,7 +51,7 @@ func (s *Snapshot) ChunksAsOf(number uint64, dataset string, from, to int64) (ch
 			return true
 		}
 		running := true
-		index.scanVisible(from, to, func(chunk *Chunk) bool {
+		index.visible.scanRange(from, to, func(chunk *Chunk) bool {
 			running = chunk.VisibleFrom > number || yieldReplacedThrough(chunk.End) && yield(chunk)
 			return running
 		})

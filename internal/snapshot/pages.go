@@ -10,7 +10,7 @@ const (
 	// maxPageBytes bounds the estimated encoding of a page's entries.
 	maxPageBytes = 1 << 20
 	// maxColumnPageBytes does the same for a page of columns, whose real size is
-	// about a sixth of the estimate. Each page costs the receiver time for every worker.
+	// about a sixth of the estimate.
 	maxColumnPageBytes = 3 << 20
 	// entryOverheadBytes bounds the encoding of an entry without its strings and replicas.
 	entryOverheadBytes = 80
@@ -85,7 +85,7 @@ func (s *Snapshot) iteratePages(useColumns bool) iter.Seq[*pb.SnapshotDelta] {
 			}
 			p.page.Workers = append(p.page.Workers, &pb.RoutingWorker{Id: worker.ID, Name: worker.Name, Address: worker.Address, Liveness: worker.Liveness})
 		}
-		// Key order gives the receiver's chunks the locality that range scans have.
+		// Key order lets the receiver insert whole blocks.
 		for dataset := range s.Datasets() {
 			running := true
 			addChunk := func(chunk *Chunk) bool {

@@ -21,18 +21,39 @@ import (
 
 // Chunk is one version of a chunk, with the key range [Start, End).
 type Chunk struct {
-	Version uint64
+	// Start and End are 48 bytes apart, half the size of a Chunk, so that the search
+	// of a chunkBlock loads every cache line of the chunk that it finds.
 	Start   int64
-	End     int64
+	Version uint64
 	Size    int64
+	// Replicas are worker IDs, ascending. Each is a worker of the same snapshot.
+	Replicas []uint32
+	End      int64
 	// The version is visible in snapshots [VisibleFrom, ReplacedAt). ReplacedAt
 	// is zero while it is visible.
 	VisibleFrom uint64
 	ReplacedAt  uint64
-	// Replicas are worker IDs, ascending. Each is a worker of the same snapshot.
-	Replicas []uint32
-	// A handle is half the size of a string, which keeps Chunk in the 80-byte size class.
+	// A handle is half the size of a string.
 	dataset unique.Handle[string]
+	// inlineReplicas is the array behind Replicas, if they fit.
+	inlineReplicas [4]uint32
+}
+
+// setReplicas copies replicas into c.
+func (c *Chunk) setReplicas(replicas []uint32) {
+	if len(replicas) > len(c.inlineReplicas) {
+		c.Replicas = slices.Clone(replicas)
+		return
+	}
+	c.Replicas = slices.Clip(append(c.inlineReplicas[:0], replicas...))
+}
+
+// relocateReplicas must follow a copy of c by value. Until then, Replicas points
+// into the original, and keeps its block from the garbage collector.
+func (c *Chunk) relocateReplicas() {
+	if count := len(c.Replicas); count <= len(c.inlineReplicas) {
+		c.Replicas = c.inlineReplicas[:count:count]
+	}
 }
 
 // Dataset returns the name of the chunk's dataset.
@@ -53,11 +74,10 @@ type Dataset struct {
 	// Replicas is the replica floor.
 	Replicas uint32
 
-	handle unique.Handle[string]
-	// visible is keyed by Start. Its chunks are disjoint.
-	visible chunkTree
-	// runs is keyed by Start; see coverage.go.
-	runs chunkTree
+	handle  unique.Handle[string]
+	visible chunkIndex
+	// runs maps the start of each run to its end; see coverage.go.
+	runs tree[int64]
 	// replaced holds the retained versions, ordered by (End, Version).
 	replaced    *btree.BTreeG[*Chunk]
 	visibleSize int64
@@ -72,11 +92,11 @@ func (d *Dataset) Size() int64 { return d.visibleSize }
 // Bounds returns the start of the first visible chunk and the end of the last.
 // ok is false if the dataset has no visible chunk.
 func (d *Dataset) Bounds() (start, end int64, ok bool) {
-	_, last := d.visible.findFloor(math.MaxInt64)
-	if last == nil {
-		return 0, 0, false
+	start, _ = d.runs.findFloor(math.MinInt64)
+	if _, lastEnd := d.runs.findFloor(math.MaxInt64); lastEnd != nil {
+		return start, *lastEnd, true
 	}
-	return d.visible.root.keys[0], last.End, true
+	return 0, 0, false
 }
 
 // Snapshot is the routing state after one commit.
@@ -96,10 +116,17 @@ type content struct {
 	lastChange   uint64
 	config       *clusterConfig
 	datasets     *btree.Map[string, *Dataset]
-	workers      *btree.Map[uint32, *Worker]
-	versions     chunkTree
+	workers      tree[*Worker]
+	versions     tree[versionLocation]
 	// replicaCounts has the number of chunks that name each worker, if not zero.
-	replicaCounts *btree.Map[uint32, int]
+	replicaCounts tree[int]
+}
+
+// versionLocation locates a version in its dataset's indexes. It is not a pointer,
+// because an edit of a chunkBlock moves all of its chunks.
+type versionLocation struct {
+	dataset unique.Handle[string]
+	end     int64
 }
 
 // clusterConfig holds the values that a delta replaces together.
@@ -114,10 +141,8 @@ type clusterConfig struct {
 // Empty returns snapshot zero, which has default settings and nothing else.
 func Empty() *Snapshot {
 	return &Snapshot{content: &content{
-		config:        &clusterConfig{settings: settings.Default()},
-		datasets:      btree.NewMap[string, *Dataset](0),
-		workers:       btree.NewMap[uint32, *Worker](0),
-		replicaCounts: btree.NewMap[uint32, int](0),
+		config:   &clusterConfig{settings: settings.Default()},
+		datasets: btree.NewMap[string, *Dataset](0),
 	}}
 }
 
@@ -127,7 +152,8 @@ func (s *Snapshot) Number() uint64 { return s.number }
 // GetEpoch returns the restore epoch of a commit number.
 func GetEpoch(number uint64) uint64 { return number >> assignment.EpochShift }
 
-// IsPartial reports whether further pages of a full snapshot are missing.
+// IsPartial reports whether further pages of a full snapshot are missing. Until the
+// last page, its chunks cannot be found by version.
 func (s *Snapshot) IsPartial() bool { return s.partial }
 
 // Settings returns the cluster settings.
@@ -156,25 +182,53 @@ func (s *Snapshot) Dataset(name string) *Dataset {
 }
 
 // Datasets returns all datasets, by name.
-func (s *Snapshot) Datasets() iter.Seq[*Dataset] { return iterateValues(s.datasets) }
+func (s *Snapshot) Datasets() iter.Seq[*Dataset] {
+	return func(yield func(*Dataset) bool) {
+		s.datasets.Scan(func(_ string, dataset *Dataset) bool { return yield(dataset) })
+	}
+}
 
 // Worker returns the worker with the ID, or nil.
 func (s *Snapshot) Worker(id uint32) *Worker {
-	worker, _ := s.workers.Get(id)
+	worker, _ := s.workers.getValue(int64(id))
 	return worker
 }
 
 // Workers returns all workers, by ID.
-func (s *Snapshot) Workers() iter.Seq[*Worker] { return iterateValues(s.workers) }
+func (s *Snapshot) Workers() iter.Seq[*Worker] {
+	return func(yield func(*Worker) bool) {
+		s.workers.scanAll(func(_ int64, worker *Worker) bool { return yield(worker) })
+	}
+}
 
 // WorkerCount returns the number of workers.
-func (s *Snapshot) WorkerCount() int { return s.workers.Len() }
+func (s *Snapshot) WorkerCount() int { return s.workers.length }
 
 // Version returns the visible or retained chunk version with the ID, or nil.
-func (s *Snapshot) Version(id uint64) *Chunk { return s.versions.getChunk(int64(id)) }
+func (s *Snapshot) Version(id uint64) *Chunk { return s.findVersion(id) }
+
+func (c *content) findVersion(id uint64) *Chunk {
+	if location, found := c.versions.getValue(int64(id)); found {
+		return c.resolveLocation(id, location)
+	}
+	return nil
+}
+
+func (c *content) resolveLocation(id uint64, location versionLocation) *Chunk {
+	dataset, _ := c.datasets.Get(location.dataset.Value())
+	if chunk := dataset.Lookup(location.end - 1); chunk != nil && chunk.Version == id {
+		return chunk
+	}
+	chunk, _ := dataset.replaced.Get(&Chunk{End: location.end, Version: id})
+	return chunk
+}
 
 // Versions returns all visible and retained chunk versions, by ID.
-func (s *Snapshot) Versions() iter.Seq[*Chunk] { return s.versions.scanAll }
+func (s *Snapshot) Versions() iter.Seq[*Chunk] {
+	return func(yield func(*Chunk) bool) {
+		s.versions.scanAll(func(id int64, location versionLocation) bool { return yield(s.resolveLocation(uint64(id), location)) })
+	}
+}
 
 // VersionCount returns the number of visible and retained chunk versions.
 func (s *Snapshot) VersionCount() int { return s.versions.length }
@@ -183,11 +237,6 @@ func (s *Snapshot) VersionCount() int { return s.versions.length }
 // nor retained. That also holds for the version of a pending change, so the
 // answer is final only for a version that was visible at or before this snapshot.
 func (s *Snapshot) IsExpired(id uint64) bool {
-	return id != 0 && id <= s.lastVersion && s.Version(id) == nil
-}
-
-func iterateValues[K string | uint32, V any](tree *btree.Map[K, V]) iter.Seq[V] {
-	return func(yield func(V) bool) {
-		tree.Scan(func(_ K, value V) bool { return yield(value) })
-	}
+	_, found := s.versions.getValue(int64(id))
+	return id != 0 && id <= s.lastVersion && !found
 }

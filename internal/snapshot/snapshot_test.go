@@ -80,7 +80,11 @@ func TestPagesStayBelowMessageLimit(t *testing.T) {
 
 func TestMalformedDeltaIsRefused(t *testing.T) {
 	cases := map[string]func(*pb.SnapshotDelta, *pb.RoutingChunk){
-		"overlaps [10, 20)":         func(_ *pb.SnapshotDelta, c *pb.RoutingChunk) { c.Start = 19 },
+		"overlaps [10, 20)": func(_ *pb.SnapshotDelta, c *pb.RoutingChunk) { c.Start = 19 },
+		"overlaps [40, 50)": func(d *pb.SnapshotDelta, _ *pb.RoutingChunk) {
+			d.Chunks = []*pb.RoutingChunk{newChunk(4), newChunk(2), newChunk(3)}
+			d.Chunks[2].End++
+		},
 		`unknown dataset "other"`:   func(_ *pb.SnapshotDelta, c *pb.RoutingChunk) { c.Dataset = "other" },
 		"unknown worker 9":          func(_ *pb.SnapshotDelta, c *pb.RoutingChunk) { c.Replicas = []uint32{1, 9} },
 		"not ascending":             func(_ *pb.SnapshotDelta, c *pb.RoutingChunk) { c.Replicas = []uint32{2, 2} },
