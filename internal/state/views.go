@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -88,19 +89,42 @@ func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
 		for worker := range s.Workers() {
 			page.Workers = append(page.Workers, worker.ToRouting())
 		}
-		for version := range s.Versions() {
+		for version := range s.iterateRouted {
 			if len(page.Chunks) == routingPageChunks {
 				if !yield(page) {
 					return
 				}
 				page = newPage()
 			}
-			if version.isRouted() {
-				page.Chunks = append(page.Chunks, version.toRouting())
-			}
+			page.Chunks = append(page.Chunks, version.toRouting())
 		}
 		page.MorePages = false
 		yield(page)
+	}
+}
+
+// iterateRouted yields the visible versions, in key order but for those that a
+// pending change removes, and then the replaced ones. A snapshot is built
+// several times faster from chunks in key order.
+func (s *State) iterateRouted(yield func(*Version) bool) {
+	for dataset := range s.Datasets() {
+		for version := range dataset.iterateHead(math.MinInt64, math.MaxInt64) {
+			if version.Phase == Visible && !yield(version) {
+				return
+			}
+		}
+	}
+	for change := range s.PendingChanges() {
+		for _, version := range change.Removes {
+			if version.Phase == Visible && !yield(version) {
+				return
+			}
+		}
+	}
+	for version := range s.Versions() {
+		if version.Phase == Replaced && !yield(version) {
+			return
+		}
 	}
 }
 
