@@ -25,6 +25,8 @@ type migration struct {
 	settings                                          map[string]string
 	// startDelay separates the starts of two workers.
 	startDelay time.Duration
+	// startsWorkersFirst puts the import after the workers' starts.
+	startsWorkersFirst bool
 }
 
 // The planner starts about 2,048 versions that lack copies, and then waits for downloads.
@@ -36,6 +38,22 @@ func TestMigrationAdoptsMoreVersionsThanThePlannerQueues(t *testing.T) {
 func TestMigrationKeepsCopiesBetweenTheStartsOfWorkers(t *testing.T) {
 	runMigration(newWorkspace(t), migration{objectCount: 40, heldCount: 38, workerCount: 4, replicaCount: 3, startDelay: 5 * time.Second,
 		settings: map[string]string{"cycle": "100ms", "heartbeat_interval": "1s", "grace_window": "3s", "max_query_duration": "1s"}})
+}
+
+func TestMigrationAllowsWorkersToStartBeforeTheImport(t *testing.T) {
+	runMigration(newWorkspace(t), migration{objectCount: 40, heldCount: 38, workerCount: 4, replicaCount: 3, startsWorkersFirst: true})
+}
+
+func TestMigrationCannotFinishBeforeAdoption(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDev("--workers", "1", "--gateways", "1")
+	w.runCommand("migration start")
+	assert.Contains(t, w.runFailingCommand("migration finish"), "no worker has started with --adopt")
+	w.runCommand("dataset create events --replicas 1")
+	w.putRows(100, 0)
+	assert.ElementsMatch(t, []string{"deletions", "rebalance"}, w.getStatus().Paused)
+	w.runCommand("migration finish --force")
+	assert.Empty(t, w.getStatus().Paused)
 }
 
 func TestMigrationAtFullSize(t *testing.T) {
@@ -95,25 +113,43 @@ func runMigration(w workspace, m migration) {
 	startedAt := time.Now()
 	logProgress := func(step string) { t.Logf("%.1f s: %s", time.Since(startedAt).Seconds(), step) }
 
-	for _, name := range []string{"downloads", "deletions", "rebalance"} {
-		w.runCommand("pause %s", name)
-	}
 	w.runCommand("dataset create events --replicas %d", m.replicaCount)
-	w.runCommand("chunk import events manifest.csv --priority bulk")
-	logProgress("imported")
+	importManifest := func() {
+		w.runCommand("chunk import events manifest.csv --priority bulk")
+		logProgress("imported")
+	}
+	if !m.startsWorkersFirst {
+		importManifest()
+	}
 	var workers []node
 	for index := range m.workerCount {
 		workers = append(workers, addNode(t, cluster, newWorkerSpec("--adopt", w.getPath("old", strconv.Itoa(index)))))
 		time.Sleep(m.startDelay)
 	}
 	logProgress("started the workers")
+	if m.startsWorkersFirst {
+		importManifest()
+	}
 	sumWorkerMetric := func(name string) (sum int) {
 		for _, worker := range workers {
 			sum += int(sumMetric(t, worker, name))
 		}
 		return sum
 	}
-	waitForCount(t, "adopted bytes", heldBytes, func() int { return sumWorkerMetric("worker_adopted_bytes_total") })
+	type migrationStatus struct {
+		Downloads        int
+		AdoptionFinished bool `json:"adoption_finished"`
+		IncompleteChunks int  `json:"incomplete_chunks"`
+	}
+	var status migrationStatus
+	for deadline := time.Now().Add(testTimeout * time.Duration(1+m.objectCount/10_000)); !status.AdoptionFinished; time.Sleep(pollInterval) {
+		require.True(t, time.Now().Before(deadline), "adoption has not finished: %+v", status)
+		status = runJSONCommand[migrationStatus](w, "status")
+		require.Zero(t, status.Downloads, "an adoption is not a download")
+	}
+	require.Equal(t, heldBytes, sumWorkerMetric("worker_adopted_bytes_total"), "status reported the end of adoption early")
+	assert.Equal(t, m.objectCount-m.heldCount, status.IncompleteChunks)
+	assert.Contains(t, w.runCommand("status"), "adoption has finished")
 	logProgress("adopted")
 	countVisible := func() int {
 		return runJSONCommand[struct {
@@ -123,9 +159,10 @@ func runMigration(w workspace, m migration) {
 	// A change of the import has about a thousandth of its chunks, and waits for all of them.
 	waitForCount(t, "visible chunks", m.heldCount-m.objectCount/1000, countVisible)
 	logProgress("published the adopted chunks")
-	assert.Zero(t, heldRequestCount.Load()+otherRequestCount.Load(), "origin requests while downloads are paused")
+	assert.Zero(t, heldRequestCount.Load()+otherRequestCount.Load(), "origin requests during the migration")
 
-	w.runCommand("resume downloads")
+	w.runCommand("pause rebalance") // A later move would count as a download of a held object.
+	w.runCommand("migration finish")
 	waitForCount(t, "visible chunks", m.objectCount, countVisible)
 	logProgress("published every chunk")
 	rows := w.runCommand("query events --from 0 --to %d --min-snapshot %d", m.objectCount, w.getStatus().Snapshot)

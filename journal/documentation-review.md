@@ -28,12 +28,13 @@ Not compared with a source: the numeric limits of multipart uploads and presigne
 | The list of credential errors is complete | `TokenRefreshRequired` was missing | It counted against the object, which can fail a change | It fetches a new URL | `TestOpenRangeClassifiesResponses` |
 | Only a 4xx status of S3 is final | minio-go does not retry 301 | `PermanentRedirect` was retried, and reported as an unavailable cluster | It is a refusal | `TestS3ErrorsThatARetryResolves` |
 | `Content-Range` has a size | RFC 9110, 14.4 allows `*` | Every download from such a server failed | Accepted; the SHA-256 still covers the bytes | `TestOpenRangeAcceptsUnknownCompleteLength` |
+| S3 credentials last as long as a scheduler | Session tokens expire, and keys are rotated | Downloads retried until the schedulers restarted | minio-go's file and role providers, chosen explicitly: its chain hides errors, and ends at the metadata address. `chunk put` restarts an upload whose URLs expired | `TestRotatedCredentialsFileNeedsNoRestart`, `TestExpiredRoleCredentialsAreRefreshed`, `TestPutReplacesAnObsoleteUpload` |
+| A signed checksum keeps a presigned `PUT` from changing its object | SeaweedFS 4.18 does not compare it with the body | The URL could overwrite the object for 24 hours | The signature also covers `If-None-Match: *`, which completion sends too. Not chosen: a shorter expiry leaves a window, and multipart for every size loses the checksum | `TestS3`, on SeaweedFS |
 
 ## Found by reading, and left unchanged
 
 - **`HEAD` with `Range` gives 206.** RFC 9110, 14.2 requires a server to ignore `Range` on any method but `GET`. The gateway's documented API lists both together, and the answer's `Content-Range` describes it correctly.
 - **The gateway checks a worker's 206 by its length, not by `Content-Range`.** Only a faulty worker could send another range of the same length, and it could send wrong bytes as well.
-- **S3 credentials are read once.** After a session token expires, downloads retry until the schedulers restart with a new one.
 - **Closing a Connect client stream ends its request cleanly.** If a relayed `Restore` breaks, the leader can see a normal end of a truncated backup. Its trial load verifies the gzip checksum before any proposal.
 - **A local `resource_exhausted` is a `RefusalError`,** whose documentation says that nothing changed. Connect also gives that code to a response above the client's 64 MiB limit, which follows the call's effect.
 - **`Persist` does not close or cancel its sink,** as the contract of `FSMSnapshot` asks. `takeSnapshot` does both itself. Check this at an upgrade.

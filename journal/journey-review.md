@@ -17,12 +17,14 @@ Every documented command has its flags, an example, and `--json` where it prints
 
 | finding | resolution |
 | --- | --- |
-| Repeating an import without an idempotency key reverts later corrections, and the migration guide used none | the guide passes a key; the publishing guide warns |
+| Repeating an import without an idempotency key reverts later corrections, and the migration guide used none | the state machine recognizes a rerun by its contents; see [reruns.md](reruns.md) |
 | `worker leave` shows a constant replica count for 40 minutes | it names the retention; the worker guide gives the time |
-| An untrusted gateway certificate gave "cluster unavailable" and no remedy | the error names `gateway_ca`. It still takes the 15 s of retries |
+| An untrusted gateway certificate gave "cluster unavailable" and no remedy | the error names `gateway_ca`, and comes after one attempt on each gateway |
 | `config get` printed `5000000000000B/h`, and a worker logged its limits as a Go struct | both print exact rates in SI units |
-| A bulk change reported busy workers while three fuller ones were idle | intended, for one transfer time; the runbook says so. The message is unchanged |
+| A bulk change reported busy workers while three fuller ones were idle | the wait is intended, for one transfer time; the reason now names the emptier workers |
 | The guides omitted `SSL_CERT_FILE`, the order of `gateway_ca` and `token create`, origin prefixes for imports, and the three operators that the first check needs | added |
-| `worker status` lists version IDs without dataset or range | open |
+| `worker status` lists version IDs without dataset or range | the worker asks a scheduler for them. Storing them would have shown them without contact too, at the price of a new metadata format |
+| `worker leave --cancel` also needed `node undrain` | the state records whether only the worker asked for the drain, and ends only such a drain |
+| Migration needed two pauses that nothing enforced, and `status` counted adoptions as downloads | see [migration.md](migration.md#a-migration-mode-in-place-of-the-pauses) |
 
 Not covered: separate machines, systemd, Docker, expired presigned URLs, S3 throttling, a worker of an old version, an upgrade between two versions, and the full scale.

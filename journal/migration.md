@@ -15,7 +15,7 @@ Wrong guess: that the scaled-down test was enough once it passed. Only the full 
 
 Not chosen: starting every change during a pause. That reserves the whole backlog's disk space, and a started change cannot be superseded.
 
-## Why the guide has three pauses
+## Why the first guide had three pauses
 
 40 objects, 38 of them held three times, on four workers that start more than one retention apart:
 
@@ -27,7 +27,29 @@ Not chosen: starting every change during a pause. That reserves the whole backlo
 
 Every answer was right in all three. The scheduler cannot know that more workers will come, so the operator has to say so.
 
+## A migration mode in place of the pauses
+
+Nothing enforced the pauses, and `pause downloads` also stopped repairs and corrections. The setting `migrating` replaces them. The registration of the
+first worker with `--adopt` sets it in the same commit, so no download can come first.
+
+| option | why not |
+| --- | --- |
+| Refuse `--adopt` unless the switches are on | The plain journey would fail, and repairs would still stop |
+| End after a quiet period, or once nothing is pending | Volunteers start over days, and a second manifest may follow. Any timer turns a late worker into downloads |
+| Start on any worker with `--adopt` | One volunteer, or the recovery of one disk, would pause a cluster in use |
+| Start an import's change only once all its copies are offered | The offered copies of an incomplete change stay retired, and are dropped the moment that the migration ends |
+
+The cost is one command at the end. If it is forgotten, deletions stay paused, which `status` shows and `ChunkschedPaused` reports.
+
+An import's change now starts with its first offered copy and reserves nothing. Outside a migration, the start condition was
+`footprint <= spare + held`, and `spare` is negative on a fleet above 97%, so even a fully held change waited. It is now `max(spare, 0)`.
+
+For `status`, "the worker has hashed its files" was not enough: if the import comes second, the next lookup can be 16 heartbeats away.
+A worker therefore reports the version ID up to which it has searched.
+
 ## Full size
+
+With the pauses:
 
 200,000 objects of one row, 199,990 of them held three times on 12 workers, default settings, on tmpfs:
 

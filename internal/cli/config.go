@@ -93,8 +93,12 @@ func newSwitchCommand(verb string, isPaused bool) *cobra.Command {
 			Args:    requireArguments(),
 		}, func(call invocation) error {
 			key := "pause_" + pauseSwitch.name
-			if _, err := call.client.UpdateSettings(call.Context(), map[string]string{key: strconv.FormatBool(isPaused)}); err != nil {
+			values, err := call.client.UpdateSettings(call.Context(), map[string]string{key: strconv.FormatBool(isPaused)})
+			if err != nil {
 				return err
+			}
+			if !isPaused && values[migratingSetting] == "true" {
+				call.PrintErrln("a migration still pauses deletions, rebalancing and the downloads of imports, until `chunksched migration finish`")
 			}
 			return call.print(map[string]bool{key: isPaused}, func(output table) { output.addLine("%sd %s", name, pauseSwitch.name) })
 		}))

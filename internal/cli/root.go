@@ -71,7 +71,7 @@ func newRootCommand() *cobra.Command {
 	addSection(root, "Operate",
 		newStatusCommand(), newNodeCommand(), newLeaderCommand(), newConfigCommand(),
 		newDashboardCommand(), newPlanCommand(),
-		newPauseCommand(), newResumeCommand(), newBackupCommand(), newRestoreCommand(),
+		newPauseCommand(), newResumeCommand(), newMigrationCommand(), newBackupCommand(), newRestoreCommand(),
 	)
 	addCompletionCommand(root)
 	return root

@@ -22,7 +22,9 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return call.print(convertMessage(status), func(output table) { writeStatus(output, status) })
+		result := convertMessage(status)
+		result[migratingSetting] = status.Migration != nil
+		return call.print(result, func(output table) { writeStatus(output, status) })
 	})
 }
 
@@ -49,6 +51,9 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 		units.FormatSize(status.ListedBytes), units.FormatSize(status.RetiredBytes))
 	addField("downloads", "%d", status.Downloads)
 	addField("paused", "%s", paused)
+	if status.Migration != nil {
+		addField("migration", "%s", describeMigration(status.Migration))
+	}
 	if status.MassFailure {
 		addField("warning", "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")
 	}

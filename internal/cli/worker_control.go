@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -49,8 +50,8 @@ the time to copy its replicas, plus grace_window and max_query_duration. The dra
 continues if the command is interrupted.`,
 		Example: "  chunksched worker leave --data-dir /var/lib/chunksched",
 	}
-	wait := command.Flags().Bool("wait", true, "return only when it is safe to switch off")
-	cancel := command.Flags().Bool("cancel", false, "withdraw the request to leave")
+	wait := command.Flags().Bool("wait", true, "return only when it is safe to switch off, or with --cancel when the drain has ended")
+	cancel := command.Flags().Bool("cancel", false, "withdraw the request to leave, which ends the drain unless an administrator has ordered one too")
 	return bindWorkerControl(command, func(command *cobra.Command, control *worker.ControlClient) (*worker.Status, error) {
 		progress := newProgressLine(command.ErrOrStderr())
 		defer progress.erase()
@@ -59,8 +60,16 @@ continues if the command is interrupted.`,
 			// The replica count stays constant during the retention, which looks like a stall.
 			command.PrintErrln("each replica is copied to another worker, and then retained for the cluster's grace_window + max_query_duration")
 		}
-		for err == nil && *wait && !*cancel && !status.SafeToSwitchOff {
-			if !status.Leaving {
+		isDone := func() bool {
+			if *cancel {
+				return !status.Draining || status.DrainedByAdministrator || !status.InContact
+			}
+			return status.SafeToSwitchOff
+		}
+		for err == nil && *wait && !isDone() {
+			if status.Leaving && *cancel {
+				return nil, errors.New("the request to leave was made again")
+			} else if !status.Leaving && !*cancel {
 				return nil, errors.New("the request to leave was withdrawn")
 			}
 			progress.update("%s", describeWorkerCondition(status))
@@ -111,23 +120,31 @@ func writeWorkerStatus(output table, status *worker.Status) {
 	output.addRow("upload limit", uploadLimit)
 	if len(status.Replicas) > 0 {
 		output.addLine("")
-		output.addRow("VERSION", "STATE", "SIZE", "EXPLANATION")
+		output.addRow("VERSION", "DATASET", "RANGE", "STATE", "SIZE", "EXPLANATION")
 	}
 	for _, replica := range status.Replicas {
 		explanation := replica.Explanation
 		if replica.Error != "" {
 			explanation += ": " + replica.Error
 		}
-		output.addRow(replica.Version, replica.State, units.FormatSize(replica.Size), explanation)
+		keys := "-"
+		if replica.Range != nil {
+			keys = fmt.Sprintf("%d:%d", replica.Range.Start, replica.Range.End)
+		}
+		output.addRow(replica.Version, cmp.Or(replica.Dataset, "-"), keys, replica.State, units.FormatSize(replica.Size), explanation)
 	}
 }
 
 func describeWorkerCondition(status *worker.Status) string {
 	switch {
+	case status.SafeToSwitchOff && status.DrainedByAdministrator:
+		return "drained by an administrator, until `node undrain`: it is safe to switch off"
 	case status.SafeToSwitchOff:
 		return "drained: it is safe to switch off"
 	case status.Problem != "":
 		return "not ready: " + status.Problem
+	case status.DrainedByAdministrator:
+		return fmt.Sprintf("draining by an administrator's order, until `node undrain`, with %s left: do not switch off yet", formatCount(status.EntryCount, "replica"))
 	case status.Leaving || status.Draining:
 		return fmt.Sprintf("draining, with %s left: do not switch off yet", formatCount(status.EntryCount, "replica"))
 	}

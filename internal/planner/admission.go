@@ -128,6 +128,15 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	if len(change.Adds) == 0 {
 		return ""
 	}
+	if p.state.IsAdoptionOnly(change) {
+		// It needs no disk space, so it must not keep others from it.
+		current.noSpaceSince = 0
+		a.clearStarved(current)
+		if hasRetiredCopy(change) {
+			return ""
+		}
+		return migrationReason
+	}
 	if p.now < current.restartAt && p.getSpaceForChanges(change) <= current.spaceAtSuspension && current.waitingReason != "" {
 		return current.waitingReason
 	}
@@ -142,7 +151,8 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	}
 	largestSize := getLargestSize(change)
 	hasSpace := func(candidate *node) bool { return candidate.getFreeBytes() >= largestSize }
-	if getFootprint(change) <= p.getSpareBytes(change.IsBulk())+countHeldBytes(change) && p.countOperators(p.fleet.usable, change, hasSpace) >= change.Dataset.Replicas {
+	// A change whose copies are all held takes none of the headroom.
+	if getFootprint(change) <= max(p.getSpareBytes(change.IsBulk()), 0)+countHeldBytes(change) && p.countOperators(p.fleet.usable, change, hasSpace) >= change.Dataset.Replicas {
 		return ""
 	}
 	if reason := p.explainNoCapacity(change); reason != "" {

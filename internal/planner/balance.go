@@ -51,7 +51,7 @@ func (p *Planner) balanceFill() {
 		p.evaluateInflow()
 	}
 	isRepairing := len(p.queues[lastCopy].tasks)+len(p.queues[repair].tasks) > 0
-	if p.settings.PauseRebalance || p.step.MassFailure || isRepairing || p.now < b.idleUntil {
+	if p.settings.IsRebalancePaused() || p.step.MassFailure || isRepairing || p.now < b.idleUntil {
 		return
 	}
 	meanFill := f.getMeanFill()

@@ -97,6 +97,14 @@ func (a *admission) setReservation(task *task, size int64) {
 	task.reservedBytes = size
 }
 
+// reserveReplicas reserves nothing for an adoption, whose bytes are already on a disk.
+func (p *Planner) reserveReplicas(task *task, replicaCount int) {
+	if p.isAdoptionOnly(task) {
+		replicaCount = 0
+	}
+	p.admission.setReservation(task, task.version.Size*int64(replicaCount))
+}
+
 // observeChange brings the bookkeeping in line with the committed change.
 func (p *Planner) observeChange(change *state.Change) {
 	a := &p.admission
@@ -146,7 +154,7 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 		p.markDirty(task)
 		if isStarted {
 			task.change = current
-			a.setReservation(task, version.Size*int64(version.Floor()))
+			p.reserveReplicas(task, version.Floor())
 		}
 	}
 }
@@ -204,7 +212,7 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 		}
 	}
 	setCountedFlag(&task.isReady, &current.readyCount, len(listOperators(confirmed)) >= version.Floor())
-	p.admission.setReservation(task, version.Size*int64(max(version.Floor()-len(c.holders)-len(c.incoming), 0)))
+	p.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.incoming), 0))
 	if current.readyCount == int64(len(current.change.Adds)) {
 		p.admission.publishable.Set(current.change.ID, current)
 	}

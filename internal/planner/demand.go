@@ -42,7 +42,7 @@ func (p *Planner) enqueue(task *task, reason pb.Reason) {
 func (p *Planner) serveDemands() {
 	for _, reason := range servingOrder {
 		isDeferred := p.step.MassFailure && (reason == repair || reason == drain || reason == hot || reason == balance)
-		if !isDeferred && (reason != balance || !p.settings.PauseRebalance) {
+		if !isDeferred && (reason != balance || !p.settings.IsRebalancePaused()) {
 			p.serveQueue(reason)
 		}
 	}
@@ -83,7 +83,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason) bool {
 		}
 		task.reviewedIn, task.planned = p.stepCount, nil
 	}
-	if version.Phase != state.Visible && (task.change == nil || !task.change.isStarted) {
+	if version.Phase != state.Visible && (task.change == nil || !task.change.isStarted || p.isAdoptionOnly(task)) {
 		return true
 	}
 	c := p.classifyReplicas(task)
@@ -99,7 +99,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason) bool {
 		}
 		destination := p.selectDestination(&request)
 		if destination == nil {
-			task.waitingReason = p.describeBusyWorkers()
+			task.waitingReason = p.describeBusyWorkers(&request)
 			return false
 		}
 		p.assign(task, destination, reason)
@@ -141,9 +141,13 @@ func (p *Planner) handleNoSpace(task *task, request *request) {
 	}
 }
 
-func (p *Planner) describeBusyWorkers() string {
-	if p.settings.OriginBudget > 0 {
-		return "waiting for download budget: the suitable workers are busy, or origin_budget is in use"
+func (p *Planner) describeBusyWorkers(r *request) string {
+	reason := "waiting for download budget: the suitable workers are busy"
+	if tiers := tiersByReason[r.reason]; tiers[len(tiers)-1].afterWait && !r.hasWaited {
+		reason = "waiting for download budget on the emptier workers; to keep the disks balanced, fuller ones are used only if that wait lasts"
 	}
-	return "waiting for download budget: the suitable workers are busy"
+	if p.settings.OriginBudget > 0 {
+		return reason + "; or origin_budget is in use"
+	}
+	return reason
 }

@@ -134,6 +134,9 @@ func isSettled(version *state.Version) bool {
 
 // ObserveCommit marks what a command changed for review.
 func (p *Planner) ObserveCommit(result *state.Result, now time.Duration) {
+	if p.settings.Migrating != p.state.Settings().Migrating {
+		p.reviewStartedChanges()
+	}
 	p.now, p.settings = now, p.state.Settings()
 	for _, delta := range result.Assignments {
 		p.observeAssignment(delta)

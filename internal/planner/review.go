@@ -47,7 +47,12 @@ func (p *Planner) review(task *task) {
 
 	reason, _ := p.getDeficit(task, &c, c.incoming)
 	switch {
+	case reason != noReason && p.isAdoptionOnly(task):
+		task.queuedAs, task.waitingReason = noReason, migrationReason
 	case reason != noReason:
+		if task.waitingReason == migrationReason {
+			task.waitingReason = ""
+		}
 		p.enqueue(task, reason)
 	case task.change == nil && len(c.incoming)+len(c.doubtful) == 0:
 		p.finishTask(task)
@@ -240,7 +245,7 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 	})
 	for _, worker := range leastAdvancedFirst {
 		replica := version.FindReplica(worker)
-		if replica.State != state.Assigned || (replica.Reason == balance && !p.settings.PauseRebalance) {
+		if replica.State != state.Assigned || (replica.Reason == balance && !p.settings.IsRebalancePaused()) {
 			continue
 		}
 		others := slices.DeleteFunc(slices.Clone(c.incoming), func(other *state.Worker) bool { return other == worker })

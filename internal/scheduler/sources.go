@@ -38,18 +38,24 @@ func (s nodeService) GetChunkSources(ctx context.Context, request *pb.GetChunkSo
 	return response, err
 }
 
-// FindVersions scans the catalog: an index by hash would take memory for every
-// version, and only a migration makes this call.
+// FindVersions scans the catalog for hashes: an index would take memory for every
+// version, and only a migration searches by hash.
 func (s nodeService) FindVersions(ctx context.Context, request *pb.FindVersionsRequest) (*pb.FindVersionsResponse, error) {
 	hashes, err := parseHashes(request.GetSha256())
 	if err != nil {
 		return nil, err
 	}
+	response, err := readLocal(s.server, func(time.Duration) (*pb.FindVersionsResponse, error) {
+		return findVersionsByID(s.machine.State(), request.GetIds())
+	})
+	if err != nil || len(hashes) == 0 {
+		return response, err
+	}
 	if err := s.scanSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.scanSlots.Release(1)
-	response, size := &pb.FindVersionsResponse{}, 0
+	size := proto.Size(response)
 	for batch := range slices.Chunk(s.listVersionIDs(), scanBatchSize) {
 		s.mutex.Lock()
 		for _, id := range batch {
@@ -61,6 +67,19 @@ func (s nodeService) FindVersions(ctx context.Context, request *pb.FindVersionsR
 			}
 		}
 		s.mutex.Unlock()
+	}
+	return response, nil
+}
+
+func findVersionsByID(current *state.State, ids []uint64) (*pb.FindVersionsResponse, error) {
+	if len(ids) > assignment.MaxReportEntries {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, expected at most %d", len(ids), assignment.MaxReportEntries)
+	}
+	response := &pb.FindVersionsResponse{LastVersion: current.LastVersion()}
+	for _, id := range ids {
+		if version := current.Version(id); version != nil && version.Dataset != nil {
+			response.Versions = append(response.Versions, &pb.FoundVersion{Version: id, Order: version.ToDownloadOrder(pb.Reason_REASON_UNSPECIFIED, 0)})
+		}
 	}
 	return response, nil
 }

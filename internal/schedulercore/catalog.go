@@ -106,7 +106,7 @@ func (c *Core) explainReplica(version *state.Version, replica *state.Replica, no
 		switch remaining := c.state.Retention() - c.commitTimes.GetAgeAbove(replica.Since-1, now); {
 		case remaining > 0:
 			return fmt.Sprintf("retained for another %s", remaining.Round(time.Second))
-		case c.state.Settings().PauseDeletions:
+		case c.state.Settings().AreDeletionsPaused():
 			return "deletions are paused"
 		case replica.Since > c.state.Watermark():
 			return fmt.Sprintf("waiting for the watermark %d to reach %d", c.state.Watermark(), replica.Since)

@@ -46,6 +46,8 @@ type workerTracker struct {
 	applied                          uint64
 	isLagging                        bool
 	laggingUntil                     time.Duration
+	// offeredBelow is that of the latest report, or zero while it has unrecorded copies.
+	offeredBelow uint64
 	// report is the latest one if it needs operations, until they are applied.
 	report         *pb.WorkerReport
 	proposedReport *pb.WorkerReport

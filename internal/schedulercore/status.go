@@ -40,6 +40,10 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		break
 	}
 	status.Paused = l.settings.ListPaused()
+	if l.settings.Migrating {
+		status.Migration = l.describeMigration()
+		status.Downloads -= status.GetMigration().GetAssignedCopies()
+	}
 	return status, nil
 }
 

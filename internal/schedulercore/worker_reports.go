@@ -44,9 +44,12 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, expectedNumber uin
 	tracker.isLagging = now < tracker.laggingUntil
 	l.planner.ObserveReport(worker, report, planner.Lag{IsLagging: tracker.isLagging, Delay: l.core.barrierTimes.GetAgeAbove(tracker.applied, now)}, now)
 
+	if tracker.offeredBelow = report.GetOfferedBelow(); len(report.GetUnknown()) > 0 {
+		tracker.offeredBelow = 0
+	}
 	tracker.report = nil
 	hasDifferences := len(report.GetComplete())+len(report.GetAbsent())+len(report.GetUnknown()) > 0
-	if hasDifferences || !worker.Reconciled || (report.GetLeaving() && !worker.Draining) {
+	if hasDifferences || !worker.Reconciled || getDrainOperation(worker, report) != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
 		tracker.report = report
 		t.markChanged(tracker)
 	}
@@ -160,9 +163,20 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	if !worker.Reconciled && matchesRecords && !isDead {
 		add(state.OpReconcileWorker, 0, 0)
 	}
-	if report.GetLeaving() && !worker.Draining {
-		add(state.OpDrainWorker, 0, 0)
+	if kind := getDrainOperation(worker, report); kind != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
+		add(kind, 0, 0)
 	}
+}
+
+// getDrainOperation returns the operation, if any, that the worker's request to leave or its withdrawal needs.
+func getDrainOperation(worker *state.Worker, report *pb.WorkerReport) pb.OperationKind {
+	switch {
+	case report.GetLeaving() && !worker.Draining:
+		return state.OpDrainWorker
+	case !report.GetLeaving() && worker.DrainIsVoluntary:
+		return state.OpUndrainWorker
+	}
+	return pb.OperationKind_OPERATION_KIND_UNSPECIFIED
 }
 
 // isOtherObject detects a copy from a history that a repeated restore has lost, and

@@ -1,15 +1,21 @@
 package settings
 
-// ListPaused returns the names of the pause switches that are on, sorted. It is never nil.
+// AreDeletionsPaused reports whether their switch or a migration pauses deletions.
+func (s Settings) AreDeletionsPaused() bool { return s.PauseDeletions || s.Migrating }
+
+// IsRebalancePaused reports whether its switch or a migration pauses rebalancing.
+func (s Settings) IsRebalancePaused() bool { return s.PauseRebalance || s.Migrating }
+
+// ListPaused returns the names of the paused activities, sorted. It is never nil.
 func (s Settings) ListPaused() []string {
 	names := []string{}
-	if s.PauseDeletions {
+	if s.AreDeletionsPaused() {
 		names = append(names, "deletions")
 	}
 	if s.PauseDownloads {
 		names = append(names, "downloads")
 	}
-	if s.PauseRebalance {
+	if s.IsRebalancePaused() {
 		names = append(names, "rebalance")
 	}
 	return names

@@ -30,6 +30,8 @@ type Settings struct {
 	PauseDeletions      bool
 	// PauseDownloads leaves only the adoption of copies that workers already hold.
 	PauseDownloads bool
+	// Migrating withholds the downloads of imported chunks, and pauses deletions and rebalancing.
+	Migrating bool
 }
 
 // Default returns the settings of a new cluster.
@@ -80,6 +82,7 @@ func (s *Settings) bindFields() map[string]field {
 		"worker_query_capacity": bindField(&s.WorkerQueryCapacity, units.ParseEventRate, func(rate float64) string {
 			return strconv.FormatFloat(rate, 'f', -1, 64) + "/s"
 		}),
+		"migrating":       bindSwitch(&s.Migrating),
 		"pause_rebalance": bindSwitch(&s.PauseRebalance),
 		"pause_deletions": bindSwitch(&s.PauseDeletions),
 		"pause_downloads": bindSwitch(&s.PauseDownloads),

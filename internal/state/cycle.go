@@ -13,6 +13,7 @@ const (
 	OpRecordProbe      = pb.OperationKind_OPERATION_KIND_RECORD_PROBE
 	OpReconcileWorker  = pb.OperationKind_OPERATION_KIND_RECONCILE_WORKER
 	OpDrainWorker      = pb.OperationKind_OPERATION_KIND_DRAIN_WORKER
+	OpUndrainWorker    = pb.OperationKind_OPERATION_KIND_UNDRAIN_WORKER
 	OpRemoveWorker     = pb.OperationKind_OPERATION_KIND_REMOVE_WORKER
 	OpRecordComplete   = pb.OperationKind_OPERATION_KIND_RECORD_COMPLETE
 	OpRecordAbsent     = pb.OperationKind_OPERATION_KIND_RECORD_ABSENT
@@ -123,8 +124,10 @@ func (s *State) applyWorkerOperation(operation *pb.Operation, worker *Worker) bo
 	switch kind := operation.GetKind(); {
 	case kind == OpSetLiveness:
 		return s.setLiveness(worker, operation.GetLiveness())
-	case kind == OpDrainWorker:
-		return s.setDraining(worker, true)
+	case kind == OpDrainWorker && !worker.Draining:
+		s.setDraining(worker, true, true)
+	case kind == OpUndrainWorker && worker.DrainIsVoluntary:
+		s.setDraining(worker, false, false)
 	case kind == OpRemoveWorker:
 		return s.removeWorker(worker)
 	case kind == OpRecordProbe && isCurrent:

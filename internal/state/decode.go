@@ -150,7 +150,7 @@ func (s *State) loadWorker(record *pb.WorkerRecord) error {
 		ID: record.GetId(), Name: registration.GetName(), Operator: registration.GetOperator(), Spec: registration.GetSpec(),
 		Session: registration.GetSession(), Incarnation: record.GetIncarnation(), LastRemoval: record.GetLastRemoval(),
 		Liveness: status.GetLiveness(), Reconciled: status.GetReconciled(), Reachable: status.GetReachable(),
-		Draining: status.GetDraining(), ProbeError: status.GetProbeError(),
+		Draining: status.GetDraining(), DrainIsVoluntary: status.GetDrainIsVoluntary(), ProbeError: status.GetProbeError(),
 	}
 	s.workers.Set(worker.ID, worker)
 	s.workersByName[worker.Name] = worker

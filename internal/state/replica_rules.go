@@ -72,7 +72,7 @@ func CanUnlist(version *Version, worker *Worker) bool {
 // CanDrop checks the three conditions of a delete order. Commits up to
 // expiredNumber are older than the retention.
 func (s *State) CanDrop(version *Version, replica *Replica, expiredNumber uint64) bool {
-	return replica.State == Retired && replica.Worker.Reconciled && !s.settings.PauseDeletions && !s.restoring &&
+	return replica.State == Retired && replica.Worker.Reconciled && !s.settings.AreDeletionsPaused() && !s.restoring &&
 		replica.Since <= expiredNumber &&
 		replica.Since <= s.watermark &&
 		(version.Phase != Visible || version.CountConnected(Listed) >= version.Floor())

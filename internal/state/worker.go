@@ -43,6 +43,7 @@ type Worker struct {
 	Liveness                        pb.Liveness
 	Reconciled, Reachable, Draining bool
 	ProbeError                      string
+	DrainIsVoluntary                bool
 
 	// Versions holds each version that has a record on this worker. Its order can
 	// differ between schedulers, so Apply must not depend on it.
@@ -62,7 +63,10 @@ func (w *Worker) IsConnected() bool { return w.Liveness == Alive && w.Reconciled
 
 // ToStatus returns the worker's committed condition.
 func (w *Worker) ToStatus() *pb.WorkerStatus {
-	return &pb.WorkerStatus{Liveness: w.Liveness, Reconciled: w.Reconciled, Reachable: w.Reachable, ProbeError: w.ProbeError, Draining: w.Draining}
+	return &pb.WorkerStatus{
+		Liveness: w.Liveness, Reconciled: w.Reconciled, Reachable: w.Reachable, ProbeError: w.ProbeError,
+		Draining: w.Draining, DrainIsVoluntary: w.DrainIsVoluntary,
+	}
 }
 
 // ToRouting returns the worker's entry in the routing snapshot.
@@ -107,6 +111,9 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 		worker.Operator = registration.GetOperator()
 		s.indexIrregular(slices.Values(worker.Versions))
 	}
+	if registration.GetSpec().GetAdopts() && !worker.Spec.GetAdopts() {
+		s.beginFirstMigration()
+	}
 	worker.Spec = registration.GetSpec()
 	worker.Session, worker.Incarnation = registration.GetSession(), s.transaction.number
 	worker.Reconciled, worker.Reachable, worker.ProbeError = false, false, ""
@@ -132,13 +139,11 @@ func (s *State) setLiveness(worker *Worker, liveness pb.Liveness) bool {
 	return true
 }
 
-func (s *State) setDraining(worker *Worker, draining bool) bool {
-	if worker.Draining == draining {
-		return false
+func (s *State) setDraining(worker *Worker, draining, isVoluntary bool) {
+	if worker.Draining != draining || worker.DrainIsVoluntary != isVoluntary {
+		s.touchStatus(worker)
+		worker.Draining, worker.DrainIsVoluntary = draining, isVoluntary
 	}
-	s.touchStatus(worker)
-	worker.Draining = draining
-	return true
 }
 
 func (s *State) removeWorker(worker *Worker) bool {
@@ -162,7 +167,7 @@ func (s *State) requireWorker(name string) (*Worker, error) {
 func (s *State) applySetDraining(command *pb.SetDraining) error {
 	worker, err := s.requireWorker(command.GetName())
 	if err == nil {
-		s.setDraining(worker, command.GetDraining())
+		s.setDraining(worker, command.GetDraining(), false)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package worker
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -47,7 +48,11 @@ func (w *worker) offerLocalFiles() {
 	w.logger.Info("hashed the adopt directory", "directory", w.config.AdoptDirectory)
 	for heartbeatCount := 1; len(unoffered) > 0; {
 		delay := w.settings.Load().Cycle
-		if w.offerHashes(unoffered) {
+		offeredBelow, isAble := w.offerHashes(unoffered)
+		if offeredBelow > 0 {
+			w.runEvent(func(time.Duration) { w.core.SetOfferedBelow(offeredBelow) })
+		}
+		if isAble {
 			delay = time.Duration(heartbeatCount) * w.settings.Load().HeartbeatInterval
 			heartbeatCount = min(2*heartbeatCount, maxOfferHeartbeats)
 		}
@@ -55,20 +60,23 @@ func (w *worker) offerLocalFiles() {
 			return
 		}
 	}
+	w.runEvent(func(time.Duration) { w.core.SetOfferedBelow(math.MaxUint64) })
 }
 
-// offerHashes removes the hashes that it has offered. It returns false if the
-// worker is not yet able to offer any.
-func (w *worker) offerHashes(unoffered map[string]bool) bool {
+// offerHashes removes the hashes that it has offered. Its search covers the versions
+// below offeredBelow. isAble is false if the worker is not yet able to offer any.
+func (w *worker) offerHashes(unoffered map[string]bool) (offeredBelow uint64, isAble bool) {
 	if status := w.getStatus(false); !status.InContact || status.Leaving || status.Draining {
-		return false
+		return 0, false
 	}
+	offeredBelow = math.MaxUint64
 	for hashes := range slices.Chunk(slices.Sorted(maps.Keys(unoffered)), assignment.MaxReportEntries) {
 		response, err := w.schedulers.FindVersions(w.ctx, hashes)
 		if err != nil {
 			w.logger.Warn("cannot look up the files of the adopt directory; retrying", "error", err)
-			break
+			return 0, true
 		}
+		offeredBelow = min(offeredBelow, response.LastVersion+1)
 		for _, found := range response.Versions {
 			if found.Order.GetChunk() == nil {
 				continue
@@ -80,5 +88,5 @@ func (w *worker) offerHashes(unoffered map[string]bool) bool {
 			})
 		}
 	}
-	return true
+	return offeredBelow, true
 }

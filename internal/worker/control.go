@@ -16,9 +16,13 @@ func (w *worker) newControlHandler() http.Handler {
 }
 
 func (w *worker) serveStatus(writer http.ResponseWriter, request *http.Request) {
+	status := w.getStatus(request.URL.Query().Get(replicasParameter) == "true")
+	if status.InContact {
+		w.addKeyRanges(request.Context(), status.Replicas)
+	}
 	writer.Header().Set("Content-Type", "application/json")
 	// The only possible failure is that the client has gone.
-	_ = json.NewEncoder(writer).Encode(w.getStatus(request.URL.Query().Get(replicasParameter) == "true"))
+	_ = json.NewEncoder(writer).Encode(status)
 }
 
 func newChangeHandler[T any](w *worker, apply func(value T) error) http.HandlerFunc {

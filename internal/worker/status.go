@@ -2,9 +2,13 @@ package worker
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/controlstream"
 	"github.com/fathom-archive/chunksched/internal/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -26,6 +30,8 @@ type Status struct {
 	Problem  string `json:"problem"`
 	Leaving  bool   `json:"leaving"`
 	Draining bool   `json:"draining"`
+	// DrainedByAdministrator means that only `node undrain` ends the drain.
+	DrainedByAdministrator bool `json:"drained_by_administrator"`
 	// SafeToSwitchOff means that the cluster drains the worker and has no record
 	// of a replica on it.
 	SafeToSwitchOff bool `json:"safe_to_switch_off"`
@@ -40,6 +46,9 @@ type Status struct {
 // Replica is a version that the worker holds or is assigned.
 type Replica struct {
 	Version uint64 `json:"version"`
+	// Dataset and Range are empty unless a scheduler has described the version.
+	Dataset string    `json:"dataset,omitempty"`
+	Range   *KeyRange `json:"range,omitempty"`
 	// State is the replica state in lower case, or "unassigned".
 	State    string `json:"state"`
 	Size     int64  `json:"size"`
@@ -49,6 +58,12 @@ type Replica struct {
 	// Explanation says why the worker has the replica.
 	Explanation string `json:"explanation"`
 	Error       string `json:"error,omitempty"`
+}
+
+// KeyRange is the half-open range [Start, End).
+type KeyRange struct {
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
 }
 
 func (w *worker) getStatus(listReplicas bool) *Status {
@@ -65,7 +80,8 @@ func (w *worker) getStatus(listReplicas bool) *Status {
 		Name: identity.Name, Operator: identity.Operator, Address: core.Spec.Address, ClusterID: core.ClusterID,
 		Limits: limits, UsedBytes: core.UsedBytes, Applied: core.Applied, InContact: core.InContact, Problem: problem,
 		Leaving: core.Leaving, Draining: core.Worker.GetDraining(), SafeToSwitchOff: isDrained(core),
-		EntryCount: core.EntryCount, DownloadCount: core.DownloadCount, FailureCount: core.FailureCount,
+		DrainedByAdministrator: isDrainedByAdministrator(core),
+		EntryCount:             core.EntryCount, DownloadCount: core.DownloadCount, FailureCount: core.FailureCount,
 	}
 	for _, replica := range replicas {
 		status.Replicas = append(status.Replicas, describeReplica(replica))
@@ -73,8 +89,35 @@ func (w *worker) getStatus(listReplicas bool) *Status {
 	return status
 }
 
+// addKeyRanges asks a scheduler for each replica's dataset and range, which the
+// worker does not keep after a download.
+func (w *worker) addKeyRanges(ctx context.Context, replicas []Replica) {
+	for batch := range slices.Chunk(replicas, assignment.MaxReportEntries) {
+		byVersion := map[uint64]*Replica{}
+		for index := range batch {
+			byVersion[batch[index].Version] = &batch[index]
+		}
+		response, err := w.schedulers.DescribeVersions(ctx, slices.Collect(maps.Keys(byVersion)))
+		if err != nil {
+			w.logger.Warn("cannot look up the datasets and ranges for the status", "error", err)
+			return
+		}
+		for _, found := range response.Versions {
+			if replica, chunk := byVersion[found.Version], found.Order.GetChunk(); replica != nil && chunk != nil {
+				replica.Dataset, replica.Range = found.Order.Dataset, &KeyRange{Start: chunk.Start, End: chunk.End}
+			}
+		}
+	}
+}
+
+func isDrainedByAdministrator(core workercore.Status) bool {
+	return core.Worker.GetDraining() && !core.Worker.GetDrainIsVoluntary()
+}
+
+// isDrained is false for a voluntary drain that is about to end.
 func isDrained(core workercore.Status) bool {
-	return core.InContact && core.Worker.GetReconciled() && core.Worker.GetDraining() && core.EntryCount == 0
+	isLasting := core.Leaving && core.Worker.GetDraining() || isDrainedByAdministrator(core)
+	return core.InContact && core.Worker.GetReconciled() && isLasting && core.EntryCount == 0
 }
 
 func describeProblem(core workercore.Status, streamError error) string {

@@ -131,7 +131,7 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 func (w *worker) buildSpec(limits Limits) *pb.WorkerSpec {
 	return &pb.WorkerSpec{
 		Address: w.config.AdvertiseAddress, Capacity: limits.Capacity, DownloadBudget: limits.DownloadBudget,
-		QueryCapacity: w.config.QueryCapacity, SoftwareVersion: w.config.SoftwareVersion,
+		QueryCapacity: w.config.QueryCapacity, SoftwareVersion: w.config.SoftwareVersion, Adopts: w.config.AdoptDirectory != "",
 	}
 }
 

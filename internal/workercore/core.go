@@ -59,6 +59,8 @@ type Core struct {
 	spec         *pb.WorkerSpec
 	hasLocalFile func(chunk *pb.ChunkSpec) bool
 	leaving      bool
+	// offeredBelow is the value of the last SetOfferedBelow.
+	offeredBelow uint64
 
 	settings settings.Settings
 	// hasCommittedSettings is false while settings are defaults or from a Welcome.
@@ -183,6 +185,10 @@ func (c *Core) SetLeaving(leaving bool, now time.Duration) {
 	c.reporter.changed = true
 	c.sendDueReport(now)
 }
+
+// SetOfferedBelow says that AdoptLocalFile has been called for every version below
+// this ID that has a file in the adopt directory.
+func (c *Core) SetOfferedBelow(version uint64) { c.offeredBelow = version }
 
 // finishEvent ends every event that can change the queue or the differences.
 func (c *Core) finishEvent(now time.Duration) {

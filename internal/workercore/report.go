@@ -1,6 +1,7 @@
 package workercore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -123,6 +124,9 @@ func (c *Core) sendReport(now time.Duration) {
 }
 
 func (c *Core) addDifferences(report *pb.WorkerReport) {
+	if !slices.ContainsFunc(c.verifying, func(d *download) bool { return d.verifyingLocal }) {
+		report.OfferedBelow = c.offeredBelow
+	}
 	report.Complete = listVersions(&c.reporter.versions[differenceComplete], report)
 	report.Absent = listVersions(&c.reporter.versions[differenceAbsent], report)
 	for _, version := range listVersions(&c.reporter.versions[differenceUnknown], report) {

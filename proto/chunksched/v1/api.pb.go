@@ -1713,12 +1713,15 @@ type GetStatusResponse struct {
 	UsedBytes           int64   `protobuf:"varint,20,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	ListedBytes         int64   `protobuf:"varint,21,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
 	RetiredBytes        int64   `protobuf:"varint,22,opt,name=retired_bytes,json=retiredBytes,proto3" json:"retired_bytes,omitempty"`
-	Downloads           int64   `protobuf:"varint,23,opt,name=downloads,proto3" json:"downloads,omitempty"`
-	// The switches that are on: rebalance, deletions, downloads.
+	// Assigned replicas, without the adoptions of a migration.
+	Downloads int64 `protobuf:"varint,23,opt,name=downloads,proto3" json:"downloads,omitempty"`
+	// What a switch or a migration has paused: rebalance, deletions, downloads.
 	Paused []string `protobuf:"bytes,24,rep,name=paused,proto3" json:"paused,omitempty"`
 	// Over a third of the fleet is silent, and only last copies are repaired.
-	MassFailure   bool `protobuf:"varint,25,opt,name=mass_failure,json=massFailure,proto3" json:"mass_failure,omitempty"`
-	Restoring     bool `protobuf:"varint,26,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	MassFailure bool `protobuf:"varint,25,opt,name=mass_failure,json=massFailure,proto3" json:"mass_failure,omitempty"`
+	Restoring   bool `protobuf:"varint,26,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// Set during a migration.
+	Migration     *MigrationStatus `protobuf:"bytes,27,opt,name=migration,proto3" json:"migration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1935,6 +1938,103 @@ func (x *GetStatusResponse) GetRestoring() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetMigration() *MigrationStatus {
+	if x != nil {
+		return x.Migration
+	}
+	return nil
+}
+
+// MigrationStatus counts the chunks of pending imports, and the workers with files to adopt.
+type MigrationStatus struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	AdoptingWorkers uint32                 `protobuf:"varint,1,opt,name=adopting_workers,json=adoptingWorkers,proto3" json:"adopting_workers,omitempty"`
+	// Those that have not yet offered all their files for the imported chunks.
+	SearchingWorkers uint32 `protobuf:"varint,2,opt,name=searching_workers,json=searchingWorkers,proto3" json:"searching_workers,omitempty"`
+	// Chunks that need an offered copy which is not yet confirmed.
+	AdoptingChunks int64 `protobuf:"varint,3,opt,name=adopting_chunks,json=adoptingChunks,proto3" json:"adopting_chunks,omitempty"`
+	// Adoptions that are ordered and not yet confirmed.
+	AssignedCopies int64 `protobuf:"varint,4,opt,name=assigned_copies,json=assignedCopies,proto3" json:"assigned_copies,omitempty"`
+	// Chunks whose offered copies do not reach the floor.
+	IncompleteChunks int64 `protobuf:"varint,5,opt,name=incomplete_chunks,json=incompleteChunks,proto3" json:"incomplete_chunks,omitempty"`
+	// The workers that have started have nothing left to adopt.
+	AdoptionFinished bool `protobuf:"varint,6,opt,name=adoption_finished,json=adoptionFinished,proto3" json:"adoption_finished,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *MigrationStatus) Reset() {
+	*x = MigrationStatus{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrationStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrationStatus) ProtoMessage() {}
+
+func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrationStatus.ProtoReflect.Descriptor instead.
+func (*MigrationStatus) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *MigrationStatus) GetAdoptingWorkers() uint32 {
+	if x != nil {
+		return x.AdoptingWorkers
+	}
+	return 0
+}
+
+func (x *MigrationStatus) GetSearchingWorkers() uint32 {
+	if x != nil {
+		return x.SearchingWorkers
+	}
+	return 0
+}
+
+func (x *MigrationStatus) GetAdoptingChunks() int64 {
+	if x != nil {
+		return x.AdoptingChunks
+	}
+	return 0
+}
+
+func (x *MigrationStatus) GetAssignedCopies() int64 {
+	if x != nil {
+		return x.AssignedCopies
+	}
+	return 0
+}
+
+func (x *MigrationStatus) GetIncompleteChunks() int64 {
+	if x != nil {
+		return x.IncompleteChunks
+	}
+	return 0
+}
+
+func (x *MigrationStatus) GetAdoptionFinished() bool {
+	if x != nil {
+		return x.AdoptionFinished
+	}
+	return false
+}
+
 type SchedulerInfo struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1949,7 +2049,7 @@ type SchedulerInfo struct {
 
 func (x *SchedulerInfo) Reset() {
 	*x = SchedulerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2061,7 @@ func (x *SchedulerInfo) String() string {
 func (*SchedulerInfo) ProtoMessage() {}
 
 func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2074,7 @@ func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerInfo.ProtoReflect.Descriptor instead.
 func (*SchedulerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SchedulerInfo) GetName() string {
@@ -2013,7 +2113,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2125,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2138,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 type ListNodesResponse struct {
@@ -2052,7 +2152,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2164,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2177,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListNodesResponse) GetSchedulers() []*SchedulerInfo {
@@ -2123,7 +2223,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2235,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2248,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WorkerInfo) GetName() string {
@@ -2246,7 +2346,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2358,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2371,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -2306,7 +2406,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2418,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2431,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2356,7 +2456,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2468,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2481,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 type MarkNodesDeadRequest struct {
@@ -2394,7 +2494,7 @@ type MarkNodesDeadRequest struct {
 
 func (x *MarkNodesDeadRequest) Reset() {
 	*x = MarkNodesDeadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2506,7 @@ func (x *MarkNodesDeadRequest) String() string {
 func (*MarkNodesDeadRequest) ProtoMessage() {}
 
 func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2519,7 @@ func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MarkNodesDeadRequest) GetNames() []string {
@@ -2437,7 +2537,7 @@ type MarkNodesDeadResponse struct {
 
 func (x *MarkNodesDeadResponse) Reset() {
 	*x = MarkNodesDeadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2549,7 @@ func (x *MarkNodesDeadResponse) String() string {
 func (*MarkNodesDeadResponse) ProtoMessage() {}
 
 func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2562,7 @@ func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 type RevokeNodeRequest struct {
@@ -2474,7 +2574,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2586,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2599,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RevokeNodeRequest) GetName() string {
@@ -2517,7 +2617,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2629,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2642,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 type TransferLeaderRequest struct {
@@ -2555,7 +2655,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2667,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2680,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TransferLeaderRequest) GetName() string {
@@ -2599,7 +2699,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2711,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2724,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -2642,7 +2742,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2754,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2767,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 type GetSettingsResponse struct {
@@ -2679,7 +2779,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2791,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2804,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -2723,7 +2823,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2835,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2848,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -2767,7 +2867,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2879,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2892,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -2813,7 +2913,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2925,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2938,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BackupRequest) GetCheckpoint() bool {
@@ -2857,7 +2957,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2969,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2982,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -2901,7 +3001,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3013,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3026,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RestoreRequest) GetData() []byte {
@@ -2945,7 +3045,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3057,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3070,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RestoreResponse) GetSnapshot() uint64 {
@@ -3095,7 +3195,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xe8\a\n" +
+	"\x10GetStatusRequest\"\xa6\b\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -3127,7 +3227,15 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\tdownloads\x18\x17 \x01(\x03R\tdownloads\x12\x16\n" +
 	"\x06paused\x18\x18 \x03(\tR\x06paused\x12!\n" +
 	"\fmass_failure\x18\x19 \x01(\bR\vmassFailure\x12\x1c\n" +
-	"\trestoring\x18\x1a \x01(\bR\trestoring\"{\n" +
+	"\trestoring\x18\x1a \x01(\bR\trestoring\x12<\n" +
+	"\tmigration\x18\x1b \x01(\v2\x1e.chunksched.v1.MigrationStatusR\tmigration\"\x95\x02\n" +
+	"\x0fMigrationStatus\x12)\n" +
+	"\x10adopting_workers\x18\x01 \x01(\rR\x0fadoptingWorkers\x12+\n" +
+	"\x11searching_workers\x18\x02 \x01(\rR\x10searchingWorkers\x12'\n" +
+	"\x0fadopting_chunks\x18\x03 \x01(\x03R\x0eadoptingChunks\x12'\n" +
+	"\x0fassigned_copies\x18\x04 \x01(\x03R\x0eassignedCopies\x12+\n" +
+	"\x11incomplete_chunks\x18\x05 \x01(\x03R\x10incompleteChunks\x12+\n" +
+	"\x11adoption_finished\x18\x06 \x01(\bR\x10adoptionFinished\"{\n" +
 	"\rSchedulerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -3229,7 +3337,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),   // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),  // 1: chunksched.v1.CreateDatasetResponse
@@ -3262,124 +3370,126 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*ExplainChunkResponse)(nil),   // 28: chunksched.v1.ExplainChunkResponse
 	(*GetStatusRequest)(nil),       // 29: chunksched.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 30: chunksched.v1.GetStatusResponse
-	(*SchedulerInfo)(nil),          // 31: chunksched.v1.SchedulerInfo
-	(*ListNodesRequest)(nil),       // 32: chunksched.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 33: chunksched.v1.ListNodesResponse
-	(*WorkerInfo)(nil),             // 34: chunksched.v1.WorkerInfo
-	(*GatewayInfo)(nil),            // 35: chunksched.v1.GatewayInfo
-	(*DrainNodeRequest)(nil),       // 36: chunksched.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 37: chunksched.v1.DrainNodeResponse
-	(*MarkNodesDeadRequest)(nil),   // 38: chunksched.v1.MarkNodesDeadRequest
-	(*MarkNodesDeadResponse)(nil),  // 39: chunksched.v1.MarkNodesDeadResponse
-	(*RevokeNodeRequest)(nil),      // 40: chunksched.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),     // 41: chunksched.v1.RevokeNodeResponse
-	(*TransferLeaderRequest)(nil),  // 42: chunksched.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 43: chunksched.v1.TransferLeaderResponse
-	(*GetSettingsRequest)(nil),     // 44: chunksched.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),    // 45: chunksched.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),  // 46: chunksched.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 47: chunksched.v1.UpdateSettingsResponse
-	(*BackupRequest)(nil),          // 48: chunksched.v1.BackupRequest
-	(*BackupResponse)(nil),         // 49: chunksched.v1.BackupResponse
-	(*RestoreRequest)(nil),         // 50: chunksched.v1.RestoreRequest
-	(*RestoreResponse)(nil),        // 51: chunksched.v1.RestoreResponse
-	nil,                            // 52: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                // 53: chunksched.v1.Dataset
-	(*ChangeRequest)(nil),          // 54: chunksched.v1.ChangeRequest
-	(*Change)(nil),                 // 55: chunksched.v1.Change
-	(*KeyRange)(nil),               // 56: chunksched.v1.KeyRange
-	(*ChunkSpec)(nil),              // 57: chunksched.v1.ChunkSpec
-	(Liveness)(0),                  // 58: chunksched.v1.Liveness
-	(ReplicaState)(0),              // 59: chunksched.v1.ReplicaState
-	(Reason)(0),                    // 60: chunksched.v1.Reason
-	(*WorkerSpec)(nil),             // 61: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),           // 62: chunksched.v1.WorkerStatus
-	(*Settings)(nil),               // 63: chunksched.v1.Settings
+	(*MigrationStatus)(nil),        // 31: chunksched.v1.MigrationStatus
+	(*SchedulerInfo)(nil),          // 32: chunksched.v1.SchedulerInfo
+	(*ListNodesRequest)(nil),       // 33: chunksched.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 34: chunksched.v1.ListNodesResponse
+	(*WorkerInfo)(nil),             // 35: chunksched.v1.WorkerInfo
+	(*GatewayInfo)(nil),            // 36: chunksched.v1.GatewayInfo
+	(*DrainNodeRequest)(nil),       // 37: chunksched.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 38: chunksched.v1.DrainNodeResponse
+	(*MarkNodesDeadRequest)(nil),   // 39: chunksched.v1.MarkNodesDeadRequest
+	(*MarkNodesDeadResponse)(nil),  // 40: chunksched.v1.MarkNodesDeadResponse
+	(*RevokeNodeRequest)(nil),      // 41: chunksched.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),     // 42: chunksched.v1.RevokeNodeResponse
+	(*TransferLeaderRequest)(nil),  // 43: chunksched.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 44: chunksched.v1.TransferLeaderResponse
+	(*GetSettingsRequest)(nil),     // 45: chunksched.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),    // 46: chunksched.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),  // 47: chunksched.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 48: chunksched.v1.UpdateSettingsResponse
+	(*BackupRequest)(nil),          // 49: chunksched.v1.BackupRequest
+	(*BackupResponse)(nil),         // 50: chunksched.v1.BackupResponse
+	(*RestoreRequest)(nil),         // 51: chunksched.v1.RestoreRequest
+	(*RestoreResponse)(nil),        // 52: chunksched.v1.RestoreResponse
+	nil,                            // 53: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                // 54: chunksched.v1.Dataset
+	(*ChangeRequest)(nil),          // 55: chunksched.v1.ChangeRequest
+	(*Change)(nil),                 // 56: chunksched.v1.Change
+	(*KeyRange)(nil),               // 57: chunksched.v1.KeyRange
+	(*ChunkSpec)(nil),              // 58: chunksched.v1.ChunkSpec
+	(Liveness)(0),                  // 59: chunksched.v1.Liveness
+	(ReplicaState)(0),              // 60: chunksched.v1.ReplicaState
+	(Reason)(0),                    // 61: chunksched.v1.Reason
+	(*WorkerSpec)(nil),             // 62: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),           // 63: chunksched.v1.WorkerStatus
+	(*Settings)(nil),               // 64: chunksched.v1.Settings
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	53, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	53, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	53, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	53, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	54, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	54, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	54, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	54, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,  // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	53, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	54, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
 	9,  // 6: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	52, // 7: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	54, // 8: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	55, // 9: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	54, // 10: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	53, // 7: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	55, // 8: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	56, // 9: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	55, // 10: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
 	16, // 11: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	55, // 12: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	55, // 13: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	55, // 14: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	55, // 15: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	56, // 16: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	56, // 12: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	56, // 13: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	56, // 14: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	56, // 15: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	57, // 16: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
 	25, // 17: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	56, // 18: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	57, // 19: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	57, // 18: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	58, // 19: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
 	26, // 20: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	58, // 21: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	59, // 22: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	60, // 23: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	59, // 21: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	60, // 22: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	61, // 23: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
 	25, // 24: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	31, // 25: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	31, // 26: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	34, // 27: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	35, // 28: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	61, // 29: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	62, // 30: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	63, // 31: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	63, // 32: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	63, // 33: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 34: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 35: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 36: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 37: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	10, // 38: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	12, // 39: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	14, // 40: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	17, // 41: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	19, // 42: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	21, // 43: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	23, // 44: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	27, // 45: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	29, // 46: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	32, // 47: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	36, // 48: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	38, // 49: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	40, // 50: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	42, // 51: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	44, // 52: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	46, // 53: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	48, // 54: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	50, // 55: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 56: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 57: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 58: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 59: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	11, // 60: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	13, // 61: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	15, // 62: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	18, // 63: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	20, // 64: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	22, // 65: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	24, // 66: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	28, // 67: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	30, // 68: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	33, // 69: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	37, // 70: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	39, // 71: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	41, // 72: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	43, // 73: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	45, // 74: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	47, // 75: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	49, // 76: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	51, // 77: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	56, // [56:78] is the sub-list for method output_type
-	34, // [34:56] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	32, // 25: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	31, // 26: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	32, // 27: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	35, // 28: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	36, // 29: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	62, // 30: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	63, // 31: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	64, // 32: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	64, // 33: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	64, // 34: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	0,  // 35: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 36: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 37: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 38: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	10, // 39: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	12, // 40: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	14, // 41: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	17, // 42: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	19, // 43: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	21, // 44: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	23, // 45: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	27, // 46: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	29, // 47: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	33, // 48: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	37, // 49: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	39, // 50: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	41, // 51: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	43, // 52: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	45, // 53: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	47, // 54: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	49, // 55: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	51, // 56: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 57: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 58: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 59: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 60: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	11, // 61: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	13, // 62: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	15, // 63: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	18, // 64: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	20, // 65: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	22, // 66: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	24, // 67: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	28, // 68: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	30, // 69: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	34, // 70: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	38, // 71: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	40, // 72: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	42, // 73: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	44, // 74: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	46, // 75: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	48, // 76: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	50, // 77: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	52, // 78: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	57, // [57:79] is the sub-list for method output_type
+	35, // [35:57] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
@@ -3394,7 +3504,7 @@ func file_chunksched_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

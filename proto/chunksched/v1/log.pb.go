@@ -69,6 +69,8 @@ const (
 	OperationKind_OPERATION_KIND_RAISE_EPOCH OperationKind = 23
 	// Inventories have rebuilt the replica records after a restore.
 	OperationKind_OPERATION_KIND_END_RESTORE OperationKind = 24
+	// worker: ends a drain that only the worker has asked for.
+	OperationKind_OPERATION_KIND_UNDRAIN_WORKER OperationKind = 25
 )
 
 // Enum value maps for OperationKind.
@@ -99,6 +101,7 @@ var (
 		22: "OPERATION_KIND_END_RETENTION_HOLD",
 		23: "OPERATION_KIND_RAISE_EPOCH",
 		24: "OPERATION_KIND_END_RESTORE",
+		25: "OPERATION_KIND_UNDRAIN_WORKER",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":        0,
@@ -126,6 +129,7 @@ var (
 		"OPERATION_KIND_END_RETENTION_HOLD": 22,
 		"OPERATION_KIND_RAISE_EPOCH":        23,
 		"OPERATION_KIND_END_RESTORE":        24,
+		"OPERATION_KIND_UNDRAIN_WORKER":     25,
 	}
 )
 
@@ -1228,7 +1232,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12-\n" +
-	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec*\xbc\x06\n" +
+	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec*\xdf\x06\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -1255,7 +1259,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x1aOPERATION_KIND_FAIL_CHANGE\x10\x15\x12%\n" +
 	"!OPERATION_KIND_END_RETENTION_HOLD\x10\x16\x12\x1e\n" +
 	"\x1aOPERATION_KIND_RAISE_EPOCH\x10\x17\x12\x1e\n" +
-	"\x1aOPERATION_KIND_END_RESTORE\x10\x18BGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\x1aOPERATION_KIND_END_RESTORE\x10\x18\x12!\n" +
+	"\x1dOPERATION_KIND_UNDRAIN_WORKER\x10\x19BGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_log_proto_rawDescOnce sync.Once

@@ -879,7 +879,10 @@ type WorkerReport struct {
 	ReceivedBytes   int64 `protobuf:"varint,14,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	BusyNanoseconds int64 `protobuf:"varint,15,opt,name=busy_nanoseconds,json=busyNanoseconds,proto3" json:"busy_nanoseconds,omitempty"`
 	// The operator of the worker asks for a drain.
-	Leaving       bool `protobuf:"varint,16,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,16,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// Every file of the adopt directory that belongs to a version below this ID has
+	// become a copy. Zero while the worker reads those files.
+	OfferedBelow  uint64 `protobuf:"varint,17,opt,name=offered_below,json=offeredBelow,proto3" json:"offered_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1027,13 @@ func (x *WorkerReport) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *WorkerReport) GetOfferedBelow() uint64 {
+	if x != nil {
+		return x.OfferedBelow
+	}
+	return 0
 }
 
 type UnknownCopy struct {
@@ -1309,7 +1319,9 @@ func (x *GetChunkSourcesResponse) GetPeers() []*RoutingWorker {
 type FindVersionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lower-case hexadecimal; at most assignment.MaxReportEntries.
-	Sha256        []string `protobuf:"bytes,1,rep,name=sha256,proto3" json:"sha256,omitempty"`
+	Sha256 []string `protobuf:"bytes,1,rep,name=sha256,proto3" json:"sha256,omitempty"`
+	// Also selects these versions, replaced ones included; the same limit applies.
+	Ids           []uint64 `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1351,9 +1363,18 @@ func (x *FindVersionsRequest) GetSha256() []string {
 	return nil
 }
 
+func (x *FindVersionsRequest) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 type FindVersionsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Versions      []*FoundVersion        `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Versions []*FoundVersion        `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	// The search covered every version up to this ID.
+	LastVersion   uint64 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1414,13 @@ func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *FindVersionsResponse) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
 }
 
 type FoundVersion struct {
@@ -2466,7 +2494,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12.\n" +
 	"\x05chunk\x18\x03 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x05chunk\x12-\n" +
 	"\x06reason\x18\x04 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"\xcc\x04\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\"\xf1\x04\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -2484,7 +2512,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\bprogress\x18\r \x03(\v2\x1f.chunksched.v1.DownloadProgressR\bprogress\x12%\n" +
 	"\x0ereceived_bytes\x18\x0e \x01(\x03R\rreceivedBytes\x12)\n" +
 	"\x10busy_nanoseconds\x18\x0f \x01(\x03R\x0fbusyNanoseconds\x12\x18\n" +
-	"\aleaving\x18\x10 \x01(\bR\aleaving\"]\n" +
+	"\aleaving\x18\x10 \x01(\bR\aleaving\x12#\n" +
+	"\roffered_below\x18\x11 \x01(\x04R\fofferedBelow\"]\n" +
 	"\vUnknownCopy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12 \n" +
@@ -2501,11 +2530,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"_\n" +
 	"\x17GetChunkSourcesResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x122\n" +
-	"\x05peers\x18\x02 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\x05peers\"-\n" +
+	"\x05peers\x18\x02 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\x05peers\"?\n" +
 	"\x13FindVersionsRequest\x12\x16\n" +
-	"\x06sha256\x18\x01 \x03(\tR\x06sha256\"O\n" +
+	"\x06sha256\x18\x01 \x03(\tR\x06sha256\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\"r\n" +
 	"\x14FindVersionsResponse\x127\n" +
-	"\bversions\x18\x01 \x03(\v2\x1b.chunksched.v1.FoundVersionR\bversions\"\\\n" +
+	"\bversions\x18\x01 \x03(\v2\x1b.chunksched.v1.FoundVersionR\bversions\x12!\n" +
+	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"\\\n" +
 	"\fFoundVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
 	"\x05order\x18\x02 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\x05order\"\x81\x01\n" +

@@ -1,0 +1,22 @@
+# Reruns without an idempotency key
+
+Problem: the journey review imported a manifest, corrected a chunk, and imported again. The old contents were a correction like any other, so the data went back.
+
+| option | why not |
+| --- | --- |
+| A default key derived from the contents, in the client | curl gets nothing. One more line in a manifest regroups its changes, which gives new keys. A failed change could never be retried |
+| Require `--expect` for every correction | It changes the meaning of `chunk put` |
+| Remember replaced contents in the state machine | Chosen. It costs a 32-byte entry for each replaced version, forever |
+
+A tombstone names the change that removed the contents, and counts only while that change or its successor has not failed. So an abort needs no rollback.
+
+The key is the dataset, range and SHA-256, without the URL: `chunk put` of bytes that were once imported has another URL, and is just as stale.
+When the bytes stay and only the URL changes, the key has the URL, or an object could be moved only once.
+
+Skip or refuse: a skipped `chunk put` would exit with 0 while other bytes are served, which a script that meant to revert cannot notice. So a single change is refused.
+A non-atomic import skips, because one corrected chunk must not block the new lines of a growing manifest.
+
+A deletion has no contents, so a rerun and a deliberate second deletion of a range look alike. Both are refused if they would remove a newer chunk.
+The simulator's and the audit's random deletions set `force` for that reason.
+
+Not solvable here: a job whose first submission comes after a newer correction. Only the job knows what it started from, which is what `--expect` is for.
