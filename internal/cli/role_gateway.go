@@ -36,7 +36,7 @@ func newGatewayCommand() *cobra.Command {
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger
-		go gctuner.Run(ctx)
+		go gctuner.Run(ctx, gctuner.GatewayHeadroomBytes)
 		go runtimetuner.AdaptParallelism(ctx)
 		return gateway.Run(ctx, config)
 	})

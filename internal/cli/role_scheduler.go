@@ -48,7 +48,7 @@ All but the first are refreshed without a restart.`,
 			return fmt.Errorf("--set: %w", err)
 		}
 		config.Logger = logger
-		go gctuner.Run(ctx)
+		go gctuner.Run(ctx, gctuner.SchedulerHeadroomBytes)
 		return scheduler.Run(ctx, config)
 	})
 }

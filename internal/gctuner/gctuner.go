@@ -20,14 +20,19 @@ const (
 	// a busy gateway would collect every few hundred requests (journal/data-path.md).
 	maxPercent             = 400
 	smallHeapHeadroomBytes = 24 << 20
-	// headroomBytes is the growth between collections, as far as the percentages allow.
-	headroomBytes = 200 << 20
 	// checkInterval is short enough to follow the receipt of a full snapshot.
 	checkInterval = 250 * time.Millisecond
 )
 
-// Run adjusts the process's GC percentage until ctx ends. It does nothing if GOGC is set.
-func Run(ctx context.Context) {
+// Values of Run's headroomBytes.
+const (
+	GatewayHeadroomBytes   = 200 << 20
+	SchedulerHeadroomBytes = 1536 << 20
+)
+
+// Run adjusts the process's GC percentage until ctx ends, so that the heap grows by headroomBytes
+// between collections, as far as the percentages allow. It does nothing if GOGC is set.
+func Run(ctx context.Context, headroomBytes uint64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -39,14 +44,14 @@ func Run(ctx context.Context) {
 		case <-ticks:
 		}
 		metrics.Read(samples)
-		if next := selectPercent(samples[0].Value.Uint64()); next != percent {
+		if next := selectPercent(samples[0].Value.Uint64(), headroomBytes); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-func selectPercent(liveBytes uint64) int {
+func selectPercent(liveBytes, headroomBytes uint64) int {
 	// liveBytes is zero before the first collection.
 	if liveBytes > 0 && liveBytes < smallHeapHeadroomBytes {
 		return int(min(100*smallHeapHeadroomBytes/liveBytes, maxPercent))

@@ -2,15 +2,16 @@ package state
 
 import (
 	"bufio"
-	"compress/gzip"
 	"fmt"
 	"io"
 	"iter"
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/gzip"
 	"github.com/tidwall/btree"
-	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -22,8 +23,6 @@ const (
 	formatVersion    = 1
 	checkpointFormat = "checkpoint"
 	backupFormat     = "backup"
-	// encodeBatchSize is the number of versions read for each acquisition of the lock.
-	encodeBatchSize = 512
 )
 
 // Checkpoint is a copy-on-write view of the state at one moment. It is encoded
@@ -34,7 +33,7 @@ type Checkpoint struct {
 	workers  []*pb.WorkerRecord
 	versions *btree.Map[uint64, *Version]
 	// preserved holds the original of each version that has changed since.
-	preserved map[*Version]*pb.VersionRecord
+	preserved map[*Version]*Version
 	changes   []Change
 	history   changeHistory
 	staged    *btree.Map[uint64, []*pb.ChangeRequest]
@@ -52,7 +51,7 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 			Restoring: s.restoring, RevokedNodes: s.revoked, Gateways: s.gateways,
 		},
 		versions:  s.versions.Copy(),
-		preserved: map[*Version]*pb.VersionRecord{},
+		preserved: map[*Version]*Version{},
 		history:   s.history.clone(),
 		staged:    s.staged.Copy(),
 	}
@@ -75,12 +74,6 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 // Release stops preserving the checkpoint. The caller holds the state's lock.
 func (c *Checkpoint) Release() {
 	c.state.checkpoints = slices.DeleteFunc(c.state.checkpoints, func(other *Checkpoint) bool { return other == c })
-}
-
-func (c *Checkpoint) preserveVersion(version *Version) {
-	if c.preserved[version] == nil {
-		c.preserved[version] = version.toRecord()
-	}
 }
 
 // Encode writes the whole state for Decode. The caller does not hold lock, which
@@ -113,7 +106,12 @@ func encodeFormat(writer io.Writer, format string, records iter.Seq[*pb.Checkpoi
 	}
 	buffer := bufio.NewWriterSize(compressor, 1<<16)
 	for record := range records {
-		if _, err := protodelim.MarshalTo(buffer, record); err != nil {
+		// Unlike protodelim.MarshalTo, this allocates nothing for a record that fits the buffer.
+		data, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(buffer.AvailableBuffer(), uint64(proto.Size(record))), record)
+		if err == nil {
+			_, err = buffer.Write(data)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -134,17 +132,7 @@ func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*p
 		for _, worker := range c.workers {
 			emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Worker{Worker: worker}})
 		}
-		for batch := c.readVersions(lock, 0); active && len(batch) > 0; batch = c.readVersions(lock, batch[len(batch)-1].GetId()+1) {
-			for _, version := range batch {
-				if isBackup {
-					if Phase(version.GetPhase()) > Visible {
-						continue
-					}
-					version.Replicas = nil
-				}
-				emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Version{Version: version}})
-			}
-		}
+		c.iterateVersionRecords(lock, isBackup)(emit)
 		for i := range c.changes {
 			emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_PendingChange{PendingChange: c.changes[i].toRecord()}})
 		}
@@ -170,36 +158,6 @@ func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*p
 		})
 		emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_End{End: true}})
 	}
-}
-
-// readVersions returns the next batch of versions with IDs from first on.
-func (c *Checkpoint) readVersions(lock sync.Locker, first uint64) []*pb.VersionRecord {
-	batch := make([]*pb.VersionRecord, 0, encodeBatchSize)
-	lock.Lock()
-	defer lock.Unlock()
-	c.versions.Ascend(first, func(_ uint64, version *Version) bool {
-		record := c.preserved[version]
-		if record == nil {
-			record = version.toRecord()
-		}
-		batch = append(batch, record)
-		return len(batch) < encodeBatchSize
-	})
-	return batch
-}
-
-func (v *Version) toRecord() *pb.VersionRecord {
-	record := &pb.VersionRecord{
-		Id: v.ID, Start: v.Start, End: v.End, Size: v.Size, Url: v.URL, Sha256: v.SHA256[:], Format: v.Format,
-		Phase: uint32(v.Phase), VisibleFrom: v.VisibleFrom, ReplacedAt: v.ReplacedAt, ExtraReplicas: uint32(v.ExtraReplicas),
-	}
-	if v.Dataset != nil {
-		record.Dataset = v.Dataset.Name
-	}
-	for _, replica := range v.Replicas {
-		record.Replicas = append(record.Replicas, &pb.ReplicaRecord{Worker: replica.Worker.ID, State: replica.State, Reason: replica.Reason, Since: replica.Since})
-	}
-	return record
 }
 
 func (c *Change) toRecord() *pb.PendingChangeRecord {

@@ -80,3 +80,14 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestEncodingAllocatesNothingForEachVersion(t *testing.T) {
+	const versionCount = 5000
+	f := statetest.New(t, nil)
+	chunks := make([]*pb.ChunkSpec, versionCount)
+	for index := range chunks {
+		chunks[index] = f.NewChunk(int64(index), int64(index+1), 1)
+	}
+	f.Put(chunks...)
+	assert.Less(t, testing.AllocsPerRun(1, func() { encodeCheckpoint(t, f.BeginCheckpoint()) }), versionCount/5.0)
+}
