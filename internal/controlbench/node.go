@@ -39,6 +39,8 @@ type node[Message controlstream.NodeMessage, Update controlstream.NodeUpdate] st
 	timer         *time.Timer
 	timerDeadline time.Duration
 	isRunning     bool
+	// isAbandoned means that the core has asked for another connection.
+	isAbandoned bool
 }
 
 func newStreamClient(credentials *pki.Credentials, options ...connecthttp.Option) (*controlstream.Client, error) {
@@ -96,14 +98,28 @@ func (n *node[Message, Update]) runEvent(event func(now time.Duration)) {
 	}
 }
 
-func (n *node[Message, Update]) Connected() { n.runEvent(n.core.StreamOpened) }
+func (n *node[Message, Update]) Connected() {
+	n.runEvent(func(now time.Duration) {
+		n.isAbandoned = false
+		n.core.StreamOpened(now)
+	})
+}
 
 func (n *node[Message, Update]) Received(update Update) {
-	n.runEvent(func(now time.Duration) { n.core.Receive(update, now) })
+	n.runEvent(func(now time.Duration) {
+		if n.isAbandoned {
+			// The stream ignores a Reconnect during its handshake.
+			n.stream.Reconnect()
+		}
+		n.core.Receive(update, now)
+	})
 }
 
 func (n *node[Message, Update]) Disconnected(error) {
 	n.runEvent(func(time.Duration) { n.core.StreamClosed() })
 }
 
-func (n *node[Message, Update]) Reconnect(error) { n.stream.Reconnect() }
+func (n *node[Message, Update]) Reconnect(error) {
+	n.isAbandoned = true
+	n.stream.Reconnect()
+}
