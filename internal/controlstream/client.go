@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"github.com/fathom-archive/chunksched/internal/addresslist"
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/settings"
@@ -64,6 +66,9 @@ func NewClient(credentials *pki.Credentials, logger *slog.Logger, options ...con
 		logger:    cmp.Or(logger, slog.Default()),
 	}
 	client.transport.Protocols.SetHTTP2(true)
+	if client.role == pki.RoleWorker {
+		client.transport.TLSClientConfig.NextProtos = []string{assignment.WorkerALPN}
+	}
 	client.heartbeatInterval.Store(int64(settings.Default().HeartbeatInterval))
 	return client, nil
 }
@@ -96,32 +101,27 @@ func (c *Client) getDoubledTimeout(doublingCount int) time.Duration {
 type connection struct {
 	*http.ClientConn
 	address string
+	socket  *monitoredConn
 	service chunkschedv1connect.NodeServiceClient
-}
-
-// getPingConfig bounds the time to detect a lost machine, which resets no connection.
-// Workers are many, so they ping only when a heartbeat is overdue. Gateways ping
-// between heartbeats too, because no change is served until they have reconnected.
-func getPingConfig(role pki.Role, heartbeatInterval time.Duration) *http.HTTP2Config {
-	interval := max(heartbeatInterval, 2*minTimeout)
-	idleTimeout := interval
-	if role == pki.RoleGateway {
-		idleTimeout /= 2
-	}
-	return &http.HTTP2Config{SendPingTimeout: idleTimeout + interval/16, PingTimeout: interval / 2}
 }
 
 func (c *Client) dial(ctx context.Context, address string) (*connection, error) {
 	transport := c.transport.Clone()
 	// The clones would otherwise append to one array.
 	transport.TLSClientConfig.NextProtos = slices.Clip(transport.TLSClientConfig.NextProtos)
-	transport.HTTP2 = getPingConfig(c.role, c.getHeartbeatInterval())
+	socket := &monitoredConn{openedAt: time.Now()}
+	transport.DialContext = func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+		if socket.Conn, err = new(net.Dialer).DialContext(ctx, network, address); err != nil {
+			return nil, err
+		}
+		return socket, nil
+	}
 	clientConn, err := transport.NewClientConn(ctx, "https", address)
 	if err != nil {
 		return nil, err
 	}
 	service := chunkschedv1connect.NewNodeServiceClient(httpserver.NewConnectClient(&http.Client{Transport: clientConn}, address, c.options...))
-	return &connection{ClientConn: clientConn, address: address, service: service}, nil
+	return &connection{ClientConn: clientConn, address: address, socket: socket, service: service}, nil
 }
 
 // GetChunkSources asks each scheduler in turn, starting with the stream's, until

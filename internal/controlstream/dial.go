@@ -2,8 +2,11 @@ package controlstream
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"net/http/httptrace"
 	"slices"
 	"time"
@@ -17,6 +20,10 @@ import (
 // staggerDivisor gives the part of the handshake timeout after which the next
 // address is dialed too: 250 ms at the default settings.
 const staggerDivisor = 16
+
+// maxOverloadDoublings limits the random delay after a handshake that a scheduler
+// had no capacity for. It starts at two heartbeat intervals.
+const maxOverloadDoublings = 3
 
 // dialOrder is the order in which one stream tries the addresses. With one order
 // for all nodes, restarting each scheduler in turn would leave every node on the same one.
@@ -62,9 +69,21 @@ func (c *Client) dialAny(ctx context.Context, addresses []string, onFailure func
 			}
 			onFailure(addresses[index], err)
 			startNext()
-			ctxtime.Sleep(ctx, getBackoff(retryCount, c.getHeartbeatInterval()))
+			backoff := getBackoff(retryCount, c.getHeartbeatInterval())
+			if isOverloaded(err) {
+				backoff += rand.N(c.getHeartbeatInterval() << min(retryCount, maxOverloadDoublings))
+			}
+			ctxtime.Sleep(ctx, backoff)
 		}
 	}, func(unused *connection) { unused.Close() })
+}
+
+// isOverloaded recognizes the TLS alert of a scheduler that admits no further handshake.
+// Package tls exports no type for an alert that it receives.
+func isOverloaded(err error) bool {
+	const internalError = tls.AlertError(80)
+	failure, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && failure.Op == "remote error" && failure.Err.Error() == internalError.Error()
 }
 
 func (c *Client) dialWithTimeout(ctx context.Context, address string, timeout time.Duration) (*connection, error) {

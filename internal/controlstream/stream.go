@@ -188,6 +188,7 @@ func (s *Stream[Message, Update]) runConnection(ctx context.Context, connection 
 	err = getCause(ctx, s.receiveUpdates(ctx, rpc, connection.address, func() {
 		handshakeTimer.Stop()
 		establishedAt = time.Now()
+		sender.Go(func() { s.client.pingWhenIdle(ctx, connection) })
 		s.client.established.Store(connection)
 		s.cancelEstablished.Store(&cancel)
 		s.client.logger.Info("connected to a scheduler", "address", connection.address)

@@ -258,9 +258,10 @@ func TestNodesOfOneSchedulerSpreadOverTheOthers(t *testing.T) {
 func TestDefaultPingsLeaveGatewaysTimeToReconnectAndIdleWorkersQuiet(t *testing.T) {
 	const publicationDeadline, reconnectAllowance = 3 * time.Second, 750 * time.Millisecond
 	interval := settings.Default().HeartbeatInterval
-	gateway := getPingConfig(pki.RoleGateway, interval)
-	assert.LessOrEqual(t, gateway.SendPingTimeout+gateway.PingTimeout+reconnectAllowance, publicationDeadline)
-	assert.Greater(t, getPingConfig(pki.RoleWorker, interval).SendPingTimeout, interval)
+	idleTimeout, answerTimeout := getPingTimeouts(pki.RoleGateway, interval, 1)
+	assert.LessOrEqual(t, idleTimeout+answerTimeout+reconnectAllowance, publicationDeadline)
+	idleTimeout, _ = getPingTimeouts(pki.RoleWorker, interval, 0)
+	assert.Greater(t, idleTimeout, interval)
 }
 
 func TestUnresponsiveSchedulersAreSkipped(t *testing.T) {

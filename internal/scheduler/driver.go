@@ -20,8 +20,7 @@ import (
 // driver is the core with everything that shares its mutex. Nothing blocks on
 // the network or the disk while the mutex is held.
 type driver struct {
-	// workerQueue and gatewayQueue are taken before mutex; see runQueuedEvent.
-	workerQueue, gatewayQueue sync.Mutex
+	workerQueue, gatewayQueue eventQueue
 
 	mutex   sync.Mutex
 	machine *schedulercore.Machine
@@ -64,15 +63,6 @@ func (s *server) runEvent(event func(now time.Duration)) {
 		s.timerDeadline, s.timerSetAt = deadline, now
 		s.timer.Reset(deadline - time.Since(s.startTime))
 	}
-}
-
-// runQueuedEvent is runEvent for the events of nodes, of which thousands can be
-// due at once. They wait on queue, so a cycle or a commit waits for one of each
-// queue instead of for all.
-func (s *server) runQueuedEvent(queue *sync.Mutex, event func(now time.Duration)) {
-	queue.Lock()
-	defer queue.Unlock()
-	s.runEvent(event)
 }
 
 // crashOnPanic keeps net/http from recovering a panic of the core, which would

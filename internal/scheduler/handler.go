@@ -86,8 +86,10 @@ func newConnectHandler(server *connect.Server) http.Handler {
 	mux := http.NewServeMux()
 	connecthttp.Mount(mux, server, append(httpserver.ConnectOptions(), connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
 		options := []connecthttp.Option{connecthttp.WithReadMaxBytes(getMessageLimit(spec.Procedure))}
-		if spec.Procedure == api.NodeServiceStreamGatewayProcedure || spec.Procedure == api.SchedulerServiceBackupProcedure {
-			// A delta would be compressed once for each gateway, and a backup is compressed already.
+		switch spec.Procedure {
+		case api.NodeServiceStreamGatewayProcedure, api.NodeServiceStreamWorkerProcedure, api.SchedulerServiceBackupProcedure:
+			// A delta would be compressed once for each gateway, a full assignment costs more
+			// to compress than to send, and a backup is compressed already.
 			options = append(options, connecthttp.WithCompressMinBytes(math.MaxInt32))
 		}
 		return options

@@ -4,10 +4,15 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/settings"
 )
 
 const (
@@ -17,30 +22,42 @@ const (
 	handshakeSlotTimeout = time.Second
 )
 
-// admitHandshake is tls.Config.GetConfigForClient. It limits concurrent handshakes,
-// because thousands of runnable ones delay Raft's heartbeats until the leader steps
-// down, which makes every node reconnect again (journal/control-plane.md).
+// admitHandshake is tls.Config.GetConfigForClient. Workers are by far the most numerous,
+// so they have slots of their own, and a throttle for the connection's lifetime: after a
+// failover, neither Raft nor gateways nor clients wait for them (journal/control-plane.md).
+// A false claim in the ClientHello gains no access.
 func (s *server) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	// Only a peer names the scheduler that it dials. A false claim gains no access.
+	// Only a peer names the scheduler that it dials.
 	if strings.EqualFold(hello.ServerName, s.name+"."+string(pki.RoleScheduler)) {
 		return nil, nil
 	}
-	return nil, s.acquireHandshakeSlot(hello.Context())
+	if !slices.Contains(hello.SupportedProtos, assignment.WorkerALPN) {
+		return nil, s.acquireHandshakeSlot(hello.Context(), s.handshakeSlots, s.clientGate)
+	}
+	if connection, ok := hello.Conn.(*throttledConn); ok {
+		connection.throttle.Store(&s.workerGate.throttle)
+	}
+	return nil, s.acquireHandshakeSlot(hello.Context(), s.workerHandshakeSlots, s.workerGate)
 }
 
 // acquireHandshakeSlot holds a slot until handshakeCtx ends. It gives up in half of
-// a node's own timeout, so that no slot is spent on a node that has left.
-func (s *server) acquireHandshakeSlot(handshakeCtx context.Context) error {
-	timeout := s.getTimeout() / 3
+// a node's own timeout, so that no slot is spent on a node that has left. A node
+// that has just started derives that timeout from the default settings.
+func (s *server) acquireHandshakeSlot(handshakeCtx context.Context, slots *semaphore.Weighted, gate *handshakeGate) error {
+	timeout := min(s.getTimeout(), settings.Default().SilenceTimeout()) / 3
 	waitCtx, cancelWait := context.WithTimeout(handshakeCtx, timeout)
 	defer cancelWait()
-	if err := s.handshakeSlots.Acquire(waitCtx, 1); err != nil {
+	if err := slots.Acquire(waitCtx, 1); err != nil {
 		return fmt.Errorf("no TLS handshake slot within %s: %w", timeout, err)
+	}
+	if err := gate.waitForHandshake(waitCtx); err != nil {
+		slots.Release(1)
+		return fmt.Errorf("no CPU time for a TLS handshake within %s: %w", timeout, err)
 	}
 	slotCtx, cancelSlot := context.WithTimeout(handshakeCtx, handshakeSlotTimeout)
 	context.AfterFunc(slotCtx, func() {
 		cancelSlot()
-		s.handshakeSlots.Release(1)
+		slots.Release(1)
 	})
 	return nil
 }

@@ -28,7 +28,7 @@ func (s *server) Probe(name, address string, session uint64) {
 		}
 		var isCurrent bool
 		s.runQueuedEvent(&s.workerQueue, func(time.Duration) { isCurrent = s.leadership == period })
-		if !isCurrent {
+		if !isCurrent || s.workerGate.waitForHandshake(s.ctx) != nil {
 			s.probeSlots.Release(1)
 			return
 		}

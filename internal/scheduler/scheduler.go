@@ -83,7 +83,10 @@ type server struct {
 	settings      atomic.Pointer[settings.Settings]
 	isInitialized atomic.Bool
 
-	handshakeSlots, pageSlots, probeSlots, scanSlots, restoreSlots *semaphore.Weighted
+	// clientGate admits the handshakes of all but workers and peers.
+	workerGate, clientGate *handshakeGate
+
+	handshakeSlots, workerHandshakeSlots, pageSlots, probeSlots, scanSlots, restoreSlots *semaphore.Weighted
 
 	// ctx ends at shutdown, and with it every task.
 	ctx   context.Context
@@ -120,7 +123,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	group.Go(func() error {
 		serverTLS := s.credentials.PublicServerTLS()
 		serverTLS.GetConfigForClient = s.admitHandshake
-		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: s.newHandler(monitoring), TLS: serverTLS, Logger: s.logger})
+		return httpserver.Serve(ctx, &throttledListener{Listener: listener}, httpserver.Config{Handler: s.newHandler(monitoring), TLS: serverTLS, Logger: s.logger})
 	})
 	group.Go(func() error {
 		// Closing the node first ends the calls that wait for a commit.
@@ -154,18 +157,20 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		return nil, err
 	}
 	s := &server{
-		name:           identity.Name,
-		logger:         cmp.Or(config.Logger, slog.Default()),
-		credentials:    credentials,
-		origins:        origins,
-		events:         make(chan event, maxQueuedEvents),
-		pageSlots:      semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxPageSlots))),
-		handshakeSlots: semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),
-		probeSlots:     semaphore.NewWeighted(maxConcurrentProbes),
-		scanSlots:      semaphore.NewWeighted(1),
-		restoreSlots:   semaphore.NewWeighted(1),
-		ctx:            ctx,
+		name:                 identity.Name,
+		logger:               cmp.Or(config.Logger, slog.Default()),
+		credentials:          credentials,
+		origins:              origins,
+		events:               make(chan event, maxQueuedEvents),
+		pageSlots:            semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxPageSlots))),
+		handshakeSlots:       semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),
+		workerHandshakeSlots: semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),
+		probeSlots:           semaphore.NewWeighted(maxConcurrentProbes),
+		scanSlots:            semaphore.NewWeighted(1),
+		restoreSlots:         semaphore.NewWeighted(1),
+		ctx:                  ctx,
 	}
+	s.workerGate, s.clientGate = newHandshakeGate(s.waitForWorkerEvents), newHandshakeGate(func() {})
 	s.settings.Store(&initial)
 	s.metrics = newMetrics(s)
 	s.startTime, s.timer = time.Now(), time.NewTimer(0)

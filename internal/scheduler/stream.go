@@ -43,7 +43,7 @@ type nodeStream[Message nodeMessage, Update any] struct {
 	// wrapAddresses returns the update that announces the schedulers' addresses.
 	wrapAddresses func(*pb.SchedulerAddresses) Update
 	// open and deliver run as events of the core, through queue.
-	queue   *sync.Mutex
+	queue   *eventQueue
 	open    func(id schedulercore.StreamID, hello *pb.Hello, now time.Duration) error
 	deliver func(id schedulercore.StreamID, message Message, now time.Duration)
 }
@@ -58,6 +58,7 @@ func (s nodeService) StreamWorker(ctx context.Context, stream chunkschedv1connec
 			return &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Schedulers{Schedulers: addresses}}
 		},
 		emit: func(_ context.Context, update queuedUpdate, send func(*pb.WorkerUpdate) error) error {
+			s.workerGate.wait(messageCost)
 			return send(update.worker)
 		},
 		open: func(id schedulercore.StreamID, hello *pb.Hello, now time.Duration) error {

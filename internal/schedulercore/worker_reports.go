@@ -57,7 +57,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, expectedNumber uin
 
 // addWorkerOperations leaves half of the step to the planner.
 func (l *leader) addWorkerOperations(step *planner.Step) {
-	const maxRegistrations = 500
+	const maxRegistrations = 2000
 	t := &l.workers
 	// Only a worker's latest session registers.
 	isRegistering := map[string]bool{}

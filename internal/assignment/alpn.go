@@ -1,0 +1,5 @@
+package assignment
+
+// WorkerALPN is an extra entry of a worker's TLS ClientHello, which no server selects.
+// By it a scheduler gives the connection a low priority, before it spends CPU time on it.
+const WorkerALPN = "chunksched-worker"
