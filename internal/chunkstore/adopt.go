@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,12 +26,21 @@ const adoptionStepSize = 16 << 20
 // links. It opens the originals for reading only.
 type Adopter struct {
 	store *Store
-	// filesBySize is constant after NewAdopter.
+	// filesBySize and listing are constant after NewAdopter.
 	filesBySize map[int64][]*foreignFile
+	listing     Listing
 	// mutex guards the hashes, and lets only one file be read at a time.
 	mutex sync.Mutex
 	// filesByHash keeps an adoption from visiting every file of the same size.
 	filesByHash map[string][]*foreignFile
+}
+
+// Listing counts what NewAdopter has found.
+type Listing struct {
+	ReadableFileCount int
+	// UnreadableCount counts files and directories, and FirstError names one of them.
+	UnreadableCount int
+	FirstError      error
 }
 
 type foreignFile struct {
@@ -39,7 +49,8 @@ type foreignFile struct {
 	sha256 string
 }
 
-// NewAdopter lists the regular files below directory, except those of the store.
+// NewAdopter lists the regular files below directory, except those of the store. It
+// fails if all of them are unreadable, since the worker would download every one again.
 func (s *Store) NewAdopter(directory string) (*Adopter, error) {
 	adopter := &Adopter{store: s, filesBySize: map[int64][]*foreignFile{}, filesByHash: map[string][]*foreignFile{}}
 	if err := adopter.listFiles(directory); err != nil {
@@ -63,20 +74,47 @@ func (a *Adopter) listFiles(directory string) error {
 	if relative, err := filepath.Rel(storeRoot, root); err == nil && filepath.IsLocal(relative) {
 		return fmt.Errorf("it is inside the data directory %s", a.store.directory)
 	}
-	return filepath.WalkDir(root, func(path string, file fs.DirEntry, err error) error {
-		if err != nil && path == root {
-			return err
-		}
-		// An unreadable subdirectory, such as lost+found, only means more downloads.
-		if err != nil || path == storeRoot {
+	err = filepath.WalkDir(root, func(path string, file fs.DirEntry, err error) error {
+		// Only root can read lost+found, and it says nothing about the other permissions.
+		if path != root && file.IsDir() && (path == storeRoot || file.Name() == "lost+found") {
 			return filepath.SkipDir
 		}
-		if info, err := file.Info(); err == nil && info.Mode().IsRegular() {
-			a.filesBySize[info.Size()] = append(a.filesBySize[info.Size()], &foreignFile{path: path})
+		if err == nil && file.Type().IsRegular() {
+			err = a.addFile(path)
+		}
+		if err == nil || path == root {
+			return err
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			a.listing.UnreadableCount++
+			a.listing.FirstError = cmp.Or(a.listing.FirstError, err)
 		}
 		return nil
 	})
+	if err == nil && a.listing.ReadableFileCount == 0 && a.listing.UnreadableCount > 0 {
+		return fmt.Errorf("user ID %d can read none of its files: %w", os.Geteuid(), a.listing.FirstError)
+	}
+	return err
 }
+
+// addFile opens the file, because its mode does not show what ACLs and sandboxes allow.
+func (a *Adopter) addFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	a.filesBySize[info.Size()] = append(a.filesBySize[info.Size()], &foreignFile{path: path})
+	a.listing.ReadableFileCount++
+	return nil
+}
+
+// GetListing does not block.
+func (a *Adopter) GetListing() Listing { return a.listing }
 
 // Adopt makes a file with the size and hash of chunk the complete copy of
 // version, and reports whether it found one. Invalid rows give ErrInvalidObject.

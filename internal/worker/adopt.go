@@ -36,6 +36,10 @@ func (w *worker) adoptFile(version uint64, order *pb.DownloadOrder) error {
 // a version into copies without an entry, which the planner prefers to downloads.
 // It offers a file once, so that a copy that the scheduler drops stays dropped.
 func (w *worker) offerLocalFiles() {
+	listing := w.adopter.GetListing()
+	if listing.UnreadableCount > 0 {
+		w.logger.Warn("cannot read part of the adopt directory; its chunks will be downloaded", "unreadable", listing.UnreadableCount, "first_error", listing.FirstError)
+	}
 	unoffered := map[string]bool{}
 	lastOfferAt := time.Now()
 	w.adopter.HashFiles(w.ctx, func(sha256 string) {
@@ -45,7 +49,7 @@ func (w *worker) offerLocalFiles() {
 			lastOfferAt = time.Now()
 		}
 	})
-	w.logger.Info("hashed the adopt directory", "directory", w.config.AdoptDirectory)
+	w.logger.Info("hashed the adopt directory", "directory", w.config.AdoptDirectory, "files", listing.ReadableFileCount, "unreadable", listing.UnreadableCount)
 	for heartbeatCount := 1; len(unoffered) > 0; {
 		delay := w.settings.Load().Cycle
 		offeredBelow, isAble := w.offerHashes(unoffered)
