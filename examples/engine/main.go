@@ -35,7 +35,7 @@ type engine struct{ dataDirectory, keyField string }
 func main() {
 	var handler engine
 	address := flag.String("listen", "127.0.0.1:9000", "`HOST:PORT`; keep it on loopback, because requests are not authenticated")
-	flag.StringVar(&handler.dataDirectory, "data-dir", "/var/lib/chunksched", "absolute path of the worker's data `DIR`")
+	flag.StringVar(&handler.dataDirectory, "data-dir", "/var/lib/chunksched/worker", "absolute path of the worker's data `DIR`")
 	flag.StringVar(&handler.keyField, "key-field", "key", "the dataset's key `FIELD`")
 	flag.Parse()
 	listener, err := net.Listen("tcp", *address)

@@ -15,7 +15,7 @@ func newWorkerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "worker --join TOKEN --data-dir DIR --capacity SIZE --download-budget RATE",
 		Short: "Run a worker, which stores chunks and serves them to gateways",
-		Example: `  chunksched worker --join "$TOKEN" --data-dir /var/lib/chunksched --capacity 200GB \
+		Example: `  chunksched worker --join "$TOKEN" --data-dir /var/lib/chunksched/worker --capacity 200GB \
     --download-budget 50GB/h --advertise-address alice.example.org:7401`,
 	}
 	config := worker.Config{SoftwareVersion: getVersion()}

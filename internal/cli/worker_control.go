@@ -35,7 +35,7 @@ func newWorkerStatusCommand() *cobra.Command {
 	return bindWorkerControl(&cobra.Command{
 		Use:     "status --data-dir DIR",
 		Short:   "Show what the worker on this machine holds, and why",
-		Example: "  chunksched worker status --data-dir /var/lib/chunksched",
+		Example: "  chunksched worker status --data-dir /var/lib/chunksched/worker",
 	}, func(command *cobra.Command, control *worker.ControlClient) (*worker.Status, error) {
 		return control.GetStatus(command.Context(), true)
 	})
@@ -48,7 +48,7 @@ func newWorkerLeaveCommand() *cobra.Command {
 		Long: `Drain the worker on this machine, and return when it is safe to switch off. That takes
 the time to copy its replicas, plus grace_window and max_query_duration. The drain
 continues if the command is interrupted.`,
-		Example: "  chunksched worker leave --data-dir /var/lib/chunksched",
+		Example: "  chunksched worker leave --data-dir /var/lib/chunksched/worker",
 	}
 	wait := command.Flags().Bool("wait", true, "return only when it is safe to switch off, or with --cancel when the drain has ended")
 	cancel := command.Flags().Bool("cancel", false, "withdraw the request to leave, which ends the drain unless an administrator has ordered one too")
@@ -88,7 +88,7 @@ func newWorkerSetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "set --data-dir DIR",
 		Short:   "Change the limits of the worker on this machine, without a restart",
-		Example: "  chunksched worker set --data-dir /var/lib/chunksched --capacity 500GB --upload-limit 10MB/s",
+		Example: "  chunksched worker set --data-dir /var/lib/chunksched/worker --capacity 500GB --upload-limit 10MB/s",
 	}
 	var changes worker.LimitChanges
 	addParsedFlag(command.Flags(), &changes.Capacity, parseOptional(parsePositiveSize), "capacity", "", capacityUsage)
