@@ -48,6 +48,8 @@ type Client struct {
 	heartbeatInterval atomic.Int64
 	// callTimeoutCount is the argument of getTimeout for unary calls.
 	callTimeoutCount atomic.Int32
+	// pingsResumeAt is nil or the end of suspendPings.
+	pingsResumeAt atomic.Pointer[time.Time]
 	// established is the connection of the stream, or nil. Unary calls share it.
 	established atomic.Pointer[connection]
 }

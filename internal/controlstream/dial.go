@@ -71,6 +71,7 @@ func (c *Client) dialAny(ctx context.Context, addresses []string, onFailure func
 			startNext()
 			backoff := getBackoff(retryCount, c.getHeartbeatInterval())
 			if isOverloaded(err) {
+				c.suspendPings()
 				backoff += rand.N(c.getHeartbeatInterval() << min(retryCount, maxOverloadDoublings))
 			}
 			ctxtime.Sleep(ctx, backoff)

@@ -30,6 +30,22 @@ func TestFirstConnectionPingsByTheAnnouncedInterval(t *testing.T) {
 	assert.Empty(t, f.errors)
 }
 
+func TestWorkerSuspendsItsPingsAfterOneTimesOut(t *testing.T) {
+	f := newFixture(t, 1)
+	var isCut atomic.Bool
+	f.heartbeatInterval, f.addresses = time.Second, []string{startRelay(t, f.addresses[0], &isCut)}
+	f.startWorker()
+	f.establishStream()
+	isCut.Store(true)
+	require.ErrorIs(t, receiveValue(t, f.errors), errPingTimeout)
+	isCut.Store(false)
+	f.establishStream()
+	isCut.Store(true)
+	idleTimeout, answerTimeout := getPingTimeouts(pki.RoleWorker, time.Second, 1)
+	time.Sleep(idleTimeout + 2*answerTimeout)
+	assert.Empty(t, f.errors)
+}
+
 func TestLateReaderAcceptsAnAnswerThatHasArrived(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

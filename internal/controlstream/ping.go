@@ -64,8 +64,20 @@ func getPingTimeouts(role pki.Role, heartbeatInterval time.Duration, phase float
 	return interval + interval/16 + time.Duration(phase*float64(interval/4)), interval / 2
 }
 
+// suspendPings follows a sign of overload. The pings of a whole fleet would add to it,
+// time out and cause reconnects, so for a while a worker relies on its core's timeout.
+func (c *Client) suspendPings() {
+	const intervalCount = 30
+	if c.role == pki.RoleWorker {
+		c.pingsResumeAt.Store(new(time.Now().Add(intervalCount * c.getHeartbeatInterval())))
+	}
+}
+
 // pingWhenIdle returns when ctx ends.
 func (c *Client) pingWhenIdle(ctx context.Context, target *connection) {
+	if resumeAt := c.pingsResumeAt.Load(); resumeAt != nil {
+		ctxtime.Sleep(ctx, time.Until(*resumeAt))
+	}
 	for phase := rand.Float64(); ctx.Err() == nil; {
 		idleTimeout, answerTimeout := getPingTimeouts(c.role, c.getHeartbeatInterval(), phase)
 		if remaining := idleTimeout - target.socket.getIdleTime(); remaining > 0 {

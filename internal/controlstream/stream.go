@@ -112,6 +112,9 @@ func (s *Stream[Message, Update]) Run(ctx context.Context) {
 		} else if errors.Is(err, errHandshakeTimeout) {
 			timeoutCount++
 		}
+		if errors.Is(err, errPingTimeout) {
+			s.client.suspendPings()
+		}
 		s.recordFailure(connection.address, err)
 		if !ctxtime.Sleep(ctx, getBackoff(retryCount, s.client.getHeartbeatInterval())) {
 			return
