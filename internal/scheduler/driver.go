@@ -87,6 +87,9 @@ func (s *server) runTimers(ctx context.Context) {
 				s.metrics.timerDelaySeconds.Observe((now - max(s.timerDeadline, s.timerSetAt)).Seconds())
 			}
 			s.timerDeadline = math.MaxInt64
+			if s.hasRefusedWorker.Swap(false) {
+				s.core.ObserveOverload()
+			}
 			s.core.Tick(now)
 		})
 	}

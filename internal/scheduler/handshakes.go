@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,6 +21,10 @@ const (
 	handshakeSlotsPerCore = 8
 	// handshakeSlotTimeout is how long a stalled client keeps its slot.
 	handshakeSlotTimeout = time.Second
+	// A scheduler that cannot serve a worker needs its CPU time for the checkpoint or
+	// the election. The burst lets a small fleet learn the reason, and retry early.
+	recoveryHandshakesPerSecond = 20
+	recoveryHandshakeBurst      = 500
 )
 
 // admitHandshake is tls.Config.GetConfigForClient. Workers are by far the most numerous,
@@ -37,7 +42,14 @@ func (s *server) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error)
 	if connection, ok := hello.Conn.(*throttledConn); ok {
 		connection.throttle.Store(&s.workerGate.throttle)
 	}
-	return nil, s.acquireHandshakeSlot(hello.Context(), s.workerHandshakeSlots, s.workerGate)
+	if leader, _ := s.node.GetLeader(); (leader == "" || !s.node.IsReady()) && !s.recoveryHandshakes.Allow() {
+		return nil, errors.New("too many TLS handshakes while recovering or without a leader")
+	}
+	err := s.acquireHandshakeSlot(hello.Context(), s.workerHandshakeSlots, s.workerGate)
+	if err != nil {
+		s.hasRefusedWorker.Store(true)
+	}
+	return nil, err
 }
 
 // acquireHandshakeSlot holds a slot until handshakeCtx ends. It gives up in half of

@@ -128,7 +128,7 @@ func (s *server) sendBatches(route *leaderRoute) {
 func mergeBatches(first *pb.ReportBatch, queue <-chan *pb.ReportBatch) *pb.ReportBatch {
 	merged := &pb.ReportBatch{}
 	for batch, size := first, 0; ; batch = <-queue {
-		merged.Id = batch.GetId()
+		merged.Id, merged.Overloaded = batch.GetId(), merged.Overloaded || batch.GetOverloaded()
 		merged.Workers = append(merged.Workers, batch.GetWorkers()...)
 		merged.Gateways = append(merged.Gateways, batch.GetGateways()...)
 		if len(queue) == 0 {

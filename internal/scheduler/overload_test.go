@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/consensus"
 	"github.com/fathom-archive/chunksched/internal/pki"
 )
 
@@ -95,7 +97,8 @@ func TestHandshakesWaitWhileTheCoreIsBehind(t *testing.T) {
 
 func TestOnlyWorkersWaitForWorkersHandshakes(t *testing.T) {
 	s := newUnstartedServer(t)
-	s.workerHandshakeSlots = semaphore.NewWeighted(0)
+	// The zero node knows no leader.
+	s.node, s.workerHandshakeSlots, s.recoveryHandshakes = &consensus.Node{}, semaphore.NewWeighted(0), rate.NewLimiter(0, 1)
 	serverTLS := s.credentials.PublicServerTLS()
 	serverTLS.GetConfigForClient = s.admitHandshake
 	runHandshake := func(protocols ...string) (isThrottled bool, err error) {
@@ -111,6 +114,9 @@ func TestOnlyWorkersWaitForWorkersHandshakes(t *testing.T) {
 	isThrottled, err := runHandshake(assignment.WorkerALPN, "h2")
 	require.ErrorContains(t, err, "no TLS handshake slot")
 	assert.True(t, isThrottled)
+	assert.True(t, s.hasRefusedWorker.Load())
+	_, err = runHandshake(assignment.WorkerALPN, "h2")
+	require.ErrorContains(t, err, "without a leader")
 	isThrottled, err = runHandshake("h2")
 	require.NoError(t, err)
 	assert.False(t, isThrottled)

@@ -26,6 +26,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/consensus"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
@@ -85,6 +86,9 @@ type server struct {
 
 	// clientGate admits the handshakes of all but workers and peers.
 	workerGate, clientGate *handshakeGate
+	recoveryHandshakes     *rate.Limiter
+	// hasRefusedWorker is passed to the core at its next tick.
+	hasRefusedWorker atomic.Bool
 
 	handshakeSlots, workerHandshakeSlots, pageSlots, probeSlots, scanSlots, restoreSlots *semaphore.Weighted
 
@@ -165,6 +169,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		pageSlots:            semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxPageSlots))),
 		handshakeSlots:       semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),
 		workerHandshakeSlots: semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),
+		recoveryHandshakes:   rate.NewLimiter(recoveryHandshakesPerSecond, recoveryHandshakeBurst),
 		probeSlots:           semaphore.NewWeighted(maxConcurrentProbes),
 		scanSlots:            semaphore.NewWeighted(1),
 		restoreSlots:         semaphore.NewWeighted(1),

@@ -18,11 +18,12 @@ const (
 // forwarder collects reports into batches for the leader.
 type forwarder struct {
 	// sequence is that of the batch being collected.
-	sequence   uint64
-	workers    []*pb.WorkerReport
-	gateways   []*pb.GatewayReport
-	entryCount int
-	flushAt    time.Duration
+	sequence     uint64
+	workers      []*pb.WorkerReport
+	gateways     []*pb.GatewayReport
+	entryCount   int
+	flushAt      time.Duration
+	isOverloaded bool
 }
 
 // getBatchDelay is the longest that a report or a requested barrier waits for others.
@@ -55,7 +56,7 @@ func (c *Core) accountReport(entryCount int, now time.Duration) {
 // scheduler from silent workers.
 func (c *Core) flushReports(now time.Duration) {
 	f := &c.forwarder
-	batch := &pb.ReportBatch{Id: &pb.BatchID{Session: c.config.Session, Sequence: f.sequence}, Workers: f.workers, Gateways: f.gateways}
+	batch := &pb.ReportBatch{Id: &pb.BatchID{Session: c.config.Session, Sequence: f.sequence}, Workers: f.workers, Gateways: f.gateways, Overloaded: f.isOverloaded}
 	*f = forwarder{
 		sequence: f.sequence + 1,
 		workers:  make([]*pb.WorkerReport, 0, len(f.workers)),
@@ -67,6 +68,9 @@ func (c *Core) flushReports(now time.Duration) {
 		c.output.Forward(batch)
 	}
 }
+
+// ObserveOverload tells the leader that this scheduler has refused a worker's connection.
+func (c *Core) ObserveOverload() { c.forwarder.isOverloaded = true }
 
 // ReceiveBatch takes another scheduler's reports. A follower ignores them.
 func (c *Core) ReceiveBatch(batch *pb.ReportBatch, now time.Duration) {

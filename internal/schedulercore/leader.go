@@ -33,6 +33,8 @@ type leader struct {
 	// scheduler's own.
 	graceUntil time.Duration
 	lastTickAt time.Duration
+	// overloadedAt is the start of the latest overload, which counts as over at overloadEndsAt.
+	overloadedAt, overloadEndsAt time.Duration
 
 	nextCycleAt, nextBarrierAt time.Duration
 	// extraBarrierAt is when a requested barrier is due, or never.
@@ -70,6 +72,19 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 // through another.
 func (l *leader) extendGrace(now time.Duration) {
 	l.graceUntil = max(l.graceUntil, now+l.settings.SilenceTimeout()+2*l.settings.HeartbeatInterval)
+}
+
+// observeOverload blames no worker that a scheduler may have refused: the repairs
+// would add to the load. An overload that lasts delays real ones by repair_delay.
+func (l *leader) observeOverload(now time.Duration) {
+	if now >= l.overloadEndsAt {
+		l.overloadedAt = now
+	}
+	if now-l.overloadedAt < l.settings.RepairDelay {
+		l.extendGrace(now)
+	}
+	// Verdicts are given between two overloads.
+	l.overloadEndsAt = max(l.graceUntil, now) + l.settings.SilenceTimeout()
 }
 
 func (l *leader) getDeadline() time.Duration {
@@ -207,6 +222,10 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 		source.id = batch.GetId()
 	}
 	source.receivedAt, source.hasNodes = now, source.hasNodes || len(batch.GetWorkers())+len(batch.GetGateways()) > 0
+
+	if batch.GetOverloaded() {
+		l.observeOverload(now)
+	}
 
 	// A worker without a delta learns a number from the next heartbeat.
 	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))

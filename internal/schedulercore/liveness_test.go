@@ -47,6 +47,21 @@ func TestMassFailureGuardHoldsForTenRepairDelaysOrUntilConfirmed(t *testing.T) {
 	}
 }
 
+func TestOverloadPostponesVerdictsByOneRepairDelay(t *testing.T) {
+	h := newHarness(t, 4)
+	h.workers[0].isSilent = true
+	runOverloaded := func(duration time.Duration) {
+		for range duration / time.Second {
+			h.core.ObserveOverload()
+			h.runFor(time.Second)
+		}
+	}
+	runOverloaded(2 * time.Minute)
+	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)
+	runOverloaded(20 * time.Second)
+	assert.Equal(t, state.Dead, h.getRecord(0).Liveness)
+}
+
 func TestPausedLeaderBlamesNoWorker(t *testing.T) {
 	h := newHarness(t, 3)
 	h.now += 10 * time.Minute

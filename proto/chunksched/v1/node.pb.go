@@ -2283,10 +2283,12 @@ func (x *RoutingChunk) GetReplacedAt() uint64 {
 
 // ReportBatch carries the reports that one scheduler received to the leader.
 type ReportBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *BatchID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Workers       []*WorkerReport        `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
-	Gateways      []*GatewayReport       `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       *BatchID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Workers  []*WorkerReport        `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
+	Gateways []*GatewayReport       `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// The scheduler has refused a worker's connection for lack of capacity.
+	Overloaded    bool `protobuf:"varint,4,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2340,6 +2342,13 @@ func (x *ReportBatch) GetGateways() []*GatewayReport {
 		return x.Gateways
 	}
 	return nil
+}
+
+func (x *ReportBatch) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 type BatchID struct {
@@ -2608,11 +2617,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\breplicas\x18\x06 \x03(\rR\breplicas\x12!\n" +
 	"\fvisible_from\x18\a \x01(\x04R\vvisibleFrom\x12\x1f\n" +
 	"\vreplaced_at\x18\b \x01(\x04R\n" +
-	"replacedAt\"\xa6\x01\n" +
+	"replacedAt\"\xc6\x01\n" +
 	"\vReportBatch\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.chunksched.v1.BatchIDR\x02id\x125\n" +
 	"\aworkers\x18\x02 \x03(\v2\x1b.chunksched.v1.WorkerReportR\aworkers\x128\n" +
-	"\bgateways\x18\x03 \x03(\v2\x1c.chunksched.v1.GatewayReportR\bgateways\"?\n" +
+	"\bgateways\x18\x03 \x03(\v2\x1c.chunksched.v1.GatewayReportR\bgateways\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x04 \x01(\bR\n" +
+	"overloaded\"?\n" +
 	"\aBatchID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x18\n" +
