@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,10 +25,14 @@ type Recorder struct {
 	placement placement
 	start     time.Duration
 	// submitted holds the first submission attempt of each unfinished change.
-	submitted                              map[*scenario.Change]time.Duration
-	corrections, bursts, latencies, cycles []float64
-	// sampled holds the lengths of corrections and latencies at the last Sample.
-	sampled struct{ corrections, latencies int }
+	submitted                   map[*scenario.Change]time.Duration
+	corrections, bursts, cycles []float64
+	// sampledCorrectionCount is the length of corrections at the last Sample.
+	sampledCorrectionCount int
+	// latencies are those since the last Sample. Growing one slice to the millions
+	// of a run would stall every query that ends during a copy.
+	latencies        []float64
+	sampledLatencies [][]float64
 }
 
 // NewRecorder returns a recorder for a driver that checks the given promises.
@@ -210,7 +215,7 @@ func (r *Recorder) Finish(wallTime, now time.Duration) *Report {
 	}
 	report.CorrectionSeconds = Summarize(r.corrections)
 	report.BurstSeconds = Summarize(r.bursts)
-	report.Queries.LatencySeconds = Summarize(r.latencies)
+	report.Queries.LatencySeconds = Summarize(slices.Concat(append(r.sampledLatencies, r.latencies)...))
 	report.CycleSeconds = Summarize(r.cycles)
 	report.WallSeconds = wallTime.Seconds()
 	return &report

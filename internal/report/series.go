@@ -32,23 +32,34 @@ func (r *Recorder) ObserveRetiredBytes(byteCount int64) {
 	r.report.RetiredBytesPeak = max(r.report.RetiredBytesPeak, byteCount)
 }
 
+func (r *Recorder) takeLatencies() (latencies []float64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	latencies, r.latencies = r.latencies, nil
+	return latencies
+}
+
 // AddSample appends a point to the time series. A few hundred suit the plots.
 func (r *Recorder) AddSample(gauges Gauges, now time.Duration) {
 	r.ObserveRetiredBytes(gauges.RetiredBytes)
+	// Sorting takes milliseconds, so it must not hold the mutex that AddQuery needs.
+	latencies := r.takeLatencies()
+	queryLatency := Summarize(latencies)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.placement.isMeasuring {
 		return
 	}
+	r.sampledLatencies = append(r.sampledLatencies, latencies)
 	sample := Sample{
 		Gauges: gauges, Seconds: (now - r.start).Seconds(),
-		Corrections:  Summarize(r.corrections[r.sampled.corrections:]),
-		QueryLatency: Summarize(r.latencies[r.sampled.latencies:]),
+		Corrections:  Summarize(r.corrections[r.sampledCorrectionCount:]),
+		QueryLatency: queryLatency,
 		BytesMoved:   r.report.BytesMoved, BytesRequired: r.placement.bytesRequired,
 		ChunksBelowFloor: r.placement.belowFloorCount,
 	}
 	sample.MinFill, sample.MeanFill, sample.MaxFill = r.placement.measureFill()
-	r.sampled.corrections, r.sampled.latencies = len(r.corrections), len(r.latencies)
+	r.sampledCorrectionCount = len(r.corrections)
 	r.report.Series = append(r.report.Series, sample)
 	r.placement.checkJoiners(now)
 }
