@@ -118,6 +118,12 @@ func TestVersionURL(t *testing.T) {
 	requireBody(t, head, http.StatusOK, nil)
 	assert.Equal(t, "640", head.header.Get("Content-Length"))
 	assert.Equal(t, "bytes", head.header.Get("Accept-Ranges"))
+	for _, ranges := range []string{"bytes=5-9", "bytes=640-"} {
+		rangedHead := g.send(http.MethodHead, url, nil, "Range", ranges)
+		requireBody(t, rangedHead, http.StatusOK, nil)
+		assert.Equal(t, "640", rangedHead.header.Get("Content-Length"))
+		assert.Empty(t, rangedHead.header.Get("Content-Range"))
+	}
 	etag := head.header.Get("ETag")
 	assert.NotEqual(t, etag, g.get(g.listChunks("").Chunks[0].URL).header.Get("ETag"))
 

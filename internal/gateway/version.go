@@ -77,8 +77,8 @@ func (e *exchange) evaluateRange(size int64) (offset, length int64, err error) {
 	request := *e.request
 	request.Method = http.MethodHead
 	ranges := request.Header.Get("Range")
-	if ranges != "" && (!strings.HasPrefix(ranges, "bytes=") || strings.Contains(ranges, ",")) {
-		// RFC 9110 lets a server ignore a list of ranges, and requires it for an unknown unit.
+	if ranges != "" && (e.request.Method == http.MethodHead || !strings.HasPrefix(ranges, "bytes=") || strings.Contains(ranges, ",")) {
+		// RFC 9110 lets a server ignore a list of ranges, and requires it for HEAD and for an unknown unit.
 		request.Header = request.Header.Clone()
 		request.Header.Del("Range")
 	}
