@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
 	"github.com/fathom-archive/chunksched/internal/workerclient"
 )
@@ -36,9 +37,13 @@ type readTarget struct {
 // attempt is one request to one worker. It starts on the Reader's goroutine or
 // on its own, which sets the result fields and then passes it to the Reader.
 type attempt struct {
-	worker       *Worker
-	index        int
-	buildRequest func() *http.Request
+	worker  *Worker
+	index   int
+	request httpcodec.Request
+	// staleQuery is the query if it is stale, and otherwise nil.
+	staleQuery *Query
+	// contentRange is the expected Content-Range, or empty if request has no Range.
+	contentRange string
 	// remaining is the expected length of the answer, or negative if unknown.
 	remaining int64
 	// abandon tells the attempt's goroutine that nobody needs its result, and
@@ -46,10 +51,9 @@ type attempt struct {
 	abandon, abort context.CancelFunc
 	cancelled      bool
 
-	// request has been sent on connection, unless that is nil.
-	request    *http.Request
+	// request has been sent on connection, unless that is nil. response is valid until its release.
 	connection *workerclient.Connection
-	response   *http.Response
+	response   *httpcodec.Response
 
 	outcome gatewaycore.Outcome
 	// cause is nil if the attempt succeeded. Otherwise it is one of the package's
@@ -58,39 +62,41 @@ type attempt struct {
 	detail string
 }
 
-// buildRequest asks for the answer from offset on. It reads no mutable field of the Reader.
-func (r *Reader) buildRequest(worker *Worker, offset int64) *http.Request {
+// newAttempt asks for the answer from the Reader's offset on.
+func (r *Reader) newAttempt(index int, worker *Worker) *attempt {
 	target := &r.target
-	request := newWorkerRequest(worker, workerapi.GetVersionPath(r.chunk.Version)+target.suffix)
+	a := &attempt{worker: worker, index: index, remaining: r.size - r.offset, request: httpcodec.Request{Method: http.MethodGet}}
 	if r.query.stale {
-		setHeader(request, workerapi.RefuseReplacedHeader, r.query.describeStaleness().String())
+		a.staleQuery = r.query
 	}
+	uri := append(append(make([]byte, 0, 128), workerapi.GetVersionPath(r.chunk.Version)...), target.suffix...)
 	if target.suffix == "" {
-		setHeader(request, "Range", "bytes="+strconv.FormatInt(target.from+offset, 10)+"-"+strconv.FormatInt(target.to-1, 10))
-		return request
-	}
-	request.URL.RawQuery = workerapi.FromParameter + "=" + strconv.FormatInt(target.from, 10) +
-		"&" + workerapi.ToParameter + "=" + strconv.FormatInt(target.to, 10)
-	if offset > 0 {
-		request.URL.RawQuery += "&" + workerapi.SkipParameter + "=" + strconv.FormatInt(offset, 10)
+		byteRange := strconv.FormatInt(target.from+r.offset, 10) + "-" + strconv.FormatInt(target.to-1, 10)
+		a.request.Fields = []httpcodec.Field{{Name: "Range", Value: "bytes=" + byteRange}}
+		a.contentRange = "bytes " + byteRange + "/" + strconv.FormatInt(r.chunk.Size, 10)
+	} else {
+		uri = strconv.AppendInt(append(uri, "?"+workerapi.FromParameter+"="...), target.from, 10)
+		uri = strconv.AppendInt(append(uri, "&"+workerapi.ToParameter+"="...), target.to, 10)
+		if r.offset > 0 {
+			uri = strconv.AppendInt(append(uri, "&"+workerapi.SkipParameter+"="...), r.offset, 10)
+		}
 	}
 	if engine := target.engine; engine != nil {
-		request.Method = http.MethodPost
-		if len(engine.Body) > 0 {
-			request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(engine.Body)), int64(len(engine.Body))
-		}
-		for name, value := range map[string]string{"Content-Type": engine.ContentType, "Accept": engine.Accept} {
-			if value != "" {
-				setHeader(request, name, value)
-			}
-		}
+		a.request.Method, a.request.Body = http.MethodPost, engine.Body
+		a.request.Fields = []httpcodec.Field{{Name: "Content-Type", Value: engine.ContentType}, {Name: "Accept", Value: engine.Accept}}
 	}
-	return request
+	a.request.URI = string(uri)
+	return a
 }
 
 func (a *attempt) sendRequest(connection *workerclient.Connection) error {
-	a.connection, a.request = connection, a.buildRequest()
-	return connection.Send(a.request)
+	request := a.request
+	if a.staleQuery != nil {
+		// The value includes the query's age, so it is computed at the last moment.
+		request.Fields = append(request.Fields, httpcodec.Field{Name: workerapi.RefuseReplacedHeader, Value: a.staleQuery.describeStaleness().String()})
+	}
+	a.connection = connection
+	return connection.Send(&request)
 }
 
 func (a *attempt) receiveResponse() (err error) {
@@ -98,7 +104,7 @@ func (a *attempt) receiveResponse() (err error) {
 		return nil
 	}
 	if err = a.connection.AwaitHeader(); err == nil {
-		a.response, err = a.connection.ReadResponse() //nolint:bodyclose // The connection owns the body.
+		a.response, err = a.connection.ReadResponse()
 	}
 	return err
 }
@@ -160,7 +166,7 @@ func (a *attempt) runExchange(needed, ctx context.Context, pool *workerclient.Po
 // checkResponse sets the result fields from the header, and reports success.
 func (a *attempt) checkResponse() bool {
 	response, expectedStatus := a.response, http.StatusOK
-	if a.request.Header["Range"] != nil {
+	if a.contentRange != "" {
 		expectedStatus = http.StatusPartialContent
 	}
 	a.outcome, a.cause = gatewaycore.Missing, ErrUnavailable
@@ -170,7 +176,9 @@ func (a *attempt) checkResponse() bool {
 		a.detail = "status " + strconv.Itoa(response.StatusCode)
 	case a.remaining >= 0 && response.ContentLength != a.remaining:
 		a.detail = fmt.Sprintf("Content-Length is %d, expected %d", response.ContentLength, a.remaining)
-	case response.ContentLength < 0 && (a.request.Method != http.MethodPost || len(response.TransferEncoding) == 0):
+	case response.ContentRange != a.contentRange:
+		a.detail = fmt.Sprintf("Content-Range is %q, expected %q", response.ContentRange, a.contentRange)
+	case response.ContentLength < 0 && (a.request.Method != http.MethodPost || !response.IsChunked):
 		// The end of such a body could not be told from a broken connection.
 		a.detail = "the answer has no Content-Length"
 	default:

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -22,10 +21,9 @@ type readDriver Reader
 
 // StartAttempt implements gatewaycore.ReadOutput. The first attempt is left to awaitFirstAnswer.
 func (d *readDriver) StartAttempt(index int, worker *Worker, kind gatewaycore.AttemptKind) {
-	r, offset := (*Reader)(d), d.offset
+	r := (*Reader)(d)
 	r.query.router.metrics.attempts[kind].Inc()
-	started := &attempt{worker: worker, index: index, remaining: r.size - offset}
-	started.buildRequest = func() *http.Request { return r.buildRequest(worker, offset) }
+	started := r.newAttempt(index, worker)
 	if r.attempts = append(r.attempts, started); index > 0 {
 		r.startGoroutine(started)
 	}

@@ -56,7 +56,7 @@ func (q *Query) openReader(ctx context.Context, chunk *Chunk, target readTarget)
 	if r.awaitFirstAnswer(); r.err != nil {
 		return nil, r.err
 	}
-	r.contentType = r.winner.response.Header.Get("Content-Type")
+	r.contentType = r.winner.response.ContentType
 	if !request.Engine {
 		r.size = r.winner.response.ContentLength
 	}

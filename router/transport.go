@@ -3,9 +3,9 @@ package router
 import (
 	"context"
 	"net/http"
-	"net/url"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
 	"github.com/fathom-archive/chunksched/internal/workerclient"
@@ -19,22 +19,13 @@ const (
 	dialSilenceTimeouts = 2
 )
 
-// commonHeader is shared by the requests that add no field. It omits the default User-Agent.
-var commonHeader = http.Header{"User-Agent": nil}
-
 func getTarget(worker *Worker) workerclient.Target {
 	return workerclient.Target{Name: worker.Name, Address: worker.Address}
 }
 
-// newWorkerRequest uses HTTP/1.1: each read has its own connection, so a slow
-// client applies backpressure to its own read alone.
-func newWorkerRequest(worker *Worker, path string) *http.Request {
-	return &http.Request{Method: http.MethodGet, URL: &url.URL{Scheme: "https", Host: worker.Name, Path: path}, Header: commonHeader}
-}
-
-func setHeader(request *http.Request, name, value string) {
-	request.Header = request.Header.Clone()
-	request.Header.Set(name, value)
+// newProbe returns an attempt that asks for the worker's health endpoint.
+func newProbe(worker *Worker) *attempt {
+	return &attempt{worker: worker, remaining: -1, request: httpcodec.Request{Method: http.MethodGet, URI: workerapi.ProbePath}}
 }
 
 func (r *Router) dialWorker(target workerclient.Target) (*workerclient.Connection, error) {
@@ -68,7 +59,7 @@ func (r *Router) sweepConnections(ctx context.Context) {
 func (r *Router) probeWorker(ctx context.Context, worker *Worker) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.selector.Snapshot().Settings().SilenceTimeout())
 	defer cancel()
-	probe := attempt{worker: worker, remaining: -1, buildRequest: func() *http.Request { return newWorkerRequest(worker, workerapi.ProbePath) }}
+	probe := newProbe(worker)
 	probe.runExchange(ctx, ctx, r.pool)
 	defer probe.releaseConnection()
 	probe.drainBody(ctx)

@@ -20,19 +20,28 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scenario"
 )
 
+// The harness takes 1/harnessShareDivisor of the processors, and at least minHarnessProcessors.
+const (
+	harnessShareDivisor  = 3
+	minHarnessProcessors = 4
+)
+
 // localDeployment is a cluster of child processes in a temporary directory.
 type localDeployment struct {
 	run       *run
 	directory string
-	network   *faults.Network
-	cluster   *localcluster.Cluster
-	client    *client.Client
+	// processorCount is the harness's GOMAXPROCS before limitProcessors.
+	processorCount int
+	network        *faults.Network
+	cluster        *localcluster.Cluster
+	client         *client.Client
 	// injector is nil until the nodes are started.
 	injector atomic.Pointer[faults.Injector]
 }
 
 func (d *localDeployment) open(ctx context.Context) (result endpoints, err error) {
 	r := d.run
+	d.processorCount = runtime.GOMAXPROCS(0)
 	if err := d.startCluster(); err != nil {
 		return result, err
 	}
@@ -56,7 +65,16 @@ func (d *localDeployment) open(ctx context.Context) (result endpoints, err error
 	if err := d.cluster.WaitUntilReady(ctx); err != nil {
 		return result, err
 	}
+	d.limitProcessors()
 	return d.describeEndpoints()
+}
+
+// limitProcessors keeps the harness's idle threads, which spin and collect garbage,
+// off the cores of the nodes. A harness that carries the nodes' reads needs them all.
+func (d *localDeployment) limitProcessors() {
+	if !d.network.ProxiesData() {
+		runtime.GOMAXPROCS(min(d.processorCount, max(minHarnessProcessors, d.processorCount/harnessShareDivisor)))
+	}
 }
 
 func (d *localDeployment) startCluster() (err error) {
@@ -84,7 +102,7 @@ func (d *localDeployment) startCluster() (err error) {
 		// Each process gets a share of the machine, as it would have a machine of its own size.
 		GetEnvironment: func(node *localcluster.Node) []string {
 			peerCount := map[localcluster.Role]int{localcluster.RoleWorker: workerCount, localcluster.RoleGateway: r.scenario.Gateways}[node.Role]
-			return []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.GOMAXPROCS(0)/max(1, peerCount)))}
+			return []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, d.processorCount/max(1, peerCount)))}
 		},
 	})
 	return err
@@ -144,6 +162,7 @@ func (d *localDeployment) inspect(context.Context) error {
 }
 
 func (d *localDeployment) close() (err error) {
+	runtime.GOMAXPROCS(d.processorCount)
 	if d.client != nil {
 		d.client.Close()
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,35 @@ func TestPublicURLPrefixesChunkURLs(t *testing.T) {
 	cluster.PutChunks(0, 10)
 	g := launchGateway(t, cluster, gateway.Config{PublicURL: "https://data.invalid/archive/"}).waitUntilCurrent()
 	assert.Equal(t, "https://data.invalid/archive/v1/datasets/events/snapshots/2/versions/1", g.listChunks("").Chunks[0].URL)
+}
+
+func TestRenewedCertificateIsServedWithoutRestart(t *testing.T) {
+	t.Parallel()
+	authority, directory := pkitest.New(t).Authority, t.TempDir()
+	saveCertificate := func(name string) {
+		credentials, err := authority.Issue(pkitest.NewIdentity(pki.RoleOrigin, name), "127.0.0.1")
+		require.NoError(t, err)
+		require.NoError(t, credentials.Save(directory))
+	}
+	saveCertificate("first")
+	pair := filepath.Join(directory, pki.NodeFile)
+	g := launchGateway(t, fakecluster.New(t, nil), gateway.Config{TLSCertificateFile: pair, TLSKeyFile: pair})
+	isServed := func(name string) bool {
+		connection, err := tls.Dial("tcp", g.address, &tls.Config{InsecureSkipVerify: true})
+		if err != nil {
+			return false
+		}
+		defer connection.Close()
+		return connection.ConnectionState().PeerCertificates[0].Subject.CommonName == name
+	}
+	require.True(t, isServed("first"))
+
+	require.NoError(t, os.WriteFile(pair, []byte("half written"), 0o600))
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		require.True(t, isServed("first"), "an invalid file must not replace the certificate")
+	}
+	saveCertificate("second")
+	g.waitUntil(func() bool { return isServed("second") })
 }
 
 func TestClientTLSAbortsHTTP2Stream(t *testing.T) {

@@ -42,6 +42,7 @@ type Config struct {
 	// MetricsAddress, if not empty, serves those three endpoints over plain HTTP.
 	MetricsAddress string
 	// TLSCertificateFile and TLSKeyFile are PEM files. Setting both selects HTTPS for clients.
+	// A renewed pair takes effect without a restart.
 	TLSCertificateFile, TLSKeyFile string
 	// PublicURL is the prefix of chunk URLs, for a gateway behind a proxy. Empty
 	// selects the scheme and host of each request.
@@ -82,17 +83,6 @@ func (c *Config) applyDefaults() error {
 	return nil
 }
 
-func (c *Config) loadTLS() (*tls.Config, error) {
-	if c.TLSCertificateFile == "" {
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(c.TLSCertificateFile, c.TLSKeyFile)
-	if err != nil {
-		return nil, fmt.Errorf("load TLS certificate %q and key %q: %w", c.TLSCertificateFile, c.TLSKeyFile, err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
-}
-
 // Run runs a gateway until ctx ends, and then returns nil. It listens at once,
 // and answers 503 until a scheduler has confirmed a current snapshot.
 func Run(ctx context.Context, config Config) error {
@@ -102,9 +92,13 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
-	clientTLS, err := config.loadTLS()
-	if err != nil {
-		return err
+	var clientTLS *tls.Config
+	certificate := &certificateFiles{certificatePath: config.TLSCertificateFile, keyPath: config.TLSKeyFile}
+	if config.TLSCertificateFile != "" {
+		if _, err := certificate.loadCertificate(); err != nil {
+			return err
+		}
+		clientTLS = certificate.newTLSConfig()
 	}
 	registry := httpserver.NewRegistry()
 	chunkRouter, err := router.New(router.Config{
@@ -126,10 +120,13 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger.Info("listening for clients", "address", listener.Addr().String(), "tls", clientTLS != nil)
 
 	group, ctx := errgroup.WithContext(ctx)
+	if clientTLS != nil {
+		group.Go(func() error { certificate.reloadPeriodically(ctx, config.Logger); return nil })
+	}
 	group.Go(func() error { return chunkRouter.Run(ctx) })
 	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
 	group.Go(func() error {
-		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: handler, TLS: clientTLS, BatchWrites: true, Logger: config.Logger})
+		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: handler, TLS: clientTLS, FastPath: true, Logger: config.Logger})
 	})
 	return group.Wait()
 }

@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -14,17 +13,17 @@ import (
 type socketKey struct{}
 
 func attachSocket(ctx context.Context, connection net.Conn) context.Context {
-	if secured, ok := connection.(*tls.Conn); ok {
-		connection = secured.NetConn()
+	if wrapper, ok := connection.(interface{ NetConn() net.Conn }); ok {
+		connection = wrapper.NetConn()
 	}
 	return context.WithValue(ctx, socketKey{}, connection)
 }
 
 // WriteAndFlush sends data, and the header if it is still buffered. On an
-// HTTP/1.1 connection of a server with Config.BatchWrites that takes one system
+// HTTP/1.1 connection of a server with Config.FastPath that takes one system
 // call, and wakes the client once.
 func WriteAndFlush(writer http.ResponseWriter, request *http.Request, data []byte) (byteCount int, err error) {
-	// HTTP/2 shares the connection among requests.
+	// HTTP/2 shares the connection among requests. Package fastpath merges its own writes.
 	if connection, ok := request.Context().Value(socketKey{}).(*socket.Conn); ok && request.ProtoMajor == 1 && len(data) <= socket.MaxBatchSize {
 		connection.BeginBatch()
 		defer func() { err = errors.Join(err, connection.EndBatch()) }()

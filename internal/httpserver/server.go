@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/socket"
+	"github.com/fathom-archive/chunksched/internal/fastpath"
 )
 
 // Defaults of Config.
@@ -53,9 +53,10 @@ type Config struct {
 	ShutdownTimeout time.Duration
 	// Logger receives connection errors at the debug level. Nil selects slog.Default.
 	Logger *slog.Logger
-	// BatchWrites enables the single system call of WriteAndFlush, and full-size TLS
-	// records from the first byte on. It hides the *net.TCPConn, and so disables sendfile.
-	BatchWrites bool
+	// FastPath is for the servers of queries. It enables package fastpath, the single
+	// system call of WriteAndFlush, and full-size TLS records from the first byte on.
+	// It is off by default because it restricts the handler, and disables sendfile.
+	FastPath bool
 	// Configure may adjust the server before it starts, for example to set TLSNextProto.
 	Configure func(*http.Server)
 }
@@ -76,28 +77,36 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	defer listener.Close()
 	server := newServer(config)
 	defer server.Close()
-	if config.BatchWrites {
-		listener = socket.Listener{Listener: listener}
+	var fastListener *fastpath.Listener
+	if config.FastPath {
+		fastListener = fastpath.NewListener(listener, server)
 	}
 	stopped := make(chan error, 1)
 	go func() {
-		if server.TLSConfig != nil {
+		switch {
+		case fastListener != nil:
+			stopped <- server.Serve(fastListener)
+		case server.TLSConfig != nil:
 			stopped <- server.ServeTLS(listener, "", "")
-		} else {
+		default:
 			stopped <- server.Serve(listener)
 		}
 	}()
+	var err error
 	select {
-	case err := <-stopped:
-		return fmt.Errorf("serve on %s: %w", listener.Addr(), err)
+	case err = <-stopped:
+		err = fmt.Errorf("serve on %s: %w", listener.Addr(), err)
 	case <-ctx.Done():
+		defer func() { <-stopped }()
 	}
 	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cmp.Or(config.ShutdownTimeout, DefaultShutdownTimeout))
 	defer cancel()
 	// After a timeout, the deferred Close aborts the remaining requests.
 	_ = server.Shutdown(shutdownCtx)
-	<-stopped
-	return nil
+	if fastListener != nil {
+		fastListener.Shutdown(shutdownCtx)
+	}
+	return err
 }
 
 func newServer(config Config) *http.Server {
@@ -120,7 +129,7 @@ func newServer(config Config) *http.Server {
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
-	if config.BatchWrites {
+	if config.FastPath {
 		server.ConnContext = attachSocket
 		if server.TLSConfig != nil {
 			server.TLSConfig.DynamicRecordSizingDisabled = true

@@ -122,15 +122,3 @@ func (c *Conn) CloseWrite() error {
 	}
 	return nil
 }
-
-// Listener wraps the connections that it accepts.
-type Listener struct{ net.Listener }
-
-// Accept implements net.Listener.
-func (l Listener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return Wrap(connection), nil
-}

@@ -21,10 +21,10 @@ func connectPair(t *testing.T) (client, server *socket.Conn) {
 	defer listener.Close()
 	dialed, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	accepted, err := socket.Listener{Listener: listener}.Accept()
+	accepted, err := listener.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { dialed.Close(); accepted.Close() })
-	return socket.Wrap(dialed), accepted.(*socket.Conn)
+	return socket.Wrap(dialed), socket.Wrap(accepted)
 }
 
 func TestBytesArriveInOrder(t *testing.T) {

@@ -165,7 +165,7 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 
 	roles := []pki.Role{pki.RoleGateway, pki.RoleScheduler, pki.RoleWorker}
 	group.Go(func() error {
-		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: credentials.Require(w, roles...), TLS: credentials.ServerTLS(roles...), BatchWrites: true, Logger: w.logger})
+		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: credentials.Require(w, roles...), TLS: credentials.ServerTLS(roles...), FastPath: true, Logger: w.logger})
 	})
 	group.Go(func() error {
 		monitoring := httpserver.Monitoring{Registry: w.newRegistry(), CheckReady: w.checkReady, Profiling: config.Profiling}

@@ -1,35 +1,26 @@
 package workerclient
 
 import (
-	"bufio"
-	"bytes"
 	"container/list"
 	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
-	"io"
 	"net"
-	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/socket"
 )
 
 const (
-	// maxHeaderSize limits a response header, and is the size of a reader's buffer.
-	maxHeaderSize = 16 << 10
 	// maxRecordSize is the largest TLS 1.3 record on the wire.
 	maxRecordSize = 5 + 16<<10 + 256
 	// readAheadSize is the body size from which the socket is read in large units.
 	readAheadSize = 64 << 10
 )
 
-var (
-	readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxHeaderSize) }}
-	writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 1<<10) }}
-)
+var codecs = sync.Pool{New: func() any { return new(httpcodec.Codec) }}
 
 // Connection carries one request at a time: Send, AwaitHeader, ReadResponse,
 // Read and Release, in that order. Only Abort may be called concurrently.
@@ -43,15 +34,13 @@ type Connection struct {
 	idleElement *list.Element
 	mayBeClosed bool
 
-	reader   *bufio.Reader
-	response *http.Response
+	// codec is nil between exchanges.
+	codec *httpcodec.Codec
 	// bodySent, if not nil, receives the result of writing a request with a body.
 	bodySent chan error
 	// stopWatching, if not nil, undoes AbortOnCancel.
 	stopWatching func() bool
 	hasDeadline  bool
-	// isComplete is set once the response has been read to its end.
-	isComplete bool
 }
 
 // Dial connects and completes the handshake.
@@ -74,32 +63,27 @@ func (c *Connection) DidResume() bool { return c.secured.ConnectionState().DidRe
 
 // MayBeStale reports whether a failure can mean that the worker closed the
 // connection while it was idle, so that the request should be repeated.
-func (c *Connection) MayBeStale() bool { return c.mayBeClosed && c.reader.Buffered() == 0 }
+func (c *Connection) MayBeStale() bool { return c.mayBeClosed && !c.codec.HasBufferedBytes() }
 
 // Send writes the request. It does not block: a request without a body fits the
 // empty socket buffer, and a body is written concurrently, because a worker can
 // answer without reading it.
-func (c *Connection) Send(request *http.Request) error {
-	c.reader = readers.Get().(*bufio.Reader)
-	c.reader.Reset(c.secured)
-	if request.Body == nil {
-		return c.writeRequest(request)
-	}
-	bodySent := make(chan error, 1)
-	c.bodySent = bodySent
-	go func() { bodySent <- c.writeRequest(request) }()
-	return nil
-}
-
-func (c *Connection) writeRequest(request *http.Request) error {
-	writer := writers.Get().(*bufio.Writer)
-	defer writers.Put(writer)
-	writer.Reset(c.secured)
-	defer writer.Reset(nil)
-	if err := request.Write(writer); err != nil {
+func (c *Connection) Send(request *httpcodec.Request) error {
+	c.codec = codecs.Get().(*httpcodec.Codec)
+	c.codec.Reset(c.secured)
+	header := c.codec.EncodeHeader(c.target.Name, request)
+	if len(request.Body) == 0 {
+		_, err := c.secured.Write(header)
 		return err
 	}
-	return writer.Flush()
+	// The write can outlast the codec, which owns header.
+	bodySent, parts := make(chan error, 1), net.Buffers{slices.Clone(header), request.Body}
+	c.bodySent = bodySent
+	go func() {
+		_, err := parts.WriteTo(c.secured)
+		bodySent <- err
+	}()
+	return nil
 }
 
 // SetDeadline limits AwaitHeader and Read. The zero time removes the limit.
@@ -128,47 +112,25 @@ func (c *Connection) StopWatching() bool {
 	return true
 }
 
-// AwaitHeader waits until the whole response header is buffered. It consumes
-// nothing, so it can be called again after os.ErrDeadlineExceeded.
-func (c *Connection) AwaitHeader() error {
-	for {
-		buffered, _ := c.reader.Peek(c.reader.Buffered())
-		if bytes.Contains(buffered, []byte("\r\n\r\n")) {
-			return nil
-		}
-		if _, err := c.reader.Peek(len(buffered) + 1); errors.Is(err, bufio.ErrBufferFull) {
-			return fmt.Errorf("the response header exceeds %d bytes", maxHeaderSize)
-		} else if err != nil {
-			return err
-		}
-	}
-}
+// AwaitHeader waits until the whole response header is buffered. It can be called
+// again after os.ErrDeadlineExceeded.
+func (c *Connection) AwaitHeader() error { return c.codec.AwaitHeader() }
 
-// ReadResponse parses the header without blocking. The body is read with Read.
-func (c *Connection) ReadResponse() (*http.Response, error) {
-	response, err := http.ReadResponse(c.reader, nil)
-	if err != nil {
-		return nil, err
-	}
-	c.response, c.isComplete = response, response.Body == http.NoBody
-	return response, nil
-}
+// ReadResponse parses that header. The result is valid until Release.
+func (c *Connection) ReadResponse() (*httpcodec.Response, error) { return c.codec.DecodeHeader() }
 
 // HasBufferedBody reports whether the next Read is certain not to block.
-func (c *Connection) HasBufferedBody() bool {
-	return c.isComplete || c.response.ContentLength >= 0 && c.reader.Buffered() > 0
-}
+func (c *Connection) HasBufferedBody() bool { return c.codec.HasBufferedBody() }
 
 // Read reads the response's body. It blocks once at most, and then takes all the
 // TLS records that have arrived.
 func (c *Connection) Read(buffer []byte) (byteCount int, err error) {
-	if c.response.ContentLength >= readAheadSize {
+	if c.codec.GetContentLength() >= readAheadSize {
 		c.socket.BeginReadAhead()
 	}
 	for {
-		count, err := c.response.Body.Read(buffer[byteCount:])
+		count, err := c.codec.Read(buffer[byteCount:])
 		byteCount += count
-		c.isComplete = err == io.EOF
 		if err != nil || byteCount == len(buffer) || c.socket.Buffered() < maxRecordSize {
 			return byteCount, err
 		}
@@ -181,17 +143,16 @@ func (c *Connection) Abort() { _ = c.socket.Close() }
 // Release returns the connection to its pool if the exchange is complete, and
 // otherwise closes it.
 func (c *Connection) Release() {
-	isReusable := c.StopWatching() && c.isComplete && !c.response.Close && c.response.StatusCode >= http.StatusOK &&
-		c.reader.Buffered() == 0 && c.socket.Buffered() == 0
+	isReusable := c.StopWatching() && c.codec != nil && c.codec.IsReusable() && c.socket.Buffered() == 0
 	if c.bodySent != nil {
 		isReusable = isReusable && len(c.bodySent) > 0 && <-c.bodySent == nil
 	}
 	c.socket.EndReadAhead()
-	if c.reader != nil {
-		c.reader.Reset(nil)
-		readers.Put(c.reader)
+	if c.codec != nil {
+		c.codec.Reset(nil)
+		codecs.Put(c.codec)
 	}
-	c.reader, c.response, c.bodySent, c.isComplete = nil, nil, nil, false
+	c.codec, c.bodySent = nil, nil
 	if !isReusable {
 		c.Abort()
 		return

@@ -1,7 +1,7 @@
 // Package workerclient keeps a gateway's HTTP/1.1 connections to workers.
 //
-// net/http encodes the messages, but its Transport is not used: it passes each
-// request through two more goroutines, and closes the connection of a cancelled
+// Package httpcodec encodes the messages. An http.Transport would pass each
+// request through two more goroutines, and close the connection of a cancelled
 // request (journal/data-path.md). Here the caller's goroutine does all the I/O.
 package workerclient
 

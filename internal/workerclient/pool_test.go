@@ -5,13 +5,13 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
 	"github.com/fathom-archive/chunksched/internal/workerclient"
@@ -28,18 +28,16 @@ func startPool(t *testing.T, maxIdle int, handler http.HandlerFunc) (*workerclie
 	return pool, workerclient.Target{Name: "worker", Address: address}
 }
 
-func sendRequest(t *testing.T, pool *workerclient.Pool, target workerclient.Target, body io.Reader) *workerclient.Connection {
+func sendRequest(t *testing.T, pool *workerclient.Pool, target workerclient.Target, body []byte) *workerclient.Connection {
 	connection, err := pool.Acquire(t.Context(), target)
 	require.NoError(t, err)
-	request, err := http.NewRequest(http.MethodPost, "https://worker/", body)
-	require.NoError(t, err)
-	require.NoError(t, connection.Send(request))
+	require.NoError(t, connection.Send(&httpcodec.Request{Method: http.MethodPost, URI: "/", Body: body}))
 	return connection
 }
 
 func readBody(t *testing.T, connection *workerclient.Connection, limit int64) string {
 	require.NoError(t, connection.AwaitHeader())
-	_, err := connection.ReadResponse() //nolint:bodyclose // The connection owns the body.
+	_, err := connection.ReadResponse()
 	require.NoError(t, err)
 	text, err := io.ReadAll(io.LimitReader(connection, limit))
 	require.NoError(t, err)
@@ -75,7 +73,7 @@ func TestAwaitHeaderContinuesAfterTimeout(t *testing.T) {
 		<-release
 		writeAnswer(writer, request)
 	})
-	connection := sendRequest(t, pool, target, strings.NewReader("body"))
+	connection := sendRequest(t, pool, target, []byte("body"))
 	defer connection.Release()
 	connection.SetDeadline(time.Now().Add(10 * time.Millisecond))
 	assert.ErrorIs(t, connection.AwaitHeader(), os.ErrDeadlineExceeded)

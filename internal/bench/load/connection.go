@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -15,6 +14,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/checker"
+	"github.com/fathom-archive/chunksched/internal/httpcodec"
+	"github.com/fathom-archive/chunksched/internal/rawio"
 )
 
 const maxProblemSize = 4 << 10
@@ -27,13 +28,10 @@ type connection struct {
 	// receiveBuffer, if not zero, is the size of the socket's buffer.
 	receiveBuffer int
 
-	socket  net.Conn
-	reader  *bufio.Reader
-	request []byte
+	socket net.Conn
+	codec  httpcodec.Codec
 	// stopClosing detaches the socket from the context that it was dialed with.
 	stopClosing func() bool
-	// isReusable is set once the latest response has been read to its end.
-	isReusable bool
 }
 
 // problemError is an error response.
@@ -51,17 +49,12 @@ func (e *problemError) Error() string {
 // call. It fills served as far as it can.
 func (c *connection) get(ctx context.Context, target, byteRange string, deadline time.Time, served *checker.Served) (io.Reader, error) {
 	*served = checker.Served{Gateway: c.Name, Sent: c.config.Log.Now()}
-	c.request = append(append(append(c.request[:0], "GET "...), target...), " HTTP/1.1\r\nHost: "...)
-	c.request = append(c.request, c.url.Host...)
-	if byteRange != "" {
-		c.request = append(append(c.request, "\r\nRange: "...), byteRange...)
-	}
-	c.request = append(c.request, "\r\n\r\n"...)
+	request := &httpcodec.Request{Method: http.MethodGet, URI: target, Fields: []httpcodec.Field{{Name: "Range", Value: byteRange}}}
 	// The gateway may have closed an idle connection, so a reused one gets a second attempt.
-	mustDial := !c.isReusable
+	mustDial := c.socket == nil || !c.codec.IsReusable()
 	if !mustDial {
-		err := c.sendRequest(deadline)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
+		err := c.sendRequest(request, deadline)
+		if errors.Is(err, os.ErrDeadlineExceeded) || err != nil && c.codec.HasBufferedBytes() {
 			return nil, err
 		}
 		mustDial = err != nil
@@ -70,17 +63,17 @@ func (c *connection) get(ctx context.Context, target, byteRange string, deadline
 		if err := c.dial(ctx, deadline); err != nil {
 			return nil, err
 		}
-		if err := c.sendRequest(deadline); err != nil {
+		if err := c.sendRequest(request, deadline); err != nil {
 			return nil, err
 		}
 	}
-	response, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // The body is read to its end, or the socket is closed.
+	response, err := c.codec.DecodeHeader()
 	if err != nil {
 		return nil, err
 	}
-	served.Snapshot, _ = strconv.ParseUint(response.Header.Get("Chunksched-Snapshot"), 10, 64) // An error may have none.
-	served.Stale = response.Header.Get("Chunksched-Stale") == "true"
-	body := responseBody{c, response}
+	served.Snapshot, _ = strconv.ParseUint(string(c.codec.GetField("Chunksched-Snapshot")), 10, 64) // An error may have none.
+	served.Stale = string(c.codec.GetField("Chunksched-Stale")) == "true"
+	body := &c.codec
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
 		return body, nil
 	}
@@ -91,17 +84,16 @@ func (c *connection) get(ctx context.Context, target, byteRange string, deadline
 	return nil, problem
 }
 
-// sendRequest returns once the first byte of the response has arrived.
-func (c *connection) sendRequest(deadline time.Time) error {
-	c.isReusable = false
+// sendRequest returns once the response's header has arrived.
+func (c *connection) sendRequest(request *httpcodec.Request, deadline time.Time) error {
+	c.codec.Reset(c.socket)
 	if err := c.socket.SetDeadline(deadline); err != nil {
 		return err
 	}
-	if _, err := c.socket.Write(c.request); err != nil {
+	if _, err := c.socket.Write(c.codec.EncodeHeader(c.url.Host, request)); err != nil {
 		return err
 	}
-	_, err := c.reader.Peek(1)
-	return err
+	return c.codec.AwaitHeader()
 }
 
 func (c *connection) dial(ctx context.Context, deadline time.Time) error {
@@ -117,11 +109,10 @@ func (c *connection) dial(ctx context.Context, deadline time.Time) error {
 	if c.receiveBuffer > 0 {
 		_ = socket.(*net.TCPConn).SetReadBuffer(c.receiveBuffer) // It only sharpens the pacing.
 	}
-	c.socket, c.stopClosing = socket, context.AfterFunc(ctx, func() { _ = socket.Close() })
+	c.socket, c.stopClosing = rawio.WrapConn(socket), context.AfterFunc(ctx, func() { _ = socket.Close() })
 	if c.url.Scheme == "https" {
-		c.socket = tls.Client(socket, c.tlsConfig)
+		c.socket = tls.Client(c.socket, c.tlsConfig)
 	}
-	c.reader = bufio.NewReaderSize(c.socket, 16<<10)
 	return nil
 }
 
@@ -130,16 +121,5 @@ func (c *connection) close() {
 		c.stopClosing()
 		_ = c.socket.Close()
 	}
-	c.socket, c.isReusable = nil, false
-}
-
-type responseBody struct {
-	connection *connection
-	response   *http.Response
-}
-
-func (b responseBody) Read(buffer []byte) (int, error) {
-	count, err := b.response.Body.Read(buffer)
-	b.connection.isReusable = err == io.EOF && !b.response.Close
-	return count, err
+	c.socket = nil
 }
