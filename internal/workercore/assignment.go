@@ -131,6 +131,12 @@ func (c *Core) applySettings(message *pb.Assignment, now time.Duration) error {
 		// The ledger covers only one old cycle, so wait as after a start.
 		c.budget.startedAt = now
 	}
+	if parsed.Cycle < c.settings.Cycle {
+		// A range in flight can be larger than the new budget.
+		for _, d := range c.fetching {
+			c.cancelFetch(d)
+		}
+	}
 	c.settings, c.hasCommittedSettings, c.revokedNodes = parsed, true, message.RevokedNodes
 	c.schedulePeriodicReport(now)
 	c.extendContact(now)

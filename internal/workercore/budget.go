@@ -1,6 +1,9 @@
 package workercore
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // bucketsPerCycle is the time resolution of a ledger.
 const bucketsPerCycle = 64
@@ -23,20 +26,25 @@ type bucket struct {
 
 func (l *ledger) getUsed() int64 { return l.outstanding + l.recent }
 
-// settle turns byteCount outstanding bytes into ones transferred at now. If the
-// last bucket starts after now, they join it, which keeps the buckets in order.
-func (l *ledger) settle(byteCount int64, cycle, now time.Duration) {
+// settle turns byteCount outstanding bytes into ones transferred at the given
+// time, which is in the future for bytes that are still in flight.
+func (l *ledger) settle(byteCount int64, cycle, at time.Duration) {
 	if byteCount == 0 {
 		return
 	}
 	l.outstanding -= byteCount
 	l.recent += byteCount
-	if last := len(l.buckets) - 1; last >= 0 && now-l.buckets[last].firstAt <= cycle/bucketsPerCycle {
-		l.buckets[last].lastAt = max(l.buckets[last].lastAt, now)
-		l.buckets[last].byteCount += byteCount
+	index := len(l.buckets)
+	for index > 0 && l.buckets[index-1].firstAt > at {
+		index--
+	}
+	if index > 0 && at-l.buckets[index-1].firstAt <= cycle/bucketsPerCycle {
+		previous := &l.buckets[index-1]
+		previous.lastAt = max(previous.lastAt, at)
+		previous.byteCount += byteCount
 		return
 	}
-	l.buckets = append(l.buckets, bucket{firstAt: now, lastAt: now, byteCount: byteCount})
+	l.buckets = slices.Insert(l.buckets, index, bucket{firstAt: at, lastAt: at, byteCount: byteCount})
 }
 
 func (b bucket) getExpiry(cycle time.Duration) time.Duration { return b.lastAt + cycle + 1 }
@@ -69,6 +77,15 @@ type budget struct {
 	startedAt time.Duration
 	// uploadDemandUntil is when the last peer request stops counting as demand.
 	uploadDemandUntil time.Duration
+	// originDelays has each origin's last time from a request to its first byte.
+	originDelays map[string]time.Duration
+}
+
+func (b *budget) recordOriginDelay(origin string, delay time.Duration) {
+	if b.originDelays == nil {
+		b.originDelays = map[string]time.Duration{}
+	}
+	b.originDelays[origin] = delay
 }
 
 // getCycleBudget returns rate x cycle. It is at least one byte, so that every

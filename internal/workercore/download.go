@@ -49,11 +49,22 @@ type download struct {
 type fetch struct {
 	active, timedOut bool
 	length, received int64
+	requestedAt      time.Duration
+	// firstByteDelay is at least a round trip. Until a byte has arrived, it is that
+	// of the origin's previous range, or zero if unknown.
+	firstByteDelay time.Duration
 	// deadline is Never once the range is cancelled.
 	deadline time.Duration
 }
 
 func (d *download) getReceived() int64 { return d.received + d.fetch.received }
+
+// getOrigin returns the host, or the bucket, of the chunk's URL.
+func (d *download) getOrigin() string {
+	_, location, _ := strings.Cut(d.order.GetChunk().GetUrl(), "://")
+	host, _, _ := strings.Cut(location, "/")
+	return host
+}
 
 func (d *download) fail(kind pb.FailureKind, message string) {
 	d.failure = &pb.DownloadFailure{Version: d.version, Kind: kind, Message: truncateMessage(message)}
@@ -85,7 +96,10 @@ func (c *Core) getFetchTimeout(d *download) time.Duration {
 }
 
 func (c *Core) beginFetch(d *download, length int64, now time.Duration) {
-	d.fetch = fetch{active: true, length: length, deadline: now + c.getFetchTimeout(d)}
+	d.fetch = fetch{active: true, length: length, requestedAt: now, deadline: now + c.getFetchTimeout(d)}
+	if !d.fromPeer {
+		d.fetch.firstByteDelay = c.budget.originDelays[d.getOrigin()]
+	}
 	c.fetching = append(c.fetching, d)
 	c.budget.downloads.outstanding += length
 	c.output.Fetch(FetchRequest{
@@ -128,6 +142,12 @@ func (c *Core) FetchProgressed(version uint64, received int64, now time.Duration
 
 func (c *Core) recordReceived(d *download, received int64, now time.Duration) {
 	added := max(0, min(received, d.fetch.length)-d.fetch.received)
+	if added > 0 && d.fetch.received == 0 {
+		d.fetch.firstByteDelay = max(1, now-d.fetch.requestedAt)
+		if !d.fromPeer {
+			c.budget.recordOriginDelay(d.getOrigin(), d.fetch.firstByteDelay)
+		}
+	}
 	d.fetch.received += added
 	c.session.receivedBytes += added
 	c.budget.downloads.settle(added, c.settings.Cycle, now)
@@ -144,8 +164,7 @@ func (c *Core) FetchFinished(version uint64, result FetchResult, now time.Durati
 	if unread := finished.length - finished.received; result.Rejected {
 		c.budget.downloads.outstanding -= unread
 	} else {
-		// Unread bytes can still be in flight, and arrive up to a round trip from now.
-		c.budget.downloads.settle(unread, c.settings.Cycle, now+c.settings.Cycle)
+		c.budget.downloads.settle(unread, c.settings.Cycle, c.estimateLastArrival(d, result, now))
 	}
 	d.fetch = fetch{}
 	c.fetching = removeDownload(c.fetching, d)
@@ -171,6 +190,22 @@ func (c *Core) FetchFinished(version uint64, result FetchResult, now time.Durati
 		c.reconcile(version, held)
 	}
 	c.finishEvent(now)
+}
+
+// estimateLastArrival returns until when the unread bytes of an interrupted range
+// can arrive: the source sends until it sees the close, so for one round trip.
+func (c *Core) estimateLastArrival(d *download, result FetchResult, now time.Duration) time.Duration {
+	roundTrip := d.fetch.firstByteDelay
+	switch {
+	case d.fetch.received > 0:
+	case result.Fault == FaultDisk:
+		// The response has only just begun.
+		roundTrip = now - d.fetch.requestedAt
+	case roundTrip == 0 && d.fetch.deadline == Never && !d.fetch.timedOut:
+		// Only the timeout of a range bounds an unknown round trip.
+		roundTrip = c.getFetchTimeout(d)
+	}
+	return now + max(c.settings.Cycle, roundTrip)
 }
 
 // switchSource handles a failed range. A round tries the origin and then a few

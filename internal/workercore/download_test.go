@@ -220,6 +220,9 @@ func TestUploadsAndDownloadsShareBudget(t *testing.T) {
 
 func TestCancelledRangeStaysChargedWhileItsBytesCanArrive(t *testing.T) {
 	h := startIdleWorker(t)
+	// An earlier download measures the origin's round trip.
+	h.assignVersion(3, 1, reasonChange)
+	h.advanceTime(2 * h.settings.Cycle)
 	h.assignVersion(1, 10*testRate, reasonChange)
 	h.setState(1, pb.ReplicaState_REPLICA_STATE_CANCELLING)
 	h.assignVersion(2, 10*testRate, reasonChange)

@@ -37,6 +37,10 @@ type transfer struct {
 type testFetch struct {
 	FetchRequest
 	received int64
+	// hangs means that the source never answers.
+	hangs bool
+	// lastArrival is when the last byte of a cancelled range can arrive.
+	lastArrival time.Duration
 }
 
 // harness is the driver of one Core: a disk, a network and a scheduler in virtual
@@ -79,6 +83,9 @@ type harness struct {
 
 const faultHang Fault = 255
 
+// maxCancelDelay bounds the time in which the driver answers a CancelFetch.
+const maxCancelDelay = 150 * time.Millisecond
+
 func newHarness(t require.TestingT, capacity int64, budget float64) *harness {
 	return &harness{
 		t: t, settings: settings.Default(), spec: &pb.WorkerSpec{Capacity: capacity, DownloadBudget: budget},
@@ -95,6 +102,10 @@ func formatHash(version uint64) string { return fmt.Sprintf("%064x", version) }
 func (h *harness) startProcess() {
 	for _, fetch := range h.fetches {
 		h.recordTransfer(fetch.Length - fetch.received)
+	}
+	// A new process cannot know of bytes that are still in flight.
+	for index := range h.transfers {
+		h.transfers[index].at = min(h.transfers[index].at, h.now)
 	}
 	h.events, h.operations, h.fetches = nil, map[uint64]bool{}, map[uint64]*testFetch{}
 	h.config.Seed++
@@ -225,8 +236,29 @@ func (h *harness) advanceTime(duration time.Duration) {
 	}
 }
 
-func (h *harness) recordTransfer(byteCount int64) {
-	h.transfers = append(h.transfers, transfer{h.now, byteCount})
+func (h *harness) recordTransfer(byteCount int64) { h.recordArrival(byteCount, h.now) }
+
+// recordArrival takes a time in the future for bytes that are still in flight.
+func (h *harness) recordArrival(byteCount int64, at time.Duration) {
+	index := len(h.transfers)
+	for index > 0 && h.transfers[index-1].at > at {
+		index--
+	}
+	h.transfers = slices.Insert(h.transfers, index, transfer{at, byteCount})
+}
+
+func (h *harness) setCycle(cycle time.Duration) {
+	h.settings.Cycle = cycle
+	h.number++
+	message := h.buildAssignment()
+	message.Settings = h.settings.ToProto()
+	h.sendAssignment(message)
+}
+
+func (h *harness) setBudget(bytesPerSecond float64) {
+	h.spec = &pb.WorkerSpec{Capacity: h.spec.Capacity, DownloadBudget: bytesPerSecond}
+	h.core.SetSpec(h.spec, h.now)
+	h.connectStream()
 }
 
 func (h *harness) checkBudget() {
@@ -315,6 +347,7 @@ func (h *harness) Fetch(request FetchRequest) {
 	h.checkBudget()
 	switch fault := h.getFetchFault(request); fault {
 	case faultHang:
+		fetch.hangs = true
 	case FaultNone:
 		h.scheduleEvent(h.roundTrip, func() { h.deliverPiece(fetch) })
 	default:
@@ -350,7 +383,7 @@ func (h *harness) finishFetch(fetch *testFetch, result FetchResult) {
 		return
 	}
 	if !result.Rejected {
-		h.recordTransfer(fetch.Length - fetch.received)
+		h.recordArrival(fetch.Length-fetch.received, max(h.now, fetch.lastArrival))
 	}
 	delete(h.fetches, fetch.Version)
 	delete(h.operations, fetch.Version)
@@ -361,7 +394,11 @@ func (h *harness) finishFetch(fetch *testFetch, result FetchResult) {
 func (h *harness) CancelFetch(version uint64) {
 	fetch := h.fetches[version]
 	require.NotNil(h.t, fetch)
-	h.scheduleEvent(h.roundTrip/2, func() { h.finishFetch(fetch, FetchResult{Fault: FaultTransient}) })
+	if !fetch.hangs {
+		// The source sends until the cancellation reaches it.
+		fetch.lastArrival = h.now + h.roundTrip
+	}
+	h.scheduleEvent(min(h.roundTrip/2, maxCancelDelay), func() { h.finishFetch(fetch, FetchResult{Fault: FaultTransient}) })
 }
 
 func (h *harness) Verify(request VerifyRequest) {

@@ -24,7 +24,7 @@ func TestRandomHistories(t *testing.T) {
 		}
 		drawVersion := func() uint64 { return rapid.Uint64Range(1, 10).Draw(t, "version") }
 		h := newHarness(t, rapid.Int64Range(30_000, 120_000).Draw(t, "capacity"), 10_000)
-		h.roundTrip, h.verifyTime, h.deleteTime = drawDuration("round trip", 300), drawDuration("verify", 2000), drawDuration("delete", 3000)
+		h.roundTrip, h.verifyTime, h.deleteTime = drawDuration("round trip", rapid.SampledFrom([]int{300, 3000}).Draw(t, "max round trip")), drawDuration("verify", 2000), drawDuration("delete", 3000)
 		h.linkRate = rapid.SampledFrom([]float64{0, 3000, 15_000}).Draw(t, "link rate")
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		faultPercent := rapid.SampledFrom([]int{0, 10, 50}).Draw(t, "fault percent")
@@ -52,10 +52,24 @@ func TestRandomHistories(t *testing.T) {
 			},
 			"set state": func(t *rapid.T) {
 				states := []pb.ReplicaState{stateNone, stateCancelling, stateListed, stateRetired, stateDropping}
-				h.setState(drawVersion(), rapid.SampledFrom(states).Draw(t, "state"))
+				version := drawVersion()
+				if h.entries[version].GetState() == stateDropping {
+					// A worker that missed the next state would rightly act on this order.
+					h.connectStream()
+				}
+				h.setState(version, rapid.SampledFrom(states).Draw(t, "state"))
 			},
 			"advance time": func(*rapid.T) { h.advanceTime(drawDuration("time", 4000)) },
 			"upload":       func(t *rapid.T) { h.uploadBytes(rapid.Int64Range(1, 20_000).Draw(t, "bytes")) },
+			"change limits": func(t *rapid.T) {
+				// After a closed stream, the worker must have the settings that the harness checks by.
+				h.connectStream()
+				if factor := rapid.SampledFrom([]float64{0.5, 1, 2}).Draw(t, "factor"); rapid.Bool().Draw(t, "is cycle") {
+					h.setCycle(time.Duration(factor * float64(time.Second)))
+				} else {
+					h.setBudget(factor * 10_000)
+				}
+			},
 			"corrupt copy": func(*rapid.T) {
 				if version := drawVersion(); h.files[version] != nil && h.files[version].complete && !h.files[version].deleting {
 					corruptionCount++
