@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -116,9 +117,14 @@ type framedSnapshot struct {
 	historyID string
 }
 
+// Persist closes or cancels sink, as raft.FSMSnapshot requires.
 func (s framedSnapshot) Persist(sink raft.SnapshotSink) error {
-	if _, err := io.WriteString(sink, snapshotHeaderPrefix+s.historyID+"\n"); err != nil {
-		return err
+	_, err := io.WriteString(sink, snapshotHeaderPrefix+s.historyID+"\n")
+	if err == nil {
+		err = s.Snapshot.Persist(sink)
 	}
-	return s.Snapshot.Persist(sink)
+	if err != nil {
+		return errors.Join(err, sink.Cancel())
+	}
+	return sink.Close()
 }

@@ -144,6 +144,12 @@ func (t *transport) filterRequest(rpc raft.RPC) bool {
 			rpc.Respond(&raft.TimeoutNowResponse{}, errLogTooShort)
 			return false
 		}
+		// Raft checks no term here, so a repeated or delayed request would depose the
+		// leader that the first one elected. Its sender checks the outcome itself.
+		if _, leader := instance.LeaderWithID(); instance.State() != raft.Follower || leader != raft.ServerID(request.ID) {
+			rpc.Respond(&raft.TimeoutNowResponse{}, nil)
+			return false
+		}
 	case *raft.AppendEntriesRequest:
 		t.correctAppendRequest(request)
 	case *raft.InstallSnapshotRequest:
