@@ -17,6 +17,8 @@ type attempt struct {
 	// outcome and object are the worker's answer.
 	outcome gatewaycore.Outcome
 	object  uint32
+	// foundInjectedLoss means that a fault had destroyed the copy when the request arrived.
+	foundInjectedLoss bool
 	// holdsFile is true while a long read delays the deletion of its file.
 	holdsFile, isCancelled bool
 }
@@ -63,6 +65,7 @@ func (a *attempt) receive(any) {
 	}
 	content, isIntact := a.process.readFile(a.version)
 	if !isIntact {
+		_, a.foundInjectedLoss = a.host.audit.lostCopies[a.version]
 		a.answer(gatewaycore.Missing, 0)
 		return
 	}

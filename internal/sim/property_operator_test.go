@@ -57,6 +57,11 @@ func (o *randomOperator) changeSetting() {
 	key := drawItem(o.random, "grace_window", "max_query_duration", "repair_delay", "heartbeat_interval", "origin_budget")
 	value := (drawBetween[time.Duration](o.random, 3, 15) * heartbeat).String()
 	switch key {
+	case "max_query_duration":
+		if o.isSatisfiable {
+			// The clients keep their pace, which a lower limit would forbid.
+			value = (o.scenario.Settings.MaxQueryDuration + drawBetween[time.Duration](o.random, 0, 10)*heartbeat).String()
+		}
 	case "heartbeat_interval":
 		value = drawItem(o.random, heartbeat/2, heartbeat, 2*heartbeat).String()
 	case "origin_budget":

@@ -30,6 +30,10 @@ type scenarioGenerator struct {
 	random *rand.Rand
 	text   strings.Builder
 
+	// isSatisfiable selects limits that a healthy replica can always meet: workers
+	// have no query capacity, and a scan has time to spare for every failover.
+	isSatisfiable bool
+
 	heartbeat, duration time.Duration
 	workerCount         int
 	capacity            int64
@@ -38,11 +42,15 @@ type scenarioGenerator struct {
 }
 
 // drawScenario returns a scenario file and the random part of its message delay.
-func drawScenario(random *rand.Rand, seed uint64) (text string, maxMessageDelay time.Duration) {
-	g := &scenarioGenerator{random: random, heartbeat: drawItem(random, 200*time.Millisecond, 400*time.Millisecond)}
+func drawScenario(random *rand.Rand, seed uint64, isSatisfiable bool) (text string, maxMessageDelay time.Duration) {
+	g := &scenarioGenerator{random: random, isSatisfiable: isSatisfiable, heartbeat: drawItem(random, 200*time.Millisecond, 400*time.Millisecond)}
 	g.duration = g.drawHeartbeats(15, 50)
 	cycle := g.heartbeat / drawItem[time.Duration](random, 1, 2, 2, 4)
 	maxQueryDuration := g.drawHeartbeats(4, 10)
+	longDuration := maxQueryDuration * 9 / 10
+	if isSatisfiable {
+		maxQueryDuration += 12 * g.heartbeat
+	}
 	g.addLine("seed: %d\nduration: %s\nsettle: %s", seed, g.duration, 12*maxStallTime)
 	g.addLine("config: {cycle: %s, heartbeat_interval: %s, repair_delay: %s, grace_window: %s, max_query_duration: %s, origin_budget: %dB/s}",
 		cycle, g.heartbeat, g.drawHeartbeats(3, 10), g.drawHeartbeats(3, 10), maxQueryDuration,
@@ -52,7 +60,7 @@ func drawScenario(random *rand.Rand, seed uint64) (text string, maxMessageDelay 
 	g.addWorkerClasses()
 	g.addDatasets()
 	g.addLine("queries: {rate: %d/s, timeout: %s, zipf: %g, newest_first: %t, long_fraction: 0.05, long_chunks: 3, long_duration: %s}",
-		drawItem(random, 10, 10, 10, 300), maxQueryDuration, drawItem(random, 0, 1, 2.0), drawItem(random, true, false), maxQueryDuration*9/10)
+		drawItem(random, 10, 10, 10, 300), maxQueryDuration, drawItem(random, 0, 1, 2.0), drawItem(random, true, false), longDuration)
 	g.addLine("corrections: {rate: %g/s, zipf: %g}", drawItem(random, 0, 0.5, 2), drawItem(random, 0, 2.0))
 	if random.IntN(4) == 0 {
 		g.addLine("churn: {joins: 0.2/s, crashes: 0.1/s, drains: 0.1/s, restarts: 0.5/s, restart_downtime: %s}", 3*g.heartbeat)
@@ -77,8 +85,11 @@ func (g *scenarioGenerator) addWorkerClasses() {
 		if index == 0 {
 			count, operators, chunks = drawBetween(g.random, 3, 6), drawBetween(g.random, 3, 6), drawBetween(g.random, 9, 12)
 		}
-		g.addLine("  - {count: %d, capacity: %dB, download_budget: %dB/s, operators: %d, query_capacity: %d/s}",
-			count, chunks*meanChunkSize, drawItem(g.random, 1, 3, 5, 10, 50)*meanChunkSize, operators, drawItem(g.random, 200, 1000))
+		budget, queryCapacity := drawItem(g.random, 1, 3, 5, 10, 50)*meanChunkSize, fmt.Sprintf(", query_capacity: %d/s", drawItem(g.random, 200, 1000))
+		if g.isSatisfiable {
+			queryCapacity = ""
+		}
+		g.addLine("  - {count: %d, capacity: %dB, download_budget: %dB/s, operators: %d%s}", count, chunks*meanChunkSize, budget, operators, queryCapacity)
 		g.workerCount, g.capacity = g.workerCount+count, g.capacity+int64(count*chunks*meanChunkSize)
 	}
 }
@@ -168,6 +179,10 @@ func (g *scenarioGenerator) drawKeys(action scenario.Action) string {
 	case scenario.LagWorkers:
 		return g.drawWorkers() + duration + delay
 	case scenario.SlowWorkers:
+		if g.isSatisfiable {
+			// At a factor of 0.001, a worker that is up can take longer than any query may.
+			return g.drawWorkers() + duration + ", factor: " + drawItem(random, "0.1", "0.5")
+		}
 		return g.drawWorkers() + duration + ", factor: " + drawItem(random, "0.001", "0.1", "0.5")
 	case scenario.PartitionWorkers:
 		return g.drawWorkers() + duration + ", from: " + drawItem(random, "schedulers", "gateways", "origin", "all")

@@ -33,7 +33,8 @@ const sampledQueryRate = 10
 
 // TestRandomClusters runs one random cluster for each seed. The promises and the
 // state's invariants must hold at every step, and the cluster must converge once
-// the faults stop.
+// the faults stop. Each seed also runs with query limits that a healthy replica can
+// meet, and its report must then count no avoidable failure.
 func TestRandomClusters(t *testing.T) {
 	// The live heap is tiny, so the default would collect several times in each seed.
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
@@ -44,7 +45,7 @@ func TestRandomClusters(t *testing.T) {
 		runners.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < *seedCount && failureCount.Load() < *maxFailures; offset = startedCount.Add(1) - 1 {
 				seed := *firstSeed + offset
-				if err := runSeed(seed); err != nil {
+				if err := errors.Join(runSeed(seed, false), runSeed(seed, true)); err != nil {
 					failureCount.Add(1)
 					t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestRandomClusters -first-seed %d -seeds 1 -trace-commits", seed, err, seed)
 				}
@@ -54,14 +55,17 @@ func TestRandomClusters(t *testing.T) {
 	runners.Wait()
 }
 
-func runSeed(seed uint64) (err error) {
+func runSeed(seed uint64, isSatisfiable bool) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
+		if err != nil && isSatisfiable {
+			err = fmt.Errorf("with satisfiable query limits: %w", err)
+		}
 	}()
 	random := rand.New(rand.NewPCG(seed, 0))
-	text, maxMessageDelay := drawScenario(random, seed)
+	text, maxMessageDelay := drawScenario(random, seed, isSatisfiable)
 	spec, err := scenario.Parse([]byte(text))
 	if err != nil {
 		return fmt.Errorf("%w in\n%s", err, text)
@@ -70,6 +74,7 @@ func runSeed(seed uint64) (err error) {
 		fmt.Print(text)
 	}
 	c := newTestCluster(spec, Options{Scale: ScaleSmall, MaxMessageDelay: maxMessageDelay})
+	c.isSatisfiable = isSatisfiable
 	if err := c.start(); err != nil {
 		return err
 	}
@@ -83,6 +88,8 @@ type testCluster struct {
 	// planners holds the newest planner of each copy of the state.
 	planners map[*state.State]*planner.Planner
 	edits    editModel
+	// isSatisfiable means that the report may count no avoidable failure.
+	isSatisfiable bool
 	// commitChecks are a test's own checks of each commit.
 	commitChecks []func(commit *schedulercore.Commit) error
 }
@@ -96,13 +103,14 @@ func newTestCluster(spec *scenario.Scenario, options Options) *testCluster {
 	}
 	options.AfterCommit = c.observeCommit
 	c.simulation = newSimulation(spec, options)
-	c.checker.gappedDataset, c.checkAvoidableFailure = editedDataset, checkAvoidableFailure
+	c.checker.gappedDataset, c.checkAvoidableFailure = editedDataset, c.checkFailedRead
 	return c
 }
 
-// checkAvoidableFailure accepts only failures that no choice of the gateway avoids.
+// checkFailedRead accepts only failures that no choice of the gateway avoids.
 // The report counts these too, because it sees the replica only as the read ends.
-func checkAvoidableFailure(failed *query, healthy *workerHost, cause error) error {
+// With satisfiable limits it accepts none.
+func (c *testCluster) checkFailedRead(failed *query, healthy *workerHost, cause error) error {
 	var attempts []string
 	// A read gets past a hung replica within the silence timeout, and past one that
 	// fails within a heartbeat.
@@ -119,11 +127,12 @@ func checkAvoidableFailure(failed *query, healthy *workerHost, cause error) erro
 		}
 		isTried[made.host] = true
 		if made.host == healthy {
-			// It was slow, refused the read, or had lost a copy that it has since downloaded again.
-			isExcused = made.outcome == gatewaycore.Succeeded || made.outcome == gatewaycore.Overloaded || made.outcome == gatewaycore.Missing
+			// It was slow, or refused the read.
+			isExcused = made.outcome == gatewaycore.Succeeded || made.outcome == gatewaycore.Overloaded
 		}
 	}
-	if isExcused || errors.Is(cause, gatewaycore.ErrDeadline) && failed.deadline <= max(failed.readStartedAt, failed.resumedAt)+requiredTime {
+	isExcused = isExcused || errors.Is(cause, gatewaycore.ErrDeadline) && failed.deadline <= max(failed.readStartedAt, failed.resumedAt)+requiredTime
+	if isExcused && !c.isSatisfiable {
 		return nil
 	}
 	return fmt.Errorf("a read of version %d failed after %s, and %s could have answered: %w; the attempts and their outcomes were %v",
@@ -215,6 +224,8 @@ func (c *testCluster) finish() error {
 	switch {
 	case len(result.ViolationExamples) > 0:
 		return errors.New(result.ViolationExamples[0])
+	case c.isSatisfiable && result.Queries.FailedAvoidable > 0:
+		return fmt.Errorf("the report counts %d avoidable failures", result.Queries.FailedAvoidable)
 	case result.UnfinishedChanges > 0:
 		return fmt.Errorf("%d changes of the scenario are not served by every gateway", result.UnfinishedChanges)
 	}

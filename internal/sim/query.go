@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
@@ -220,6 +221,8 @@ func (q *query) FailRead(cause error) {
 	for _, id := range chunk.Replicas {
 		host := s.workersByName[q.snapshot.Worker(id).Name]
 		_, isLost := host.audit.lostCopies[chunk.Version]
+		// The worker may have downloaded the copy again since it answered.
+		isLost = isLost || slices.ContainsFunc(q.attempts, func(made *attempt) bool { return made.host == host && made.foundInjectedLoss })
 		if !q.isCovered || isLost || host.process == nil || host.unreachableUntil > q.readStartedAt {
 			continue
 		}
