@@ -71,6 +71,9 @@ func (r *run) execute() (finishedAt time.Duration, err error) {
 	stopClients()
 	r.printProgress("checking the history")
 	r.transfers.ResolveReasons(true)
+	if err := r.deployment.checkRestarts(r.ctx); err != nil {
+		return 0, err
+	}
 	r.catchUp()
 	return finishedAt, r.ctx.Err()
 }

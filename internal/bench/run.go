@@ -39,6 +39,8 @@ type deployment interface {
 	observeUpdate(update observer.Update)
 	// inspect is called periodically. An error ends the run.
 	inspect(ctx context.Context) error
+	// checkRestarts is called after settle. It fails if a restarted node does not become ready.
+	checkRestarts(ctx context.Context) error
 	// close releases whatever open has created, even if open failed.
 	close() error
 }

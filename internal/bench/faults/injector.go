@@ -51,6 +51,8 @@ type member struct {
 	faults map[int]scenario.Event
 	// isReserved keeps other events from a worker that waits for its old disk.
 	isReserved bool
+	// isRestarting is set from the start of a crashed node until it is ready. The injector's mutex guards it.
+	isRestarting bool
 }
 
 func (m *member) hasFault(actions ...scenario.Action) bool {

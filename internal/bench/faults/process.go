@@ -3,8 +3,9 @@ package faults
 import (
 	"context"
 	"errors"
-	"net/http"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fathom-archive/chunksched/client"
@@ -15,8 +16,6 @@ import (
 )
 
 const readyPollInterval = 20 * time.Millisecond
-
-var readinessClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 2 * time.Second}
 
 func (i *Injector) crashNode(event scenario.Event, target *member, copyPath string) error {
 	endFault := i.startFault(event, target, checker.EffectDown)
@@ -39,7 +38,9 @@ func (i *Injector) crashNode(event scenario.Event, target *member, copyPath stri
 		if err := target.Start(); err != nil {
 			return err
 		}
-		if !pollUntil(ctx, readyPollInterval, func() bool { return isReady(target) }) {
+		i.setRestarting(target, true)
+		defer i.setRestarting(target, false)
+		if !pollUntil(ctx, readyPollInterval, func() bool { return target.ProbeReadiness(ctx) == nil }) {
 			return nil
 		}
 		if isWorker {
@@ -51,13 +52,39 @@ func (i *Injector) crashNode(event scenario.Event, target *member, copyPath stri
 	return nil
 }
 
-func isReady(target *member) bool {
-	response, err := readinessClient.Get("http://" + target.MetricsAddress + "/readyz")
-	if err != nil {
-		return false
+func (i *Injector) setRestarting(target *member, isRestarting bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	target.isRestarting = isRestarting
+}
+
+// CheckRestarts fails unless every restarted node becomes ready within the timeout.
+// Such a node counts as down, which would excuse every failure that it causes.
+func (i *Injector) CheckRestarts(ctx context.Context, timeout time.Duration) error {
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var names []string
+	if pollUntil(waitContext, readyPollInterval, func() bool { names = i.listUnreadyNodes(); return len(names) == 0 }) || ctx.Err() != nil {
+		return ctx.Err()
 	}
-	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	return fmt.Errorf("restarted and not ready %s after the end of the run: %s", timeout, strings.Join(names, ", "))
+}
+
+// listUnreadyNodes omits a node that another fault, on it or on a scheduler, can keep from starting.
+func (i *Injector) listUnreadyNodes() (names []string) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	hasOtherFault := func(node *member) bool { return len(node.faults) > 1 || len(node.faults) == 1 && !node.isRestarting }
+	if slices.ContainsFunc(i.schedulers, hasOtherFault) {
+		return nil
+	}
+	for name, node := range i.members {
+		if node.isRestarting && !hasOtherFault(node) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // pollUntil returns false if ctx ends before the condition holds.
