@@ -81,7 +81,12 @@ func (c *Client) Restore(ctx context.Context, backup io.Reader) (uint64, error) 
 			return 0, fmt.Errorf("read the backup: %w", err)
 		}
 		// CloseAndReceive returns the reason for a failed Send.
-		if length > 0 && stream.Send(&pb.RestoreRequest{Data: buffer[:length]}) != nil || err != nil {
+		if length > 0 && stream.Send(&pb.RestoreRequest{Data: buffer[:length]}) != nil {
+			break
+		}
+		if err != nil {
+			// An empty message tells the complete backup from an interrupted one.
+			_ = stream.Send(&pb.RestoreRequest{})
 			break
 		}
 	}

@@ -62,10 +62,15 @@ func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.Sche
 	for {
 		message, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
-			break
+			// A relay or client that fails can still close its stream cleanly.
+			return nil, connect.Errorf(connect.CodeInvalidArgument,
+				"the backup was interrupted after %d bytes: expected an empty message at its end", len(entry)-len(backupPrefix))
 		}
 		if err != nil {
 			return nil, err
+		}
+		if len(message.GetData()) == 0 {
+			break
 		}
 		if entry = append(entry, message.GetData()...); len(entry) > maxBackupBytes {
 			return nil, connect.Errorf(connect.CodeResourceExhausted, "the backup exceeds the limit of %d MiB", maxBackupBytes>>20)

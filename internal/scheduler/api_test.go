@@ -218,6 +218,7 @@ func (c *cluster) restoreBackup(m *member, backup []byte) (uint64, error) {
 	for part := range slices.Chunk(backup, 100_000) {
 		require.NoError(c.t, stream.Send(&pb.RestoreRequest{Data: part}))
 	}
+	require.NoError(c.t, stream.Send(&pb.RestoreRequest{}))
 	response, err := stream.CloseAndReceive()
 	return response.GetSnapshot(), err
 }
