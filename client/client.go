@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -127,7 +128,7 @@ func (c *Client) observeSnapshot(number uint64) {
 
 // openSchedulerList prefers the list of the credentials, which stores what it learns.
 func openSchedulerList(config Config) *addresslist.List {
-	if config.credentials != nil && addresslist.AreEqual(config.Schedulers, config.credentials.Schedulers()) {
+	if config.credentials != nil && slices.Equal(config.Schedulers, config.credentials.Schedulers()) {
 		return config.credentials.SchedulerList()
 	}
 	return addresslist.New(addresslist.Config{Addresses: config.Schedulers, IsOverride: true})

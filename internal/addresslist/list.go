@@ -104,6 +104,9 @@ func (l *List) Learn(dialedAddress string, announced []string, logger *slog.Logg
 	if !slices.Contains(announced, dialedAddress) || AreEqual(announced, l.learned) || l.learned == nil && !AreEqual(announced, l.configured) {
 		return
 	}
+	if l.learned == nil {
+		announced = l.configured // The same addresses, in the user's order.
+	}
 	l.learned = announced
 	logger.Info("learned the scheduler addresses", "addresses", announced)
 	if l.save == nil {

@@ -18,15 +18,15 @@ func (c *Credentials) Schedulers() []string { return c.schedulers.GetCurrent() }
 func (c *Credentials) SchedulerList() *addresslist.List { return c.schedulers }
 
 // SetSchedulers overrides the scheduler addresses, in memory only, unless the list
-// is empty or the same. Call it before the credentials are in use.
+// is empty. Call it once, before the credentials are in use.
 func (c *Credentials) SetSchedulers(addresses []string) error {
-	if len(addresses) == 0 || addresslist.AreEqual(addresses, c.schedulers.GetConfigured()) {
+	if len(addresses) == 0 {
 		return nil
 	}
 	if err := validateAddresses(addresses); err != nil {
 		return err
 	}
-	c.schedulers = openAddressList(c.directory, addresses, true)
+	c.schedulers = openAddressList(c.directory, addresses, !addresslist.AreEqual(addresses, c.schedulers.GetConfigured()))
 	return nil
 }
 
