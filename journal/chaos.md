@@ -81,7 +81,7 @@ Each build below had one deliberate fault, and ran a 20 s scenario of eight work
 
 The review found no rule that accuses a correct cluster. `budget_exceeded_on_disk` is new, because nothing had checked transfers from peers. Two rules excuse more than they must:
 
-- A restarted node counts as down until `/readyz` succeeds. A worker that restarts while the schedulers are down serves for up to 20 s before that, and a node that never became ready would go unreported.
+- A restarted node counts as down until `/readyz` succeeds. A worker that restarts while the schedulers are down serves for up to 20 s before that. A node that never became ready went unreported; it now fails the run.
 - A failed scan is excused if each copy of one chunk was unusable at some moment of the scan, even at different moments.
 
 ## The 20 seeds on 24b2d8f

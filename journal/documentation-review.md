@@ -30,15 +30,15 @@ Not compared with a source: the numeric limits of multipart uploads and presigne
 | `Content-Range` has a size | RFC 9110, 14.4 allows `*` | Every download from such a server failed | Accepted; the SHA-256 still covers the bytes | `TestOpenRangeAcceptsUnknownCompleteLength` |
 | S3 credentials last as long as a scheduler | Session tokens expire, and keys are rotated | Downloads retried until the schedulers restarted | minio-go's file and role providers, chosen explicitly: its chain hides errors, and ends at the metadata address. `chunk put` restarts an upload whose URLs expired | `TestRotatedCredentialsFileNeedsNoRestart`, `TestExpiredRoleCredentialsAreRefreshed`, `TestPutReplacesAnObsoleteUpload` |
 | A signed checksum keeps a presigned `PUT` from changing its object | SeaweedFS 4.18 does not compare it with the body | The URL could overwrite the object for 24 hours | The signature also covers `If-None-Match: *`, which completion sends too. Not chosen: a shorter expiry leaves a window, and multipart for every size loses the checksum | `TestS3`, on SeaweedFS |
+| A broken relay gives the leader a read error | Closing a Connect client stream ends its request cleanly | A truncated `Restore` looked complete; only the gzip checksum refused it | The stream must end with an empty message. Cancelling before the close would race with it | `TestRestoreThatEndsEarlyIsRefused` |
+| `resource_exhausted` means that nothing changed | Connect also gives it to a response above the client's limit | A call that took effect was a `RefusalError` | It is `ErrResponseTooLarge` | `TestOversizedResponseIsNoRefusal` |
+| Raft ends the snapshot sink | `Persist` must close or cancel it | None in v1.7.2, whose `takeSnapshot` does both | `Persist` does | `TestPersistClosesOrCancelsItsSink` |
+| `TimeoutNow` is idempotent | The receiver checks no term | A duplicate deposed the leader that the first had elected | Only a follower of the sender acts on it | `TestRepeatedTimeoutNowStartsNoElection` |
 
 ## Found by reading, and left unchanged
 
 - **`HEAD` with `Range` gives 206.** RFC 9110, 14.2 requires a server to ignore `Range` on any method but `GET`. The gateway's documented API lists both together, and the answer's `Content-Range` describes it correctly.
 - **The gateway checks a worker's 206 by its length, not by `Content-Range`.** Only a faulty worker could send another range of the same length, and it could send wrong bytes as well.
-- **Closing a Connect client stream ends its request cleanly.** If a relayed `Restore` breaks, the leader can see a normal end of a truncated backup. Its trial load verifies the gzip checksum before any proposal.
-- **A local `resource_exhausted` is a `RefusalError`,** whose documentation says that nothing changed. Connect also gives that code to a response above the client's 64 MiB limit, which follows the call's effect.
-- **`Persist` does not close or cancel its sink,** as the contract of `FSMSnapshot` asks. `takeSnapshot` does both itself. Check this at an upgrade.
-- **`TimeoutNow` is repeated, and is not idempotent:** the receiver checks no term. A duplicate can cost an election, but not safety.
 - **`MaxCommandSize` is 8 MiB, against a suggested 512 KiB.** Submissions and restores are split below the suggested size.
 
 ## No defect found

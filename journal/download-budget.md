@@ -59,3 +59,20 @@ and would help a link no faster than the budget, at the price of tracking holes 
 `TestRandomHistories` checks the rule from the driver's own record of bytes, at every request and
 upload, across restarts, timeouts and cancellations. It fails when the wait after a start is removed,
 and when interrupted ranges are not charged.
+
+## Long round trips, and limits that change
+
+Tests with a round trip of three cycles, and with a change of `cycle` or budget in mid-range, found two defects:
+
+| case | bytes in one cycle, over the budget | fix |
+| --- | --- | --- |
+| a cancelled range, then a range from a nearer source | 2.0 before the first byte, 1.2 after it | the charge lasts for the range's own time to first byte; before that byte, for the origin's previous one, or else for the range's timeout |
+| `cycle` lowered to a tenth | 2.0 on a link at twice the rate | the ranges in flight are cancelled. A lower budget already did that, through its new session |
+
+With one source the wire was never over the budget, because the next range is as late as the cancelled one.
+
+My first fix charged every range without a first byte for its whole timeout. That blocked the budget for 9 s, not 2 s, after an early cancellation, and an existing test caught it.
+The same tests showed that later receipts joined the bucket of the late bytes and stayed charged with it; the ledger now inserts in time order.
+
+Not covered: a restarted process does not know what its predecessor had in flight, and waits one cycle whatever the round trip.
+`TestDownloadFromAPeerKeepsBothBudgets` counts bytes in a relay between two real workers, with the low budget on each side in turn.

@@ -42,13 +42,16 @@ Bug 10 appeared only after coverage showed that no seed submitted a bulk change.
 - A paced query notices its deadline only at its next read, and P6 was checked then, after the retention. It is now checked only up to the deadline.
 - The checker used the scenario's settings and floors. It now uses each snapshot's own retention and grace window, which is stricter after a setting is raised and allows a drop after it is lowered and the hold has ended.
 - `failed_avoidable == 0` failed 5% of the seeds. The report looks at a replica only when the read ends, so it also counts a replica that was overloaded, slow or without its copy when tried, a deadline that the client's pace used up,
-  and a refusal by the stale rule just before W ends. The report keeps that definition. The property examines the attempts, and accepts only those cases. This is weaker than the report's count.
+  and a refusal by the stale rule just before W ends. The report keeps that definition. The property examines the attempts, and accepts only those cases. That is weaker than the report's count, so each seed now runs a second time with limits that can be met:
+  no query capacity, no slowdown to 0.001, 12 more heartbeats of `max_query_duration`, which is never lowered. There the report's count must be zero. On the original scenarios that still fails 34 of 800 seeds, all at a deadline.
+  The second run failed 8 of 2,000 seeds: a worker had answered that its damaged copy was missing, and downloaded it again before the read ended. The report's definition excludes a copy with an injected fault,
+  but the simulator looked only at the end of the read. It now also looks at the time of the answer, as `bench` does, and 4,000 seeds pass.
 - Convergence does not require a fresh gateway if `grace_window` is below six heartbeats: with a round trip of one heartbeat, the minimum of three is marked stale part of the time.
 - A change need not fit in space that the replicas of dead and draining workers still need, and the deadline counts from the last finished change, because a 97% full fleet finishes about one change in each retention.
 
 ## Limits
 
-- Round trips are at most one cycle. With longer ones, the bytes of a cancelled range could arrive after their charge has expired; this was not tested.
+- Round trips are at most one cycle. The worker core's own tests cover longer ones ([download-budget.md](download-budget.md)).
 - A change that passes admission and is still too fragmented is retried forever, at growing intervals, and downloads its chunks each time.
 
 ## Runs

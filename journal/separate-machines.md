@@ -79,6 +79,7 @@ The 5.12 s is a 4 s handshake timeout on the destroyed machine: nodes do not lea
 
 A publisher that is connected to a scheduler which goes silent, leader or not, waits for its attempt timeout. In runs 1 to 3 the benchmark set that to 6 s,
 twice the client's default; it now uses the default. So in run 6 its next acknowledgement came 3.0 to 3.9 s after the failure, although snapshots had resumed.
+Both were changed afterwards ([scheduler-addresses.md](scheduler-addresses.md)), and have not been repeated on separate machines.
 
 ## The load of fleet-1000.yaml on two sites
 

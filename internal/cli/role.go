@@ -54,5 +54,5 @@ func addProfilingFlag(flags *pflag.FlagSet, profiling *bool) {
 
 func addJoinFlags(flags *pflag.FlagSet, token *string, schedulers *[]string) {
 	flags.StringVar(token, "join", "", "join `TOKEN`; needed until the data directory has credentials. CHUNKSCHED_JOIN hides it from ps")
-	flags.StringSliceVar(schedulers, "schedulers", nil, "scheduler addresses `A,B,C`, instead of the token's")
+	flags.StringSliceVar(schedulers, "schedulers", nil, "scheduler addresses `A,B,C`, instead of the token's; proxies among them are never bypassed")
 }
