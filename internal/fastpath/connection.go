@@ -29,6 +29,9 @@ type connection struct {
 	cancelRequest context.CancelFunc
 	// backgroundRead, if not nil, receives the result of a read that watchRequest has started.
 	backgroundRead chan []byte
+	// writeDeadline is the handler's. The socket has it only if hasWriteDeadline is set.
+	writeDeadline    time.Time
+	hasWriteDeadline bool
 
 	buffer [maxRequestSize]byte
 }
@@ -128,10 +131,27 @@ func (c *connection) callHandler(writer http.ResponseWriter, request *http.Reque
 func (c *connection) setRequest(cancel context.CancelFunc) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.cancelRequest = cancel
+	c.cancelRequest, c.writeDeadline = cancel, time.Time{}
+	if c.hasWriteDeadline {
+		c.applyWriteDeadline()
+	}
 }
 
-// watchRequest starts the connection's next read early, if a request is running.
+// setWriteDeadline leaves a distant deadline to watchRequest, so that a short request needs no timer.
+func (c *connection) setWriteDeadline(deadline time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writeDeadline = deadline; c.hasWriteDeadline || c.backgroundRead != nil || time.Until(deadline) < watchInterval {
+		c.applyWriteDeadline()
+	}
+}
+
+func (c *connection) applyWriteDeadline() {
+	_ = c.socket.SetWriteDeadline(c.writeDeadline)
+	c.hasWriteDeadline = !c.writeDeadline.IsZero()
+}
+
+// watchRequest starts the connection's next read early and applies the write deadline, if a request is running.
 func (c *connection) watchRequest() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -140,6 +160,7 @@ func (c *connection) watchRequest() {
 	}
 	result, cancel := make(chan []byte, 1), c.cancelRequest
 	c.backgroundRead = result
+	c.applyWriteDeadline()
 	_ = c.socket.SetReadDeadline(time.Time{})
 	go func() {
 		received := c.readOnce()

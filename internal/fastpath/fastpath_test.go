@@ -272,7 +272,10 @@ func TestWriteDeadlineAppliesToOneResponse(t *testing.T) {
 			controller := http.NewResponseController(writer)
 			switch request.URL.Path {
 			case "/endless":
-				err := controller.SetWriteDeadline(time.Now().Add(50 * time.Millisecond))
+				delay, _ := time.ParseDuration(request.URL.Query().Get("delay"))
+				timeout, _ := time.ParseDuration(request.URL.Query().Get("timeout"))
+				time.Sleep(delay)
+				err := controller.SetWriteDeadline(time.Now().Add(timeout))
 				for err == nil {
 					_, err = writer.Write(make([]byte, 64<<10))
 				}
@@ -284,9 +287,12 @@ func TestWriteDeadlineAppliesToOneResponse(t *testing.T) {
 				assert.NoError(t, controller.SetWriteDeadline(time.Unix(1, 0)))
 			}
 		})
-		server.connect("GET /endless HTTP/1.1\r\nHost: test\r\n\r\n")
-		assert.ErrorIs(t, <-results, os.ErrDeadlineExceeded)
-		assert.ErrorIs(t, <-results, context.Canceled)
+		// The deadline is near, distant, and distant but set after the request has come to be watched.
+		for _, parameters := range []string{"timeout=50ms", "timeout=700ms", "delay=700ms&timeout=700ms"} {
+			server.connect("GET /endless?" + parameters + " HTTP/1.1\r\nHost: test\r\n\r\n")
+			assert.ErrorIs(t, <-results, os.ErrDeadlineExceeded)
+			assert.ErrorIs(t, <-results, context.Canceled)
+		}
 		client := server.connect("GET /expired HTTP/1.1\r\nHost: test\r\n\r\n")
 		client.requireAnswer("", true)
 		client.send(getRequest).requireAnswer("", true)

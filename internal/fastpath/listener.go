@@ -8,7 +8,7 @@
 //
 // A handler sees these differences:
 //   - its context ends up to watchInterval after a disconnect;
-//   - the header maps are reused once it has returned;
+//   - the Request and both header maps are reused once it has returned;
 //   - there are no 1xx responses, trailers or hijacking, and the context has no values.
 package fastpath
 

@@ -16,13 +16,15 @@ import (
 type requestParser struct {
 	source bytes.Reader
 	// reader holds a copy of the request, because fasthttp modifies what it parses.
-	reader *bufio.Reader
-	parsed fasthttp.RequestHeader
-	header http.Header
+	reader  *bufio.Reader
+	parsed  fasthttp.RequestHeader
+	header  http.Header
+	request http.Request
 }
 
 // parseRequest returns nil unless received is exactly one valid HTTP/1.1 GET or
-// HEAD request that has no body and leaves the connection open.
+// HEAD request that has no body and leaves the connection open. The result is valid
+// until the next call.
 func (p *requestParser) parseRequest(ctx context.Context, received []byte) *http.Request {
 	request := http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}
 	switch {
@@ -46,7 +48,8 @@ func (p *requestParser) parseRequest(ctx context.Context, received []byte) *http
 	if request.URL, err = url.ParseRequestURI(request.RequestURI); err != nil {
 		return nil
 	}
-	return request.WithContext(ctx)
+	p.request = *request.WithContext(ctx)
+	return &p.request
 }
 
 // convertFields returns false for a field that net/http refuses or acts on.

@@ -207,7 +207,8 @@ func (r *response) FlushError() error { return r.send(nil, false) }
 
 // SetWriteDeadline is called by http.ResponseController, from any goroutine.
 func (r *response) SetWriteDeadline(deadline time.Time) error {
-	return r.connection.socket.SetWriteDeadline(deadline)
+	r.connection.setWriteDeadline(deadline)
+	return nil
 }
 
 // SetReadDeadline has no effect, because the request has no body.
@@ -217,5 +218,5 @@ func (r *response) SetReadDeadline(time.Time) error { return nil }
 // A body that is short of its Content-Length must end with the connection.
 func (r *response) finish() bool {
 	err := r.send(nil, true)
-	return err == nil && !r.mustClose && (r.isHead || r.writtenSize >= r.declaredSize) && r.SetWriteDeadline(time.Time{}) == nil
+	return err == nil && !r.mustClose && (r.isHead || r.writtenSize >= r.declaredSize)
 }
