@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fathom-archive/chunksched/internal/scenario"
 )
@@ -25,6 +26,8 @@ type fleet struct {
 	running sync.WaitGroup
 	// isLive holds, by index, the workers that are running and not leaving.
 	isLive map[int]bool
+	// liveCount is the size of isLive. Any goroutine may read it.
+	liveCount atomic.Int64
 	// copies holds, by index, the preloaded replicas of each worker that has not started.
 	copies map[int][]heldCopy
 }
@@ -90,6 +93,7 @@ func (f *fleet) sendCommand(index int, action workerAction) error {
 	if delete(f.isLive, index); action == actionStart {
 		f.isLive[index] = true
 	}
+	f.liveCount.Store(int64(len(f.isLive)))
 	defer delete(f.copies, index)
 	return f.getHost(index).commands.Encode(f.buildCommand(index, action))
 }

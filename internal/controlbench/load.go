@@ -61,7 +61,11 @@ func (r *run) startWorkers(ctx context.Context) error {
 	if err := r.fleet.startAll(); err != nil {
 		return err
 	}
-	expectedCount := len(r.fleet.Workers)
+	return r.waitForWorkers(ctx, 1)
+}
+
+// waitForWorkers returns once as many workers as are live have reported minNumber, and can take replicas.
+func (r *run) waitForWorkers(ctx context.Context, minNumber uint64) error {
 	const progressInterval = 15 * time.Second
 	printedAt := time.Now()
 	return r.waitUntil(ctx, 4*statusPollInterval, func() error {
@@ -69,9 +73,10 @@ func (r *run) startWorkers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		connectedCount := 0
+		connectedCount, expectedCount := 0, int(r.fleet.liveCount.Load())
 		for _, member := range nodes.Workers {
-			if status := member.GetStatus(); status.GetLiveness() == pb.Liveness_LIVENESS_ALIVE && status.GetReconciled() && status.GetReachable() && member.GetApplied() > 0 {
+			if status := member.GetStatus(); status.GetLiveness() == pb.Liveness_LIVENESS_ALIVE && status.GetReconciled() && status.GetReachable() &&
+				!status.GetDraining() && member.GetApplied() >= minNumber {
 				connectedCount++
 			}
 		}

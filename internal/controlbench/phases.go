@@ -135,12 +135,14 @@ func (r *run) measureFailover(ctx context.Context, chunkIndex int) error {
 	if err != nil {
 		return err
 	}
-	return r.measurePhase(ctx, "restart_scheduler", func(ctx context.Context) error {
+	restartLeader := func(ctx context.Context) error {
 		if err := leader.Start(); err != nil {
 			return err
 		}
 		return r.waitUntil(ctx, statusPollInterval, func() error { return leader.ProbeReadiness(ctx) })
-	})
+	}
+	waitForWorkers := func(ctx context.Context) error { return r.waitForWorkers(ctx, status.Snapshot+1) }
+	return r.measurePhases(ctx, phaseStep{"reconnect_workers", waitForWorkers}, phaseStep{"restart_scheduler", restartLeader})
 }
 
 // verifyGateways checks that no gateway rejected a delta, and that all of them

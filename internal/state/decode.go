@@ -2,13 +2,13 @@ package state
 
 import (
 	"bufio"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/gzip"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/fathom-archive/chunksched/internal/settings"
@@ -230,7 +230,7 @@ func (s *State) rebuildHeads() {
 	}
 	for version := range s.Versions() {
 		if version.IsLive() && !isRemoved[version] {
-			version.Dataset.head.Set(version.Start, version)
+			version.Dataset.head.Load(version.Start, version)
 		}
 	}
 }
