@@ -62,3 +62,6 @@ With the pauses:
 
 The origin got no request for a held object, and 30 for the three replicas of the other ten. No copy was deleted, and the originals were unchanged.
 A cycle records at most 6,000 reported copies, and each copy is reported twice, so 600,000 copies take at least 200 cycles.
+
+With the migration mode and no pause, on 8 shared cores at a load average near 100: adoption finished after 230 s, and every chunk was visible after 282 s.
+The origin again got no request for a held object, and 30 for the others.
