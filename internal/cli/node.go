@@ -65,7 +65,7 @@ func describeWorkerState(worker *pb.WorkerInfo) string {
 	}
 	if status.GetProbeError() != "" {
 		states = append(states, "unreachable: "+status.GetProbeError())
-	} else if !status.GetReconciled() || !status.GetReachable() {
+	} else if status.GetLiveness() == pb.Liveness_LIVENESS_ALIVE && (!status.GetReconciled() || !status.GetReachable()) {
 		states = append(states, "starting")
 	}
 	return strings.Join(states, ", ")

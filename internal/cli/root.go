@@ -81,7 +81,7 @@ func newRootCommand() *cobra.Command {
 func addCompletionCommand(root *cobra.Command) {
 	root.InitDefaultCompletionCmd()
 	completion, _, _ := root.Find([]string{"completion"})
-	completion.Example = "  chunksched completion bash > ~/.local/share/bash-completion/completions/chunksched"
+	completion.Example = "  source <(chunksched completion bash)"
 	for _, shell := range completion.Commands() {
 		shell.Example = "  " + shell.CommandPath() + " > chunksched." + shell.Name()
 	}
