@@ -74,5 +74,8 @@ With one source the wire was never over the budget, because the next range is as
 My first fix charged every range without a first byte for its whole timeout. That blocked the budget for 9 s, not 2 s, after an early cancellation, and an existing test caught it.
 The same tests showed that later receipts joined the bucket of the late bytes and stayed charged with it; the ledger now inserts in time order.
 
+Cost, in `sim` on seeds 1 to 7 of chaos.yaml: the correction p99 moves by at most 0.2 s. The repair p99 is the same on three seeds, and 0.3, 0.9, 1.0 and 4.0 s longer on the others, from 10.6 to 13.4 s.
+The likely cause, not traced, is a cancelled range with an unknown round trip. small.yaml does not change; fathom.yaml was not repeated.
+
 Not covered: a restarted process does not know what its predecessor had in flight, and waits one cycle whatever the round trip.
 `TestDownloadFromAPeerKeepsBothBudgets` counts bytes in a relay between two real workers, with the low budget on each side in turn.
