@@ -52,16 +52,20 @@ func (p *Planner) serveQueue(reason pb.Reason) {
 	queue := &p.queues[reason]
 	var blocked []*task
 	index, blockedVisits := 0, 0
-	for ; index < len(queue.tasks) && len(blocked) < maxBlockedDemands && blockedVisits < maxBlockedVisits && p.visitsLeft > 0 && !p.step.IsFull(); index++ {
+	for index < len(queue.tasks) && len(blocked) < maxBlockedDemands && blockedVisits < maxBlockedVisits && p.visitsLeft > 0 && !p.step.IsFull() {
 		task := queue.tasks[index]
-		if task.queuedAs != reason {
-			continue
+		if task.queuedAs == reason {
+			switch visitsBefore := p.visitsLeft; p.serveDemand(task, reason) {
+			case demandEnded:
+				task.queuedAs = noReason
+			case demandBlocked:
+				blocked, blockedVisits = append(blocked, task), blockedVisits+visitsBefore-p.visitsLeft
+			case demandContinues:
+				p.interleaveTask(queue.tasks[index:])
+				continue
+			}
 		}
-		if visitsBefore := p.visitsLeft; p.serveDemand(task, reason) {
-			task.queuedAs = noReason
-		} else {
-			blocked, blockedVisits = append(blocked, task), blockedVisits+visitsBefore-p.visitsLeft
-		}
+		index++
 	}
 	if len(blocked) == 0 {
 		queue.servedAt = p.now
@@ -72,35 +76,48 @@ func (p *Planner) serveQueue(reason pb.Reason) {
 	queue.tasks = queue.tasks[index:]
 }
 
-// serveDemand assigns the missing replicas. It returns false if the task must
-// stay in its queue because the suitable workers are busy.
-func (p *Planner) serveDemand(task *task, reason pb.Reason) bool {
+// demandOutcome says whether a task stays in its queue, and why.
+type demandOutcome int
+
+const (
+	demandEnded demandOutcome = iota
+	// demandBlocked means that the suitable workers are busy.
+	demandBlocked
+	// demandContinues means that it got one replica, and needs more.
+	demandContinues
+)
+
+// serveDemand assigns the missing replicas, or the next one of a large or bulk change.
+func (p *Planner) serveDemand(task *task, reason pb.Reason) demandOutcome {
 	version := task.version
 	if task.reviewedIn != p.stepCount {
 		if task.isDirty {
 			// Its review is overdue, and may find that it needs nothing.
-			return false
+			return demandBlocked
 		}
 		task.reviewedIn, task.planned = p.stepCount, nil
 	}
 	if version.Phase != state.Visible && (task.change == nil || !task.change.isStarted || p.isAdoptionOnly(task)) {
-		return true
+		return demandEnded
 	}
 	c := p.classifyReplicas(task)
-	for {
+	for hasAssigned := false; ; hasAssigned = true {
 		if current, _ := p.getDeficit(task, &c, c.incoming); current != reason {
 			p.markDirty(task)
-			return true
+			return demandEnded
+		}
+		if hasAssigned && (reason == largeChange || reason == bulkChange) {
+			return demandContinues
 		}
 		request := p.newRequest(task, &c, reason)
 		if !p.relaxUntilFeasible(&request) {
 			p.handleNoSpace(task, &request)
-			return true
+			return demandEnded
 		}
 		destination := p.selectDestination(&request)
 		if destination == nil {
 			task.waitingReason = p.describeBusyWorkers(&request)
-			return false
+			return demandBlocked
 		}
 		p.assign(task, destination, reason)
 		p.queues[reason].servedAt = p.now

@@ -86,6 +86,8 @@ type request struct {
 	// isReplacement means that a slow download is under way.
 	isReplacement bool
 	hasWaited     bool
+	// peers have the other replicas of a small change's version.
+	peers []*state.Worker
 }
 
 func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) request {
@@ -95,6 +97,9 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 		r.excludedOperators = operators
 	} else {
 		r.isExtra = true
+	}
+	if reason == smallChange {
+		r.peers = slices.Concat(c.holders, c.incoming)
 	}
 	transferTime := p.fleet.getTransferTime(version.Size) + p.fleet.slackSeconds
 	if reason == drain {
@@ -149,14 +154,15 @@ func (p *Planner) selectDestination(r *request) *node {
 		if current.afterWait && !r.hasWaited {
 			continue
 		}
-		if destination := p.searchTier(r, current); destination != nil {
-			return destination
+		if destination := p.searchTier(r, current, nil); destination != nil {
+			return p.avoidCohort(r, current, destination)
 		}
 	}
 	return nil
 }
 
-func (p *Planner) searchTier(r *request, current tier) *node {
+// searchTier returns the tier's emptiest worker outside the cohorts of avoidedPeers, or nil.
+func (p *Planner) searchTier(r *request, current tier, avoidedPeers []*state.Worker) *node {
 	f := &p.fleet
 	deadline := unlimited
 	if current.deadline != unlimited {
@@ -180,10 +186,15 @@ func (p *Planner) searchTier(r *request, current tier) *node {
 	meanFill := f.getMeanFill()
 	fillLimit := [...]float64{underfilled: meanFill * underfilledRatio, inBand: meanFill * placementRatio, anyFill: unlimited}[current.fill]
 	var best *node
+	skipCount := 0
 	for _, index := range indexes {
 		index.Scan(func(item indexItem) bool {
 			if item.key > fillLimit || (best != nil && item.key >= best.entry.fill) {
 				return false
+			}
+			if isInCohort(item.node.worker, avoidedPeers) {
+				skipCount++
+				return skipCount < maxCohortSkips
 			}
 			// A worker at or below the mean is in the band even if one chunk is a large part of its disk.
 			leavesBand := current.fill == inBand && item.key > meanFill && item.key+item.node.getShare(r.version.Size) > fillLimit

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -29,6 +30,8 @@ type harness struct {
 	// stalled workers receive no bytes, and lagging ones are reported as lagging.
 	stalled, lagging map[*state.Worker]bool
 	delays           map[*state.Worker]time.Duration
+	// bytesPerCycle overrides a worker's rate, which is otherwise its budget.
+	bytesPerCycle map[*state.Worker]int64
 	// failure, if set, makes every download fail.
 	failure  *pb.DownloadFailure
 	reports  map[*state.Worker]*pb.WorkerReport
@@ -96,8 +99,9 @@ func (h *harness) runWorker(worker *state.Worker, step *planner.Step) {
 		if h.failure != nil {
 			report.Failures = []*pb.DownloadFailure{{Version: version.ID, Kind: h.failure.GetKind(), Message: h.failure.GetMessage()}}
 		} else if !h.stalled[worker] {
-			h.received[worker][version.ID] += 100
-			report.ReceivedBytes += 100
+			byteCount := cmp.Or(h.bytesPerCycle[worker], 100)
+			h.received[worker][version.ID] += byteCount
+			report.ReceivedBytes += byteCount
 		}
 		report.Progress = []*pb.DownloadProgress{{Version: version.ID, Received: h.received[worker][version.ID]}}
 		if h.received[worker][version.ID] >= version.Size {
