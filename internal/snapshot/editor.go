@@ -133,11 +133,9 @@ func isBeforeByEnd(a, b *Chunk) bool {
 
 // updateReplicaCounts removes the workers, and checks that no chunk names an absent one.
 func (e *editor) updateReplicaCounts(removedWorkers []uint32) error {
+	maps.DeleteFunc(e.replicaChanges, func(_ uint32, change int) bool { return change == 0 })
 	for _, id := range slices.Sorted(maps.Keys(e.replicaChanges)) {
 		key, change := int64(id), e.replicaChanges[id]
-		if change == 0 {
-			continue
-		}
 		if _, known := e.workers.getValue(key); !known {
 			return fmt.Errorf("a replica names unknown worker %d", id)
 		}

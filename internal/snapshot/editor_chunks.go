@@ -61,20 +61,30 @@ func (e *editor) updateExistingChunks(messages []*pb.RoutingChunk) (insertions [
 			return nil, fmt.Errorf("version %d: %w", version, errRepeatedVersion)
 		}
 		seenVersions[version] = true
-		old := e.findVersion(version)
-		if old != nil && old.ReplacedAt == 0 && message.ReplacedAt == 0 &&
-			old.Start == message.Start && old.End == message.End && old.Dataset() == message.Dataset {
+		if old := e.findSameChunk(message); old != nil {
 			if err := e.overwriteChunk(old, message); err != nil {
 				return nil, fmt.Errorf("version %d: %w", version, err)
 			}
 			continue
 		}
-		if old != nil {
+		if old := e.findVersion(version); old != nil {
 			e.removeChunk(old)
 		}
 		insertions = append(insertions, message)
 	}
 	return insertions, nil
+}
+
+// findSameChunk returns the visible chunk with the version and range of a visible message, or nil.
+func (e *editor) findSameChunk(message *pb.RoutingChunk) *Chunk {
+	dataset, found := e.datasets.Get(message.GetDataset())
+	if !found || message.ReplacedAt != 0 {
+		return nil
+	}
+	if old := dataset.Lookup(message.Start); old != nil && old.Version == message.Version && old.Start == message.Start && old.End == message.End {
+		return old
+	}
+	return nil
 }
 
 func (e *editor) overwriteChunk(old *Chunk, message *pb.RoutingChunk) error {

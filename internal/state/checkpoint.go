@@ -50,7 +50,7 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 			Settings: s.settings.ToProto(), HeldRetentionNanoseconds: int64(s.heldRetention), HeldSince: s.heldSince,
 			Restoring: s.restoring, RevokedNodes: s.revoked, Gateways: s.gateways,
 		},
-		versions:  s.versions.Copy(),
+		versions:  s.versions.ordered.Copy(),
 		preserved: map[*Version]*Version{},
 		history:   s.history.clone(),
 		staged:    s.staged.Copy(),

@@ -174,7 +174,7 @@ func (s *State) loadVersion(record *pb.VersionRecord) error {
 		}
 		s.addRecord(version, Replica{Worker: worker, State: replica.GetState(), Reason: replica.GetReason(), Since: replica.GetSince()})
 	}
-	s.versions.Load(version.ID, version)
+	s.versions.Set(version.ID, version)
 	switch version.Phase {
 	case Visible:
 		version.Dataset.accountVisible(version, +1)

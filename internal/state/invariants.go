@@ -57,7 +57,7 @@ func (s *State) checkVersions() error {
 }
 
 func (s *State) checkIrregular() error {
-	expected := slices.DeleteFunc(s.versions.Values(), func(version *Version) bool { return !version.isIrregular() })
+	expected := slices.DeleteFunc(s.versions.ordered.Values(), func(version *Version) bool { return !version.isIrregular() })
 	if !slices.Equal(s.irregular.Values(), expected) {
 		return fmt.Errorf("the index of irregular versions has %d entries, which are not the expected %d", s.irregular.Len(), len(expected))
 	}

@@ -46,7 +46,7 @@ type State struct {
 	heldSince     uint64
 
 	datasets     btree.Map[string, *Dataset]
-	versions     btree.Map[uint64, *Version]
+	versions     idMap[uint64, *Version]
 	replaced     btree.Map[uint64, *Version]
 	irregular    btree.Map[uint64, *Version] // see unsettled.go
 	lastVersion  uint64
@@ -57,7 +57,7 @@ type State struct {
 	lastChange     uint64
 	staged         btree.Map[uint64, []*pb.ChangeRequest]
 
-	workers       btree.Map[uint32, *Worker]
+	workers       idMap[uint32, *Worker]
 	workersByName map[string]*Worker
 	lastWorker    uint32
 	totals        Usage
@@ -153,13 +153,13 @@ func (s *State) PendingChangeCount() int { return s.pendingChanges.Len() }
 func (s *State) Datasets() iter.Seq[*Dataset] { return iterateValues(s.datasets.Scan) }
 
 // Versions iterates in ID order.
-func (s *State) Versions() iter.Seq[*Version] { return iterateValues(s.versions.Scan) }
+func (s *State) Versions() iter.Seq[*Version] { return iterateValues(s.versions.ordered.Scan) }
 
 // ReplacedVersions iterates over the retained replaced versions in ID order.
 func (s *State) ReplacedVersions() iter.Seq[*Version] { return iterateValues(s.replaced.Scan) }
 
 // Workers iterates in ID order.
-func (s *State) Workers() iter.Seq[*Worker] { return iterateValues(s.workers.Scan) }
+func (s *State) Workers() iter.Seq[*Worker] { return iterateValues(s.workers.ordered.Scan) }
 
 // PendingChanges iterates in submission order.
 func (s *State) PendingChanges() iter.Seq[*Change] { return iterateValues(s.pendingChanges.Scan) }

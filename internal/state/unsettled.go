@@ -45,7 +45,7 @@ func (s *State) UnsettledVersions() iter.Seq[*Version] {
 	}
 	// Above this share of the catalog, sorting costs more than a scan.
 	const maxShare = 8
-	if count > s.versions.Len()/maxShare {
+	if count > s.versions.ordered.Len()/maxShare {
 		return s.Versions()
 	}
 	versions := slices.Concat(append(lists, s.irregular.Values())...)
