@@ -151,3 +151,18 @@ func TestReplicasDoNotFollowTheOrderOfRegistration(t *testing.T) {
 	}
 	assert.Less(t, singleSiteCount, chunkCount*2/5, "independent choices put a quarter of the chunks at one site")
 }
+
+func TestRepairsOfALargeWorkerStartWithinThreeCycles(t *testing.T) {
+	const chunkCount = 300
+	h := newHarness(t)
+	holders := h.AddWorkers(3, 2*chunkCount*chunkSize)
+	h.addChunks(chunkCount, holders)
+	h.SetSetting("pause_rebalance", "true")
+	h.AddWorkers(chunkCount, 2*chunkCount*chunkSize)
+	h.runCycles(3)
+	h.SetLiveness(holders[0], state.Dead)
+	h.runCycles(1)
+	assert.Equal(t, chunkCount/2, h.assignedCount[pb.Reason_REASON_REPAIR])
+	h.runCycles(2)
+	assert.Equal(t, chunkCount, h.assignedCount[pb.Reason_REASON_REPAIR])
+}

@@ -21,6 +21,9 @@ import (
 const (
 	maxReviewsPerStep = 4096
 	maxVisitsPerStep  = 100_000
+	// A step sweeps half of the waiting versions, but at least minSweepPerStep. That halves
+	// the burst of a lost worker's repairs, and later of their confirmations.
+	minSweepPerStep = 128
 )
 
 // Planner plans for one term of one leader. The caller passes every commit to
@@ -213,7 +216,8 @@ func (p *Planner) reviewVersions() {
 		task.isDirty = false
 		p.review(task)
 	}
-	for limit := reviewCount + maxReviewsPerStep; reviewCount < limit && len(p.sweep) > 0 && !p.step.IsFull(); reviewCount++ {
+	sweepCount := min(max(len(p.sweep)/2, minSweepPerStep), maxReviewsPerStep)
+	for limit := reviewCount + sweepCount; reviewCount < limit && len(p.sweep) > 0 && !p.step.IsFull(); reviewCount++ {
 		version := p.sweep[0]
 		p.sweep[0], p.sweep = nil, p.sweep[1:]
 		if p.tasks[version] != nil || !isSettled(version) {
