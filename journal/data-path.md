@@ -92,8 +92,3 @@ The load needs 15 replicas of the hottest chunk. Each row is one run.
 | the same, at load average 67 | 5.6, 5.6, 6.2 | 20 | 298 | 322 |
 
 The failure counts vary too much to show a gain. The short window reacts first, but takes every burst after a stall for demand, and extra replicas shrink only after five repair delays.
-
-## Lookup
-
-A tree node is searched among every sixth key and then within one group: 10 comparisons for 30. A lookup of a uniform key still misses the cache
-for the leaf's keys, its pointer and the chunk, in 19 MB. Those three dependent misses exceed 200 ns unless that memory stays in the L3 cache.

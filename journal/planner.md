@@ -45,4 +45,42 @@ The bugs that random fleets found are in [property-tests.md](property-tests.md),
 
 ## Cycle time
 
-On fathom.yaml the p99 is the cycle that handles a lost worker's 300 chunks, or their confirmations, with cold caches. Three measurements of the same three seeds on an idle machine gave 3.7 to 4.5 ms (`baseline`), 4.1 to 4.8 ms (a405642) and 4.5 to 5.1 ms (a36f346); the target is 5 ms. The whole simulator slowed by the same fifth between them, so I cannot tell a regression from a slower host. Spreading a lost worker's chunks over two cycles should halve the p99 for one second of repair time. I have not tried it.
+On fathom.yaml the p99 is the cycle that handles a lost worker's 300 chunks, or their confirmations, with cold caches. Three measurements of the same three seeds on an idle machine gave 3.7 to 4.5 ms (`baseline`), 4.1 to 4.8 ms (a405642) and 4.5 to 5.1 ms (a36f346); the target is 5 ms. The whole simulator slowed by the same fifth between them, so I cannot tell a regression from a slower host.
+
+A lost worker causes four such cycles: assign, list, retire and forget. Their profile is flat and bound by cache misses; the largest item was the B-tree search for a version. The table gives the thread's CPU time on the first 50 minutes of fathom.yaml, at load averages of 45 to 100, so only its ratios count. The first run had the variants side by side, and the second in turn.
+
+| change | cycle p99, ms |
+| --- | --- |
+| before | 6.4, 9.2 |
+| the [snapshot's blocks](snapshot-layout.md) | 7.0 |
+| versions and workers found by hash; a replica update skips the snapshot's version index | 5.1, 6.9 |
+| a cycle sweeps half of the waiting versions, and at least 128 | 5.2 in the second run |
+
+The hash index costs an estimated 30 bytes for each version. The sweep limit saves no CPU time: it splits a burst of 300 into 150, 128 and 22, and so starts half of the repairs one or two cycles later.
+
+## Correlated replicas
+
+On two sites, 75% of the initial chunks had all replicas at one site, where independent choices give 25% ([separate-machines.md](separate-machines.md)). There were two causes.
+
+**Workers that finish together.** A chunk took three consecutive idle workers, and in any cycle those are mostly at one site. They then finish together again. `TestWorkersThatFinishTogetherGetDifferentChunks` loads 600 chunks onto two sites, one 28% slower:
+
+| workers | chunks at one site, before | after | cycles, before and after |
+| --- | --- | --- | --- |
+| 120 | 94% | 24% | 211 |
+| 30 | 99% | 20% | 785 |
+
+Now a task of a large or bulk change gets one replica and moves back in its queue by a pseudorandom distance. I rejected moving it to the end: a fixed distance can be a multiple of the sites' period. The excess of chunks on one machine, 23 against 9, is about what the sites' threefold excess explains. I have not repeated the run on separate machines.
+
+**Workers that join together.** They are the emptiest, so they took all replicas of every correction until they were full. Now a joiner is passed over if it registered within 32 commits of another of the chunk's workers. I rejected random destinations for corrections: those bytes would not fill joiners, and a growing fleet has no amplification to spare. Repairs and balance moves place one replica of a chunk, and are unchanged.
+
+## Amplification on seed 3
+
+It is 1.12 on fathom.yaml's seed 3, and 1.03 on seeds 1 and 2. The required bytes count departures and changes, but not growth:
+
+| seed | joins | departures | balance moves |
+| --- | --- | --- | --- |
+| 1 | 597 | 655 | 0.2 TB |
+| 2 | 554 | 648 | 0.0 TB |
+| 3 | 609 | 528 | 7.9 TB |
+
+The fair share of seed 3's 81 additional workers is 11.7 TB, which no repair supplies. The band absorbs a third of it, and balance moves the rest. So these bytes are not waste, and a seed on which the fleet grows by much more than 4% would exceed 1.15 with any planner that keeps the band.

@@ -1,0 +1,50 @@
+# Snapshot layout
+
+## Problem
+
+The B+ tree of [routing-snapshot.md](routing-snapshot.md) missed two targets: a lookup in 200 ns at 200,000 chunks, and a gateway's cold start in 10 s at 5 million.
+Searching a node among every sixth key had brought cached keys to 95 ns. A uniform key still missed the cache for the leaf's keys, its pointer, the chunk and its replicas, one after another.
+
+## Limit
+
+A pointer chase over 20 MB took 166 to 254 ns for each load at load averages of 41 to 73, and 500 to 1,200 ns at 90 to 100, waits for a core included. Over 512 kB it took 5 to 13 ns. Other work
+took most of the L3 cache: a load within 4 MB usually cost as much as one within 20 MB. So on this machine one miss spends the whole 200 ns, and 19 MB of chunks cannot avoid that one.
+
+## Lookup
+
+The earlier benchmark did not read the chunk's replicas, had equal key ranges, and let the processor overlap lookups. The present one reads a replica, has random ranges, makes each key
+depend on the last result in half of its cases, and reports the median batch. Two alternating runs at load average 41, dependent lookups, in ns:
+
+| layout | 64 chunks | Zipf | uniform |
+| --- | --- | --- | --- |
+| pointers to chunks, replicas apart | 76, 72 | 897, 387 | 1,490, 699 |
+| chunks and replicas by value in blocks of 7, all searched in parallel | 120, 72 | 562, 198 | 628, 400 |
+| blocks of 32 with a bucket table in the tree, 3 chunks searched | 96, 66 | 446, 244 | 754, 317 |
+| **the same, 2 chunks searched** | 64, 66 | 284, 187 | 363, 344 |
+
+Blocks of 7 need a 1 MB tree and load 11 cache lines, which evict it. Blocks of 32 need 0.5 MB and load 3 or 4. The last two rows are within noise of each other.
+The table is uniform over a block's keys, so very uneven ranges make the search linear within one block.
+
+**Wrong guess.** I expected independent lookups to overlap their misses, and so to average below 200 ns. They are no faster than dependent ones.
+
+Not tried: huge pages, which would shorten each miss but need a system call on the heap; and a lookup that returns a pointer without reading the chunk, which only moves the miss to the caller.
+
+## Cold start
+
+`BenchmarkColdBuild` at 5 million chunks, 20,000 workers and 10% corrected versions. The old fixture had three workers and versions in key order, which hid the cost: 3.9 s.
+
+| | time | allocated | live for each chunk |
+| --- | --- | --- | --- |
+| before | 9.4 and 19.5 s | 1,297 MB | 151 B |
+| blocks of 7, inserted a block at a time | 5.7 s | 1,372 MB | 133 B |
+| **blocks of 32; version index and replica counts built once, at the last page** | 1.7 s | 726 MB | 128 B |
+
+Pages are in key order, so each one touched, and copied, much of the version index. A process that decodes those pages from a file, with the gateway's GC settings and two threads,
+took 12.3 to 15.9 s of CPU time and 932 to 969 MB before (five runs), and 3.1 to 4.2 s and 760 to 780 MB after (three runs).
+
+## Costs
+
+- A delta copies 3 kB for each block that it touches. An update of replicas no longer edits the version index or the coverage, so a delta of 10 chunks allocates 64 kB, against 58 kB.
+- Applying a lost worker's 300 chunks took about the same time: 2.7 against 2.8 ms, with the state machine.
+- `Version` searches two trees, because a chunk's address changes with its block.
+- Inserting a single chunk copies a block, so the state now pages its chunks in key order.
