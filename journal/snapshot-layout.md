@@ -23,6 +23,8 @@ depend on the last result in half of its cases, and reports the median batch. Tw
 | **the same, 2 chunks searched** | 64, 66 | 284, 187 | 363, 344 |
 
 Blocks of 7 need a 1 MB tree and load 11 cache lines, which evict it. Blocks of 32 need 0.5 MB and load 3 or 4. The last two rows are within noise of each other.
+Three later alternating runs at load average 40 gave 818 to 1,157 ns before and 373 to 434 ns after for uniform keys, and 447 to 694 and 222 to 309 ns for Zipf keys.
+At load average 99, uniform keys took 756 to 2,291 ns, against 1,856 to 5,219. The target is still missed: the remainder is about two misses, probably the chunk and its block's entry in the tree.
 The table is uniform over a block's keys, so very uneven ranges make the search linear within one block.
 
 **Wrong guess.** I expected independent lookups to overlap their misses, and so to average below 200 ns. They are no faster than dependent ones.
