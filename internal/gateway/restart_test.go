@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,21 +19,27 @@ import (
 // correctDuringQuery injects the fault into every read of one version, runs the
 // query, and replaces the keys [0, 20) once each replica has been asked for it.
 func correctDuringQuery(t *testing.T, version uint64, fault fakecluster.Fault, send func(*testGateway) answer) (answer, *fakecluster.Cluster) {
-	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "1s"})
+	// The read must outlast the delivery of the correction: refused attempts are
+	// retried for 3 heartbeat intervals, and hung ones last for 15.
+	heartbeatInterval := "10s"
+	if fault.Delay > 0 {
+		heartbeatInterval = "2s"
+	}
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": heartbeatInterval})
 	cluster.PutChunks(0, 10, 20)
 	g := startGateway(t, cluster)
-	askedWorkers := make(chan string, 1000)
+	var askedWorkers sync.Map
 	cluster.SetFaults(func(worker *fakecluster.Worker, requested uint64) fakecluster.Fault {
 		if requested != version {
 			return fakecluster.Fault{}
 		}
-		askedWorkers <- worker.Name
+		askedWorkers.Store(worker.Name, true)
 		return fault
 	})
 	answers := make(chan answer)
 	go func() { answers <- send(g) }()
-	for asked := map[string]bool{}; len(asked) < 3; {
-		asked[<-askedWorkers] = true
+	for _, worker := range cluster.Workers {
+		g.waitUntil(func() bool { _, wasAsked := askedWorkers.Load(worker.Name); return wasAsked })
 	}
 	cluster.PutChunks(0, 5, 20)
 	return <-answers, cluster
