@@ -21,7 +21,9 @@ import (
 const (
 	// leaderPollInterval paces the check for a new leader, which reads memory only.
 	leaderPollInterval = 20 * time.Millisecond
-	maxQueuedBatches   = 1024
+	// minLeaderlessTimeout is four of Raft's shortest election timeouts.
+	minLeaderlessTimeout = time.Second
+	maxQueuedBatches     = 1024
 	// mergedBatchBytes is the size above which no further batch is merged into a call.
 	mergedBatchBytes = 1 << 20
 )
@@ -66,9 +68,20 @@ func (s *server) getLeaderRoute() *leaderRoute {
 }
 
 // watchLeader ends the route to a former leader even if nothing asks for a route.
+//
+// Without a leader for longer than an ordinary election, this scheduler is probably
+// cut off from the others, and its gateways would wait for the silence timeout. So it
+// sends them to the next one. Workers stay: their reconnects would delay a slow election.
 func (s *server) watchLeader(ctx context.Context) {
+	// leaderSeenAt is zero once the gateways have been released.
+	var leaderSeenAt time.Time
 	for ctxtime.Sleep(ctx, leaderPollInterval) {
-		s.getLeaderRoute()
+		if s.getLeaderRoute() != nil {
+			leaderSeenAt = time.Now()
+		} else if !leaderSeenAt.IsZero() && time.Since(leaderSeenAt) > max(s.getSettings().HeartbeatInterval/2, minLeaderlessTimeout) {
+			leaderSeenAt = time.Time{}
+			s.runEvent(func(time.Duration) { s.core.ReleaseGateways() })
+		}
 	}
 }
 

@@ -187,6 +187,13 @@ func (c *Core) StreamClosed(id StreamID) {
 	c.gateways.remove(id)
 }
 
+// ReleaseGateways closes the gateways' streams, so that they try another scheduler.
+func (c *Core) ReleaseGateways() {
+	for _, header := range c.gateways.listHeaders() {
+		c.closeStream(header.id, state.Errorf(state.Unavailable, "this scheduler has lost contact with the leader"))
+	}
+}
+
 func (c *Core) closeStream(id StreamID, reason error) {
 	c.StreamClosed(id)
 	c.output.CloseStream(id, reason)
