@@ -44,6 +44,8 @@ func ComputeFingerprint(sha256 string) uint64 { return xxhash.Sum64String(string
 // A change preempts a repair; the planner limits how often, so neither starves.
 func GetPriority(reason pb.Reason) int {
 	switch reason {
+	case pb.Reason_REASON_UNAVAILABLE:
+		return int(pb.Reason_REASON_LAST_COPY) - 1
 	case pb.Reason_REASON_CHANGE:
 		return int(pb.Reason_REASON_REPAIR)
 	case pb.Reason_REASON_REPAIR:

@@ -101,7 +101,7 @@ func Run(ctx context.Context, current *state.State, request Request) (*Result, e
 }
 
 var reasonNames = map[pb.Reason]string{
-	pb.Reason_REASON_LAST_COPY: "repair", pb.Reason_REASON_REPAIR: "repair",
+	pb.Reason_REASON_UNAVAILABLE: "repair", pb.Reason_REASON_LAST_COPY: "repair", pb.Reason_REASON_REPAIR: "repair",
 	pb.Reason_REASON_CHANGE: "change", pb.Reason_REASON_LARGE_CHANGE: "change", pb.Reason_REASON_BULK_CHANGE: "change",
 	pb.Reason_REASON_DRAIN: "drain", pb.Reason_REASON_HOT: "hot", pb.Reason_REASON_BALANCE: "balance",
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // servingOrder is the order in which the queues get the free download slots.
-var servingOrder = []pb.Reason{lastCopy, smallChange, repair, largeChange, drain, hot, bulkChange, balance}
+var servingOrder = []pb.Reason{unavailable, lastCopy, smallChange, repair, largeChange, drain, hot, bulkChange, balance}
 
 // demandQueue holds the versions that wait for a destination, oldest first. An
 // element is obsolete unless its task's queuedAs names this queue.
@@ -102,7 +102,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason) demandOutcome {
 	}
 	c := p.classifyReplicas(task)
 	for hasAssigned := false; ; hasAssigned = true {
-		if current, _ := p.getDeficit(task, &c, c.incoming); current != reason {
+		if current := p.getDeficit(task, &c, c.incoming); current != reason {
 			p.markDirty(task)
 			return demandEnded
 		}

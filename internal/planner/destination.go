@@ -38,14 +38,17 @@ type tier struct {
 // unlimited as a deadline accepts a worker of any speed, if it is about to idle.
 var unlimited = math.Inf(1)
 
+var emergencyTiers = []tier{
+	{fill: anyFill, deadline: 1}, {fill: anyFill, deadline: 1, preempts: true}, {fill: anyFill, deadline: 2, preempts: true},
+	{fill: anyFill, deadline: unlimited, preempts: true},
+}
+
 // tiersByReason trades finish time against bytes moved for each reason. The tiers of
 // a repair adapt the queue limit to demand: queues on underfilled workers
 // grow only once the workers in the band are busy or full.
 var tiersByReason = [...][]tier{
-	lastCopy: {
-		{fill: anyFill, deadline: 1}, {fill: anyFill, deadline: 1, preempts: true}, {fill: anyFill, deadline: 2, preempts: true},
-		{fill: anyFill, deadline: unlimited, preempts: true},
-	},
+	unavailable: emergencyTiers,
+	lastCopy:    emergencyTiers,
 	smallChange: {
 		{fill: anyFill, deadline: 1, isIdle: true},
 		{fill: anyFill, deadline: 1.05}, {fill: anyFill, deadline: 1.05, preempts: true}, {fill: anyFill, deadline: 2, preempts: true},
@@ -93,7 +96,7 @@ type request struct {
 func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) request {
 	version := task.version
 	r := request{version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn, isHot: p.isHot(task), isReplacement: c.hasSlowDownload}
-	if operators := listOperators(c.holders, c.incoming); len(operators) < version.Floor() || reason == lastCopy {
+	if operators := listOperators(c.holders, c.incoming); len(operators) < version.Floor() || isEmergency(reason) {
 		r.excludedOperators = operators
 	} else {
 		r.isExtra = true
@@ -140,7 +143,7 @@ func (p *Planner) relaxUntilFeasible(r *request) bool {
 			r.isHot = false
 		case len(r.failedOn) > 0:
 			r.failedOn = nil
-		case len(r.excludedOperators) > 0 && (r.reason == lastCopy || r.reason == repair || r.reason == drain):
+		case len(r.excludedOperators) > 0 && (isEmergency(r.reason) || r.reason == repair || r.reason == drain):
 			r.excludedOperators = nil
 		default:
 			return false

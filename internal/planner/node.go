@@ -12,6 +12,7 @@ import (
 // Short names of the reasons; see pb.Reason.
 const (
 	noReason    = pb.Reason_REASON_UNSPECIFIED
+	unavailable = pb.Reason_REASON_UNAVAILABLE
 	lastCopy    = pb.Reason_REASON_LAST_COPY
 	repair      = pb.Reason_REASON_REPAIR
 	smallChange = pb.Reason_REASON_CHANGE
@@ -24,6 +25,9 @@ const (
 
 // precedes reports whether a worker runs a download of reason a before one of reason b.
 func precedes(a, b pb.Reason) bool { return assignment.GetPriority(a) < assignment.GetPriority(b) }
+
+// isEmergency reports whether the reason means that at most one copy is reachable.
+func isEmergency(reason pb.Reason) bool { return reason == unavailable || reason == lastCopy }
 
 // node is the planner's bookkeeping for one worker.
 type node struct {

@@ -50,7 +50,7 @@ type Planner struct {
 	dirty  []*task
 	sweep  []*state.Version
 	timers timerQueue[*task]
-	queues [pb.Reason_REASON_BALANCE + 1]demandQueue
+	queues [len(tiersByReason)]demandQueue
 	// confirming holds the replicas that the current step confirms.
 	confirming map[replicaKey]bool
 
@@ -217,6 +217,10 @@ func (p *Planner) reviewVersions() {
 		p.review(task)
 	}
 	sweepCount := min(max(len(p.sweep)/2, minSweepPerStep), maxReviewsPerStep)
+	if p.step.MassFailure {
+		// Chunks without a reachable copy are likely among them.
+		sweepCount = maxReviewsPerStep
+	}
 	for limit := reviewCount + sweepCount; reviewCount < limit && len(p.sweep) > 0 && !p.step.IsFull(); reviewCount++ {
 		version := p.sweep[0]
 		p.sweep[0], p.sweep = nil, p.sweep[1:]

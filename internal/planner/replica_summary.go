@@ -88,31 +88,32 @@ func listOperators(groups ...[]*state.Worker) []string {
 	return operators
 }
 
-// getDeficit returns the most urgent reason to add replicas, and how many, if the
-// given downloads finish.
-func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []*state.Worker) (pb.Reason, int) {
+// getDeficit returns the most urgent reason to add a replica if the given downloads finish.
+func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []*state.Worker) pb.Reason {
 	version := task.version
 	floor, count := version.Floor(), len(c.holders)+len(incoming)
-	missingOperators := floor - len(listOperators(c.holders, incoming))
+	lacksOperators := len(listOperators(c.holders, incoming)) < floor
 	if version.Phase == state.Pending {
-		if missing := max(p.getPendingTarget(task)-count, missingOperators); missing > 0 {
-			return task.change.reason, missing
+		if count < p.getPendingTarget(task) || lacksOperators {
+			return task.change.reason
 		}
-		return noReason, 0
+		return noReason
 	}
-	switch missingCopies := min(2, floor) - c.aliveCount - len(incoming); {
-	case missingCopies > 0:
-		return lastCopy, missingCopies
+	switch reachableCount := c.aliveCount + len(incoming); {
+	case reachableCount == 0:
+		return unavailable
+	case reachableCount < min(2, floor):
+		return lastCopy
 	case count+c.drainingCount < floor:
-		return repair, floor - count - c.drainingCount
+		return repair
 	case count < floor:
-		return drain, floor - count
+		return drain
 	case count < getTarget(version):
-		return hot, getTarget(version) - count
-	case missingOperators > 0:
-		return balance, 1
+		return hot
+	case lacksOperators:
+		return balance
 	}
-	return noReason, 0
+	return noReason
 }
 
 // getPendingTarget counts the extra replicas that the current step gives the version.

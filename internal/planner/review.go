@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/state"
 )
 
@@ -45,7 +46,7 @@ func (p *Planner) review(task *task) {
 		p.updateReadiness(task, &c)
 	}
 
-	reason, _ := p.getDeficit(task, &c, c.incoming)
+	reason := p.getDeficit(task, &c, c.incoming)
 	switch {
 	case reason != noReason && p.isAdoptionOnly(task):
 		task.queuedAs, task.waitingReason = noReason, migrationReason
@@ -174,13 +175,13 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 			// An adoption looks like a download until it is confirmed.
 			counted = c.incoming
 		}
-		reason, _ := p.getDeficit(task, c, counted)
+		reason := p.getDeficit(task, c, counted)
 		operators := listOperators(c.holders, counted)
 		addsOperator := len(operators) >= version.Floor() || !slices.Contains(operators, worker.Operator)
 		switch {
 		case reason == noReason:
 			return
-		case reason != lastCopy && (worker.Draining || !addsOperator):
+		case !isEmergency(reason) && (worker.Draining || !addsOperator):
 			continue
 		case version.Phase == state.Visible:
 			p.emit(task, state.OpList, worker, noReason)
@@ -196,22 +197,26 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 
 // promoteDownloads raises the priority of downloads that have become more urgent.
 func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
-	urgency, count := p.getDeficit(task, c, task.planned)
-	if task.version.Phase != state.Visible || urgency == noReason {
+	version := task.version
+	if version.Phase != state.Visible || len(c.incoming) == len(task.planned) {
 		return
 	}
-	var lessUrgent []*state.Worker
+	var downloads []*state.Replica
 	for _, worker := range c.incoming {
-		if replica := task.version.FindReplica(worker); replica.State != state.Assigned || !worker.IsConnected() {
-			continue
-		} else if precedes(urgency, replica.Reason) {
-			lessUrgent = append(lessUrgent, worker)
-		} else {
-			count--
+		if replica := version.FindReplica(worker); replica.State == state.Assigned && worker.IsConnected() {
+			downloads = append(downloads, replica)
 		}
 	}
-	for _, worker := range lessUrgent[:max(min(count, len(lessUrgent)), 0)] {
-		p.emit(task, state.OpAssign, worker, urgency)
+	slices.SortStableFunc(downloads, func(a, b *state.Replica) int {
+		return cmp.Compare(assignment.GetPriority(a.Reason), assignment.GetPriority(b.Reason))
+	})
+	// Each download meets the most urgent need that those before it leave.
+	counted := slices.Clone(task.planned)
+	for _, replica := range downloads {
+		if urgency := p.getDeficit(task, c, counted); urgency != noReason && precedes(urgency, replica.Reason) {
+			p.emit(task, state.OpAssign, replica.Worker, urgency)
+		}
+		counted = append(counted, replica.Worker)
 	}
 }
 
@@ -222,7 +227,7 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 	if len(c.incoming)+len(c.doubtful) == 0 {
 		return
 	}
-	if reason, _ := p.getDeficit(task, c, c.incoming); reason != noReason && reason != balance {
+	if reason := p.getDeficit(task, c, c.incoming); reason != noReason && reason != balance {
 		return
 	}
 	for _, worker := range c.doubtful {
@@ -249,7 +254,7 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 			continue
 		}
 		others := slices.DeleteFunc(slices.Clone(c.incoming), func(other *state.Worker) bool { return other == worker })
-		if reason, _ := p.getDeficit(task, c, others); reason == noReason {
+		if reason := p.getDeficit(task, c, others); reason == noReason {
 			p.emit(task, state.OpCancel, worker, noReason)
 			c.incoming = others
 		}

@@ -140,6 +140,7 @@ func describeProblem(core workercore.Status, streamError error) string {
 const startingProblem = "registering with the scheduler"
 
 var downloadReasons = map[pb.Reason]string{
+	pb.Reason_REASON_UNAVAILABLE:  "to restore a chunk that has no reachable copy",
 	pb.Reason_REASON_LAST_COPY:    "to repair a chunk that has one copy left",
 	pb.Reason_REASON_REPAIR:       "to replace a lost replica",
 	pb.Reason_REASON_CHANGE:       "for a change",

@@ -155,6 +155,8 @@ const (
 	Reason_REASON_HOT          Reason = 6
 	Reason_REASON_BULK_CHANGE  Reason = 7
 	Reason_REASON_BALANCE      Reason = 8
+	// The first copy of a chunk that has no reachable one.
+	Reason_REASON_UNAVAILABLE Reason = 9
 )
 
 // Enum value maps for Reason.
@@ -169,6 +171,7 @@ var (
 		6: "REASON_HOT",
 		7: "REASON_BULK_CHANGE",
 		8: "REASON_BALANCE",
+		9: "REASON_UNAVAILABLE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":  0,
@@ -180,6 +183,7 @@ var (
 		"REASON_HOT":          6,
 		"REASON_BULK_CHANGE":  7,
 		"REASON_BALANCE":      8,
+		"REASON_UNAVAILABLE":  9,
 	}
 )
 
@@ -1171,7 +1175,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x17REPLICA_STATE_CONFIRMED\x10\x03\x12\x18\n" +
 	"\x14REPLICA_STATE_LISTED\x10\x04\x12\x19\n" +
 	"\x15REPLICA_STATE_RETIRED\x10\x05\x12\x1a\n" +
-	"\x16REPLICA_STATE_DROPPING\x10\x06*\xc3\x01\n" +
+	"\x16REPLICA_STATE_DROPPING\x10\x06*\xdb\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_LAST_COPY\x10\x01\x12\x11\n" +
@@ -1182,7 +1186,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"REASON_HOT\x10\x06\x12\x16\n" +
 	"\x12REASON_BULK_CHANGE\x10\a\x12\x12\n" +
-	"\x0eREASON_BALANCE\x10\b*a\n" +
+	"\x0eREASON_BALANCE\x10\b\x12\x16\n" +
+	"\x12REASON_UNAVAILABLE\x10\t*a\n" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x14\n" +

@@ -1,0 +1,58 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func listDownloadReasons(version *state.Version) (reasons []pb.Reason) {
+	for _, worker := range listWorkers(version, state.Assigned) {
+		reasons = append(reasons, version.FindReplica(worker).Reason)
+	}
+	return reasons
+}
+
+func TestUnavailableChunksGetTheirFirstCopyBeforeAnySecondCopy(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(7, 40*chunkSize)
+	var unavailable []*state.Version
+	for index := range int64(23) {
+		if index < 20 {
+			h.AddVisible(index, index+1, chunkSize, workers[0], workers[1], workers[3])
+		} else {
+			unavailable = append(unavailable, h.AddVisible(index, index+1, chunkSize, workers[:3]...))
+		}
+	}
+	for _, worker := range workers[:3] {
+		h.SetLiveness(worker, state.Suspect)
+	}
+	h.massFailure = true
+	h.runCycles(1)
+	for _, version := range unavailable {
+		assert.Equal(t, []pb.Reason{pb.Reason_REASON_UNAVAILABLE}, listDownloadReasons(version))
+	}
+	h.runUntil(300, func() bool {
+		return unavailable[0].CountConnected(state.Listed) == 2
+	})
+}
+
+func TestDownloadsArePromotedOneByOneWhenTheLastCopyIsLost(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(6, 10*chunkSize)
+	version := h.addChunks(1, workers)[0]
+	for _, worker := range workers[3:] {
+		h.stalled[worker] = true
+	}
+	h.SetLiveness(workers[0], state.Dead)
+	h.SetLiveness(workers[1], state.Dead)
+	h.runCycles(3)
+	require.ElementsMatch(t, []pb.Reason{pb.Reason_REASON_LAST_COPY, pb.Reason_REASON_REPAIR}, listDownloadReasons(version))
+	h.SetLiveness(workers[2], state.Suspect)
+	h.runCycles(1)
+	assert.ElementsMatch(t, []pb.Reason{pb.Reason_REASON_UNAVAILABLE, pb.Reason_REASON_LAST_COPY}, listDownloadReasons(version))
+}
