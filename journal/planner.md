@@ -73,6 +73,10 @@ Now a task of a large or bulk change gets one replica and moves back in its queu
 
 **Workers that join together.** They are the emptiest, so they took all replicas of every correction until they were full. Now a joiner is passed over if it registered within 32 commits of another of the chunk's workers. I rejected random destinations for corrections: those bytes would not fill joiners, and a growing fleet has no amplification to spare. Repairs and balance moves place one replica of a chunk, and are unchanged.
 
+## Chunks with no reachable copy
+
+With half of the workers isolated, such a chunk waited in one queue with ten times as many that still had a copy, and got both missing copies before the next got its first. Some stayed unreadable for 12 s where 8 or 9 s were possible ([separate-machines.md](separate-machines.md)). Its first copy now has a reason of its own, above `last copy`, and the sweep is not limited during a mass failure. The order within that queue ignores popularity.
+
 ## Amplification on seed 3
 
 It is 1.12 on fathom.yaml's seed 3, and 1.03 on seeds 1 and 2. The required bytes count departures and changes, but not growth:

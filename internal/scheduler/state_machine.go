@@ -6,12 +6,9 @@ import (
 	"io"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fathom-archive/chunksched/internal/consensus"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/state"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // backupPrefix precedes a backup in the log, to tell it from a checkpoint. It is a stored format.
@@ -23,8 +20,9 @@ type stateMachine struct{ *server }
 
 // Apply returns a *state.Result, of which only Err and Submissions stay valid.
 func (m stateMachine) Apply(term uint64, data []byte) any {
-	command, committedAt := &pb.Command{}, time.Now()
-	if err := proto.Unmarshal(data, command); err != nil {
+	committedAt := time.Now()
+	command, err := state.DecodeCommand(data)
+	if err != nil {
 		// Skipping the entry would make this replica diverge.
 		panic(fmt.Sprintf("decode a committed command of term %d: %v", term, err))
 	}

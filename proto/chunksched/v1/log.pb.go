@@ -162,6 +162,9 @@ func (OperationKind) EnumDescriptor() ([]byte, []int) {
 
 // Command is one entry of the replicated log. This is a stored format: field
 // numbers are never reused.
+//
+// A scheduler stops at a Command that has a field which it does not know. It ignores
+// one in a nested message, so a release that depends on such a field adds one here too.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Command:
