@@ -3,9 +3,9 @@ package fastpath
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
-	"net/http"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -15,14 +15,22 @@ import (
 // maxRequestSize is the longest request header that stays on this path.
 const maxRequestSize = 4 << 10
 
-// connection is one client's connection, until the http.Server takes it over.
+var errHandover = errors.New("the request is left to net/http")
+
+// connection is one client's connection as fasthttp sees it, until the http.Server takes it over.
 type connection struct {
-	listener *Listener
-	socket   *socket.Conn
-	// stream is socket, or TLS over it.
-	stream        net.Conn
+	// Conn is socket, or TLS over it.
+	net.Conn
+	listener      *Listener
+	socket        *socket.Conn
 	tlsState      *tls.ConnectionState
 	remoteAddress string
+
+	// unaccepted is the request that fasthttp has read, until the handler is called. If
+	// fasthttp reads or writes before that, it wants a body or refuses the request.
+	unaccepted []byte
+	hasRead    bool
+	output     outputBuffer
 
 	mutex sync.Mutex
 	// cancelRequest is not nil while a request is being served.
@@ -38,42 +46,69 @@ type connection struct {
 
 func newConnection(listener *Listener, accepted net.Conn) *connection {
 	c := &connection{listener: listener, socket: socket.Wrap(accepted), remoteAddress: accepted.RemoteAddr().String()}
-	c.stream = c.socket
+	c.Conn = c.socket
 	return c
 }
 
 // serveRequests returns the connection for the http.Server, or nil if it must be
 // closed. Setting a deadline fails only on a closed socket, which the next read reports.
 func (c *connection) serveRequests() net.Conn {
-	server := c.listener.server
 	if c.listener.tlsConfig != nil {
 		secured := tls.Server(c.socket, c.listener.tlsConfig)
-		_ = secured.SetDeadline(time.Now().Add(server.ReadHeaderTimeout))
+		_ = secured.SetDeadline(time.Now().Add(c.listener.server.ReadHeaderTimeout))
 		err := secured.Handshake()
 		_ = secured.SetDeadline(time.Time{})
-		c.stream, c.tlsState = secured, new(secured.ConnectionState())
+		c.Conn, c.tlsState = secured, new(secured.ConnectionState())
 		// The server's own Handshake call returns the same error, which it then reports.
 		if err != nil || c.tlsState.NegotiatedProtocol == "h2" {
 			return secured
 		}
 	}
-	_ = c.socket.SetReadDeadline(time.Now().Add(server.ReadHeaderTimeout))
-	for received := c.readOnce(); len(received) > 0; received = c.awaitRequest() {
-		isServed, isReusable := c.serveRequest(received)
-		if !isServed {
-			return c.prependBytes(received)
-		}
-		if !isReusable {
-			break
-		}
+	// An error is a disconnect, an aborted response or errHandover.
+	_ = c.listener.fastServer.ServeConn(c)
+	if c.unaccepted != nil {
+		return c.prependBytes(c.unaccepted)
 	}
+	_ = c.finishRequest()
 	return nil
 }
+
+// Read gives fasthttp the next request, whole. It does so only after the previous response.
+func (c *connection) Read(destination []byte) (int, error) {
+	if c.unaccepted != nil {
+		return 0, errHandover
+	}
+	if err := c.finishRequest(); err != nil {
+		return 0, err
+	}
+	received := c.awaitRequest()
+	if len(received) == 0 {
+		return 0, io.EOF
+	}
+	if c.unaccepted = received; len(received) > len(destination) || !isSingleGetOrHead(received) {
+		return 0, errHandover
+	}
+	return copy(destination, received), nil
+}
+
+// Write buffers the bytes of a response.
+func (c *connection) Write(data []byte) (int, error) {
+	if c.unaccepted != nil {
+		return 0, errHandover
+	}
+	if err := c.output.write(c, data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// Close leaves the connection to the Listener, which may hand it over.
+func (c *connection) Close() error { return nil }
 
 // readOnce returns no bytes at the end of the connection, which also ends its request.
 func (c *connection) readOnce() []byte {
 	// An error that comes with bytes is repeated by the next read.
-	count, _ := c.stream.Read(c.buffer[:])
+	count, _ := c.Conn.Read(c.buffer[:])
 	return c.buffer[:count]
 }
 
@@ -82,7 +117,11 @@ func (c *connection) awaitRequest() []byte {
 	if c.listener.isClosed() {
 		return nil
 	}
-	_ = c.socket.SetReadDeadline(time.Now().Add(c.listener.server.IdleTimeout))
+	timeout := c.listener.server.IdleTimeout
+	if !c.hasRead {
+		timeout, c.hasRead = c.listener.server.ReadHeaderTimeout, true
+	}
+	_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
 	// watchRequest sets backgroundRead only during a request.
 	if c.backgroundRead == nil {
 		return c.readOnce()
@@ -92,40 +131,16 @@ func (c *connection) awaitRequest() []byte {
 	return received
 }
 
-// serveRequest calls the handler, unless received is not a request for this path.
-func (c *connection) serveRequest(received []byte) (isServed, isReusable bool) {
-	current := exchanges.Get().(*exchange)
-	defer exchanges.Put(current)
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	request := current.parser.parseRequest(ctx, received)
-	if request == nil {
-		return false, false
-	}
-	request.RemoteAddr, request.TLS = c.remoteAddress, c.tlsState
+func (c *connection) acceptRequest(cancel context.CancelFunc) {
+	c.unaccepted = nil
 	c.setRequest(cancel)
-	defer c.setRequest(nil)
 	c.listener.scheduleWatch()
-	current.response.reset(c, request.Method == http.MethodHead)
-	return true, c.callHandler(&current.response, request) && current.response.finish()
 }
 
-// exchange is the state that a connection needs only during a request.
-type exchange struct {
-	parser   requestParser
-	response response
-}
-
-var exchanges = sync.Pool{New: func() any { return new(exchange) }}
-
-func (c *connection) callHandler(writer http.ResponseWriter, request *http.Request) (hasReturned bool) {
-	defer func() {
-		if value := recover(); value != nil && value != http.ErrAbortHandler { //nolint:errorlint // net/http compares likewise.
-			c.listener.server.ErrorLog.Printf("http: panic serving %s: %v\n%s", c.remoteAddress, value, debug.Stack())
-		}
-	}()
-	c.listener.server.Handler.ServeHTTP(writer, request)
-	return true
+// finishRequest sends the rest of the response, if there is one.
+func (c *connection) finishRequest() error {
+	defer c.setRequest(nil)
+	return c.output.flush(c, nil)
 }
 
 func (c *connection) setRequest(cancel context.CancelFunc) {
@@ -175,10 +190,11 @@ func (c *connection) watchRequest() {
 func (c *connection) abort() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	// The close comes first, so that a cancelled handler cannot complete its response.
+	_ = c.socket.Close()
 	if c.cancelRequest != nil {
 		c.cancelRequest()
 	}
-	_ = c.socket.Close()
 }
 
 func (c *connection) abortIfIdle() {

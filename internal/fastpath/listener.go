@@ -1,6 +1,6 @@
 // Package fastpath serves the common request of the data path, an HTTP/1.1 GET or
-// HEAD that arrives in one piece, without the server of net/http, which starts a
-// goroutine for each request and allocates all of its state anew.
+// HEAD that arrives in one piece, with the server of fasthttp. That of net/http starts
+// a goroutine for each request and allocates all of its state anew.
 //
 // A connection moves to the http.Server for good, with its unprocessed bytes, at
 // the first request of any other kind: with a body, pipelined, incomplete,
@@ -9,6 +9,7 @@
 // A handler sees these differences:
 //   - its context ends up to watchInterval after a disconnect;
 //   - the Request and both header maps are reused once it has returned;
+//   - Date cannot be set or omitted;
 //   - there are no 1xx responses, trailers or hijacking, and the context has no values.
 package fastpath
 
@@ -20,6 +21,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/valyala/fasthttp"
 )
 
 // watchInterval is the longest time for which a request runs without a reader
@@ -31,8 +34,10 @@ const watchInterval = 500 * time.Millisecond
 // those that the http.Server must take over.
 type Listener struct {
 	net.Listener
-	server    *http.Server
-	tlsConfig *tls.Config
+	server     *http.Server
+	tlsConfig  *tls.Config
+	fastServer *fasthttp.Server
+	exchanges  exchangePool
 
 	results chan acceptResult
 	// closed is closed by Close, and drained once no connection is left after that.
@@ -60,6 +65,12 @@ func NewListener(inner net.Listener, server *http.Server) *Listener {
 	l := &Listener{
 		Listener: inner, server: server, tlsConfig: server.TLSConfig.Clone(), results: make(chan acceptResult),
 		closed: make(chan struct{}), drained: make(chan struct{}), connections: map[*connection]struct{}{},
+	}
+	l.fastServer = &fasthttp.Server{
+		Handler: l.handleRequest, ReadBufferSize: maxRequestSize,
+		// A buffer of one byte passes every write on to outputBuffer.
+		WriteBufferSize:       1,
+		NoDefaultServerHeader: true, NoDefaultContentType: true, DisablePreParseMultipartForm: true, LazyRequestTime: true,
 	}
 	l.watchTimer = time.AfterFunc(watchInterval, l.watchRequests)
 	go l.acceptConnections()
@@ -90,7 +101,7 @@ func (l *Listener) startConnection(c *connection) {
 		defer l.removeConnection(c)
 		remaining := c.serveRequests()
 		if remaining == nil {
-			_ = c.stream.Close()
+			_ = c.Conn.Close()
 		}
 		l.server.ConnState(c.socket, http.StateClosed)
 		if remaining != nil && !l.passToServer(acceptResult{connection: remaining}) {
@@ -168,6 +179,7 @@ func (l *Listener) Close() error {
 	for c := range l.connections {
 		c.abortIfIdle()
 	}
+	l.exchanges.close()
 	return l.Listener.Close()
 }
 

@@ -23,7 +23,7 @@ type replayTLSConn struct {
 func (c replayTLSConn) ConnectionState() tls.ConnectionState { return *c.state }
 
 func (c *connection) prependBytes(received []byte) net.Conn {
-	replay := &replayConn{Conn: c.stream, socket: c.socket, unread: received}
+	replay := &replayConn{Conn: c.Conn, socket: c.socket, unread: received}
 	if c.tlsState != nil {
 		return replayTLSConn{replay, c.tlsState}
 	}

@@ -1,7 +1,6 @@
 package fastpath
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"net/http"
@@ -12,52 +11,47 @@ import (
 	"golang.org/x/net/http/httpguts"
 )
 
-// requestParser converts fasthttp's parse of a request. It is reusable.
-type requestParser struct {
-	source bytes.Reader
-	// reader holds a copy of the request, because fasthttp modifies what it parses.
-	reader  *bufio.Reader
-	parsed  fasthttp.RequestHeader
+// isSingleGetOrHead reports whether received can be exactly one header of a GET or
+// HEAD request. A bare line feed could end the header elsewhere for one of the servers.
+func isSingleGetOrHead(received []byte) bool {
+	_, rest, isComplete := bytes.Cut(received, []byte("\r\n\r\n"))
+	return isComplete && len(rest) == 0 && bytes.Count(received, []byte("\n")) == bytes.Count(received, []byte("\r\n")) &&
+		(bytes.HasPrefix(received, []byte("GET /")) || bytes.HasPrefix(received, []byte("HEAD /")))
+}
+
+// requestConverter converts fasthttp's requests. It is reusable.
+type requestConverter struct {
 	header  http.Header
 	request http.Request
 }
 
-// parseRequest returns nil unless received is exactly one valid HTTP/1.1 GET or
-// HEAD request that has no body and leaves the connection open. The result is valid
-// until the next call.
-func (p *requestParser) parseRequest(ctx context.Context, received []byte) *http.Request {
-	request := http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}
-	switch {
-	case bytes.HasPrefix(received, []byte("GET /")):
-		request.Method = http.MethodGet
-	case bytes.HasPrefix(received, []byte("HEAD /")):
+// convertRequest takes a GET or HEAD request. It returns nil unless that is valid
+// HTTP/1.1, has no body and leaves the connection open. The result is valid until the next call.
+func (c *requestConverter) convertRequest(ctx context.Context, parsed *fasthttp.RequestHeader) *http.Request {
+	request := http.Request{Method: http.MethodGet, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}
+	if parsed.IsHead() {
 		request.Method = http.MethodHead
-	default:
-		return nil
 	}
-	if p.reader == nil {
-		p.reader, p.header = bufio.NewReaderSize(nil, maxRequestSize), http.Header{}
-	}
-	p.source.Reset(received)
-	p.reader.Reset(&p.source)
-	if p.parsed.Read(p.reader) != nil || p.reader.Buffered() > 0 || !p.parsed.IsHTTP11() || !p.convertFields(&request) {
+	if !parsed.IsHTTP11() || !c.convertFields(parsed, &request) {
 		return nil
 	}
 	var err error
-	request.RequestURI = string(p.parsed.RequestURI())
+	request.RequestURI = string(parsed.RequestURI())
 	if request.URL, err = url.ParseRequestURI(request.RequestURI); err != nil {
 		return nil
 	}
-	p.request = *request.WithContext(ctx)
-	return &p.request
+	c.request = *request.WithContext(ctx)
+	return &c.request
 }
 
 // convertFields returns false for a field that net/http refuses or acts on.
-func (p *requestParser) convertFields(request *http.Request) bool {
-	clear(p.header)
-	request.Header = p.header
+func (c *requestConverter) convertFields(parsed *fasthttp.RequestHeader, request *http.Request) bool {
+	if clear(c.header); c.header == nil {
+		c.header = http.Header{}
+	}
+	request.Header = c.header
 	hostCount := 0
-	for name, value := range p.parsed.AllInOrder() {
+	for name, value := range parsed.AllInOrder() {
 		switch string(name) {
 		case "Host":
 			request.Host = string(value)
@@ -74,7 +68,7 @@ func (p *requestParser) convertFields(request *http.Request) bool {
 		if !httpguts.ValidHeaderFieldName(key) {
 			return false
 		}
-		p.header[key] = append(p.header[key], string(value))
+		c.header[key] = append(c.header[key], string(value))
 	}
 	return hostCount == 1 && httpguts.ValidHostHeader(request.Host)
 }

@@ -49,7 +49,7 @@ func TestResponsesEqualThoseOfNetHTTP(t *testing.T) {
 	}
 	scripts := []script{
 		"", "flush", "status=404 write=10", "status=204 write=1", "Content-Length=5 status=304 write=5", "status=404 status=200",
-		"A=1 A=2 omit=Date Content-Type=a/b write=1 Late=1", "omit=Content-Type write=1", "Connection=close write=1",
+		"A=1 A=2 Content-Type=a/b write=1 Late=1", "omit=Content-Type write=1", "Connection=close write=1",
 		"abort", "panic", "write=10 abort", "write=10 flush abort", "write=10 flush panic", "Content-Length=20 write=10 flush abort",
 		"Content-Length=20 write=10", "Content-Length=20 write=10 write=11", "Content-Length=0", "write=1 flush write=0 flush write=2",
 	}

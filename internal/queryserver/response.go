@@ -46,7 +46,6 @@ func (r *response) describeBody(contentType []string, size int64) bool {
 	header := r.writer.Header()
 	header["Content-Type"] = contentType
 	header["Content-Length"] = []string{strconv.FormatInt(size, 10)}
-	header["Date"] = nil // No cache sits between cluster members.
 	return size > 0 && r.request.Method != http.MethodHead
 }
 
