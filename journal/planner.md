@@ -56,7 +56,7 @@ A lost worker causes four such cycles: assign, list, retire and forget. Their pr
 | versions and workers found by hash; a replica update skips the snapshot's version index | 5.1, 6.9 |
 | a cycle sweeps half of the waiting versions, and at least 128 | 5.2 in the second run |
 
-The hash index costs an estimated 30 bytes for each version. The sweep limit saves no CPU time: it splits a burst of 300 into 150, 128 and 22, and so starts half of the repairs one or two cycles later.
+The hash index costs an estimated 30 bytes for each version. The sweep limit saves no CPU time: it splits a burst of 300 into 150, 128 and 22, and so starts half of the repairs one or two cycles later. Repair p99 on seeds 1 to 3 rose from 201 s to 202 or 203 s. In wall time, three pairs of runs side by side on a busy machine gave a cycle p99 of 8.6, 9.9 and 12.5 ms before, and 4.9, 7.3 and 11.5 ms after.
 
 ## Correlated replicas
 
