@@ -92,10 +92,10 @@ func TestWaitExplainsWhyItEnds(t *testing.T) {
 	changes := []*pb.Change{
 		{Id: 0, State: pb.ChangeState_CHANGE_STATE_FAILED, Error: "wrong hash"},
 		{Id: 1, State: pb.ChangeState_CHANGE_STATE_CANCELLED},
-		{Id: 2, State: pb.ChangeState_CHANGE_STATE_PENDING, AddedCount: 1, WaitingReason: "no room"},
+		{Id: 2, State: pb.ChangeState_CHANGE_STATE_PENDING, AddedCount: 1, WaitingReason: "no space"},
 	}
 	client := newTestClient(t, serveSchedulers(t, mockScheduler{getChange: func(id uint64) (*pb.Change, error) { return changes[id], nil }}))
-	for id, expected := range []string{"change 0 failed: wrong hash", "change 1 was cancelled", "0 of 1 chunks placed; no room"} {
+	for id, expected := range []string{"change 0 failed: wrong hash", "change 1 was cancelled", "0 of 1 chunks placed; no space"} {
 		ctx, cancel := context.WithCancel(t.Context())
 		_, err := client.Wait(ctx, uint64(id), func(*pb.Change) { cancel() })
 		cancel()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 )
 
 // maxInlineWait limits how long the Reader's goroutine itself waits for the first
@@ -132,7 +133,7 @@ func (r *Reader) awaitFirstAnswer() {
 // awaitAnswer runs the state machine until it sets r.winner or r.err.
 func (r *Reader) awaitAnswer() {
 	getTime := r.query.router.getTime
-	timer := time.NewTimer(gatewaycore.Never)
+	timer := time.NewTimer(timeline.Never)
 	defer timer.Stop()
 	for r.err == nil {
 		var viewReplaced <-chan struct{}

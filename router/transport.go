@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
@@ -45,13 +46,8 @@ func (r *Router) dialWorker(target workerclient.Target) (*workerclient.Connectio
 
 // sweepConnections closes expired idle connections until ctx ends.
 func (r *Router) sweepConnections(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(sweepInterval):
-			r.pool.CloseExpired(idleTimeout)
-		}
+	for ctxtime.Sleep(ctx, sweepInterval) {
+		r.pool.CloseExpired(idleTimeout)
 	}
 }
 

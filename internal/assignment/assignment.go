@@ -1,5 +1,5 @@
-// Package assignment holds the rules of the node protocol that schedulers and
-// workers must compute identically.
+// Package assignment holds the rules of the node protocol that schedulers and nodes
+// must compute identically: its versions, checksums, download priorities and epochs.
 package assignment
 
 import (
@@ -39,18 +39,3 @@ func HashEntry(version uint64, state pb.ReplicaState, replaced bool) uint64 {
 // ComputeFingerprint shortens a hexadecimal SHA-256, to tell a copy from another
 // object under the same version ID.
 func ComputeFingerprint(sha256 string) uint64 { return xxhash.Sum64String(strings.ToLower(sha256)) }
-
-// GetPriority returns the rank of a download; a lower rank preempts a higher one.
-// A change preempts a repair; the planner limits how often, so neither starves.
-func GetPriority(reason pb.Reason) int {
-	switch reason {
-	case pb.Reason_REASON_UNAVAILABLE:
-		return int(pb.Reason_REASON_LAST_COPY) - 1
-	case pb.Reason_REASON_CHANGE:
-		return int(pb.Reason_REASON_REPAIR)
-	case pb.Reason_REASON_REPAIR:
-		return int(pb.Reason_REASON_CHANGE)
-	default:
-		return int(reason)
-	}
-}

@@ -147,6 +147,9 @@ func (d *externalDeployment) HasFault(string, ...scenario.Action) bool { return 
 
 func (d *externalDeployment) listFaultSteps([]scenario.Event) []step { return nil }
 
+// checkRestarts has nothing to check, because the benchmark restarts no node of this cluster.
+func (d *externalDeployment) checkRestarts(context.Context) error { return nil }
+
 func (d *externalDeployment) close() error {
 	if d.client != nil {
 		d.client.Close()

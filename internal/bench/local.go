@@ -161,6 +161,10 @@ func (d *localDeployment) inspect(context.Context) error {
 	return nil
 }
 
+func (d *localDeployment) checkRestarts(ctx context.Context) error {
+	return d.injector.Load().CheckRestarts(ctx, stallTimeout)
+}
+
 func (d *localDeployment) close() (err error) {
 	runtime.GOMAXPROCS(d.processorCount)
 	if d.client != nil {

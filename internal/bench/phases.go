@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/checker"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	"github.com/fathom-archive/chunksched/internal/units"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -148,9 +149,7 @@ func (r *run) printStatus() {
 func (r *run) runSteps(ctx context.Context, start time.Duration, steps []step) error {
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	for _, step := range steps {
-		select {
-		case <-time.After(start + step.at - r.log.GetElapsed()):
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, start+step.at-r.log.GetElapsed()) {
 			return ctx.Err()
 		}
 		if err := step.apply(ctx); err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/bench/observer"
 	"github.com/fathom-archive/chunksched/internal/bench/publisher"
 	"github.com/fathom-archive/chunksched/internal/checker"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/report"
 	"github.com/fathom-archive/chunksched/internal/scenario"
@@ -219,12 +220,7 @@ func (r *run) observeUpdate(update observer.Update) {
 // samplePeriodically feeds the time series, and the figures that have no event.
 func (r *run) samplePeriodically(ctx context.Context) error {
 	interval := r.scenario.Settings.HeartbeatInterval
-	for ticks := time.Tick(interval); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticks:
-		}
+	for range ctxtime.Tick(ctx, interval) {
 		callContext, cancel := context.WithTimeout(ctx, interval)
 		status, _ := r.client.GetStatus(callContext) // Without a leader, the lag is plotted as zero.
 		err := r.deployment.inspect(callContext)
@@ -240,6 +236,7 @@ func (r *run) samplePeriodically(ctx context.Context) error {
 			WatermarkLag: status.GetSnapshot() - min(status.GetSnapshot(), status.GetWatermark()),
 		}, r.log.GetElapsed())
 	}
+	return nil
 }
 
 // stop ends every task. It prefers a task's error to err, which it then caused.

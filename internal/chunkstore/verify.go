@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 )
 
 // Path returns the absolute path of the copy, for a program that reads it without
@@ -46,12 +48,7 @@ func (s *Store) verifyCopy(entry *entry, consume func(data []byte) error) error 
 // until ctx ends. It calls onCorrupt for each corrupt copy, and delays no delete.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond float64, pause time.Duration, onCorrupt func(version uint64, err error)) {
 	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), len(readBuffer{}))
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
-		}
+	for ctxtime.Sleep(ctx, pause) {
 		// A random order covers every copy even if restarts cut each pass short.
 		copies := s.ListCopies()
 		for _, index := range rand.Perm(len(copies)) {

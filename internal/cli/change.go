@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/enumname"
 	"github.com/fathom-archive/chunksched/internal/units"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -41,7 +42,7 @@ func newChangeListCommand() *cobra.Command {
 		return call.print(map[string]any{"changes": convertMessages(changes)}, func(output table) {
 			output.addRow("ID", "DATASET", "STATE", "ADDED", "REMOVED", "SIZE", "DETAIL")
 			for _, change := range changes {
-				output.addRow(change.Id, change.Dataset, formatEnum(change.State), change.AddedCount, change.RemovedCount,
+				output.addRow(change.Id, change.Dataset, enumname.Format(change.State), change.AddedCount, change.RemovedCount,
 					units.FormatSize(change.AddedBytes), describeChangeState(change))
 			}
 		})
@@ -103,7 +104,7 @@ func printChange(call invocation, change *pb.Change) error {
 			output.addLine("dry run: the change %s", effect)
 			return
 		}
-		output.addLine("change %d is %s: %s", change.Id, formatEnum(change.State), describeChangeState(change))
+		output.addLine("change %d is %s: %s", change.Id, enumname.Format(change.State), describeChangeState(change))
 		output.addLine("  it %s", effect)
 		writeSkipped(output, change)
 	})

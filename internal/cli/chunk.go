@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/internal/enumname"
 	"github.com/fathom-archive/chunksched/internal/units"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -108,7 +109,7 @@ func writeVersion(output table, version *pb.ChunkInfo) {
 		output.addRow("  WORKER", "OPERATOR", "LIVENESS", "STATE", "REASON", "SINCE", "WAITING")
 	}
 	for _, replica := range version.Replicas {
-		output.addRow("  "+replica.Worker, replica.Operator, formatEnum(replica.Liveness), formatEnum(replica.State),
-			formatEnum(replica.Reason), replica.Since, replica.WaitingReason)
+		output.addRow("  "+replica.Worker, replica.Operator, enumname.Format(replica.Liveness), enumname.Format(replica.State),
+			enumname.Format(replica.Reason), replica.Since, replica.WaitingReason)
 	}
 }

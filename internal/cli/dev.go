@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/localcluster"
 )
 
@@ -205,10 +206,8 @@ func printDevGuide(command *cobra.Command, cluster *localcluster.Cluster, direct
 // reportExits logs each node that dies, until the command's context ends.
 func reportExits(command *cobra.Command, cluster *localcluster.Cluster) {
 	for running := cluster.ListNodes(); ; {
-		select {
-		case <-command.Context().Done():
+		if !ctxtime.Sleep(command.Context(), devExitPollInterval) {
 			return
-		case <-time.After(devExitPollInterval):
 		}
 		running = slices.DeleteFunc(running, func(node *localcluster.Node) bool {
 			if node.IsRunning() {

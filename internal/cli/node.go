@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/enumname"
 	"github.com/fathom-archive/chunksched/internal/units"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -54,7 +55,7 @@ func newNodeListCommand() *cobra.Command {
 
 func describeWorkerState(worker *pb.WorkerInfo) string {
 	status := worker.GetStatus()
-	states := []string{formatEnum(status.GetLiveness())}
+	states := []string{enumname.Format(status.GetLiveness())}
 	if worker.Lagging {
 		states = append(states, "lagging")
 	}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"regexp"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"unicode"
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/fathom-archive/chunksched/internal/enumname"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -78,23 +78,15 @@ func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) 
 	}
 }
 
-// formatEnum returns a value's name in lower case, without the prefix of its type.
-func formatEnum(value protoreflect.Enum) string {
-	return formatEnumNumber(value.Descriptor(), value.Number())
-}
-
+// formatEnumNumber names the zero values that are choices of a flag as that flag does.
 func formatEnumNumber(enum protoreflect.EnumDescriptor, number protoreflect.EnumNumber) string {
-	value := enum.Values().ByNumber(number)
 	switch {
-	case value == nil:
-		return strconv.Itoa(int(number))
 	case number == 0 && enum == pb.ChangePriority(0).Descriptor():
 		return "normal"
 	case number == 0 && enum == pb.ChunkFormat(0).Descriptor():
 		return "auto"
 	}
-	prefix := strings.TrimSuffix(string(enum.Values().ByNumber(0).Name()), "UNSPECIFIED")
-	return strings.ToLower(strings.TrimPrefix(string(value.Name()), prefix))
+	return enumname.FormatNumber(enum, number)
 }
 
 // table prints aligned columns. Nothing is written before flush.

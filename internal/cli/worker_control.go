@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/units"
 	"github.com/fathom-archive/chunksched/internal/worker"
 )
@@ -73,10 +74,8 @@ continues if the command is interrupted.`,
 				return nil, errors.New("the request to leave was withdrawn")
 			}
 			progress.update("%s", describeWorkerCondition(status))
-			select {
-			case <-command.Context().Done():
+			if !ctxtime.Sleep(command.Context(), leavePollInterval) {
 				return nil, errors.New("interrupted: the drain continues, and it is not yet safe to switch off")
-			case <-time.After(leavePollInterval):
 			}
 			status, err = control.GetStatus(command.Context(), false)
 		}

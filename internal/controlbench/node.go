@@ -3,7 +3,6 @@ package controlbench
 import (
 	"context"
 	"log/slog"
-	"math"
 	"sync"
 	"time"
 
@@ -11,9 +10,8 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/controlstream"
 	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 )
-
-const never = time.Duration(math.MaxInt64)
 
 // core is what workercore.Core and gatewaycore.Core have in common.
 type core[Update any] interface {
@@ -50,10 +48,10 @@ func newStreamClient(credentials *pki.Credentials, options ...connecthttp.Option
 // start runs the stream and the timers until stopNode. Only one goroutine calls either.
 func (n *node[Message, Update]) start() {
 	n.mutex.Lock()
-	n.isRunning, n.timerDeadline = true, never
-	n.timer = time.AfterFunc(never, func() {
+	n.isRunning, n.timerDeadline = true, timeline.Never
+	n.timer = time.AfterFunc(timeline.Never, func() {
 		n.runEvent(func(now time.Duration) {
-			n.timerDeadline = never
+			n.timerDeadline = timeline.Never
 			n.core.Tick(now)
 		})
 	})

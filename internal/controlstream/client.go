@@ -9,7 +9,6 @@ package controlstream
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -18,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"github.com/fathom-archive/chunksched/internal/addresslist"
@@ -124,64 +122,4 @@ func (c *Client) dial(ctx context.Context, address string) (*connection, error) 
 	}
 	service := chunkschedv1connect.NewNodeServiceClient(httpserver.NewConnectClient(&http.Client{Transport: clientConn}, address, c.options...))
 	return &connection{ClientConn: clientConn, address: address, socket: socket, service: service}, nil
-}
-
-// GetChunkSources asks each scheduler in turn, starting with the stream's, until
-// one succeeds: a lagging one may not know the version yet. The error has
-// connect.CodeNotFound only if no scheduler gave another one. The timeout of an
-// attempt grows while attempts time out, so the caller should retry.
-func (c *Client) GetChunkSources(ctx context.Context, version uint64) (*pb.GetChunkSourcesResponse, error) {
-	return callSchedulers(ctx, c, fmt.Sprintf("get the sources of version %d", version),
-		chunkschedv1connect.NodeServiceClient.GetChunkSources, &pb.GetChunkSourcesRequest{Version: version})
-}
-
-// FindVersions asks each scheduler in turn, like GetChunkSources.
-func (c *Client) FindVersions(ctx context.Context, sha256 []string) (*pb.FindVersionsResponse, error) {
-	return callSchedulers(ctx, c, "find versions by hash", chunkschedv1connect.NodeServiceClient.FindVersions, &pb.FindVersionsRequest{Sha256: sha256})
-}
-
-type unaryMethod[Request, Response any] = func(chunkschedv1connect.NodeServiceClient, context.Context, *Request) (*Response, error)
-
-func callSchedulers[Request, Response any](ctx context.Context, c *Client, action string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
-	shared, addresses := c.established.Load(), c.addresses.GetShuffled()
-	if shared != nil {
-		// Only without a stream can an address that is no longer announced be the last one that works.
-		addresses = slices.Insert(slices.DeleteFunc(c.addresses.GetCurrent(), func(address string) bool { return address == shared.address }), 0, shared.address)
-	}
-	var failure error
-	for _, address := range addresses {
-		response, err := callScheduler(ctx, c, shared, address, method, request)
-		if err == nil {
-			return response, nil
-		}
-		if failure == nil || connect.CodeOf(failure) == connect.CodeNotFound {
-			failure = fmt.Errorf("%s from scheduler %s: %w", action, address, err)
-		}
-		if ctx.Err() != nil {
-			return nil, errors.Join(ctx.Err(), failure)
-		}
-	}
-	return nil, failure
-}
-
-func callScheduler[Request, Response any](ctx context.Context, c *Client, shared *connection, address string, method unaryMethod[Request, Response], request *Request) (_ *Response, err error) {
-	target, startedAt, timeoutCount := shared, time.Now(), c.callTimeoutCount.Load()
-	timeout := c.getTimeout(int(timeoutCount))
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	defer func() {
-		// Concurrent calls that time out together count once.
-		if elapsed := time.Since(startedAt); elapsed >= timeout && timeout < maxTimeout {
-			c.callTimeoutCount.CompareAndSwap(timeoutCount, timeoutCount+1)
-		} else if err == nil && elapsed < timeout/4 && timeoutCount > 0 {
-			c.callTimeoutCount.CompareAndSwap(timeoutCount, timeoutCount-1)
-		}
-	}()
-	if shared == nil || shared.address != address {
-		if target, err = c.dial(ctx, address); err != nil {
-			return nil, err
-		}
-		defer target.Close()
-	}
-	return method(target.service, ctx, request)
 }

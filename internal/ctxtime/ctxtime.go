@@ -3,6 +3,7 @@ package ctxtime
 
 import (
 	"context"
+	"iter"
 	"time"
 )
 
@@ -13,5 +14,24 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 		return false
 	case <-time.After(duration):
 		return true
+	}
+}
+
+// Tick yields once in each interval until ctx ends. Unlike a loop over Sleep, its
+// period does not include the time that the loop's body takes.
+func Tick(ctx context.Context, interval time.Duration) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case now := <-ticker.C:
+				if !yield(now) {
+					return
+				}
+			}
+		}
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/fathom-archive/chunksched/internal/enumname"
 	"github.com/fathom-archive/chunksched/internal/units"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -20,9 +22,7 @@ var templateFunctions = template.FuncMap{
 	"join":     strings.Join,
 	"rate":     func(bytesPerSecond float64) string { return units.FormatSize(int64(bytesPerSecond*3600)) + "/h" },
 	"duration": formatSeconds,
-	"state":    func(value pb.ReplicaState) string { return formatEnum(value, "REPLICA_STATE_") },
-	"liveness": func(value pb.Liveness) string { return formatEnum(value, "LIVENESS_") },
-	"reason":   func(value pb.Reason) string { return formatEnum(value, "REASON_") },
+	"enum":     formatEnum,
 	"isBulk":   func(change *pb.Change) bool { return change.GetPriority() == pb.ChangePriority_CHANGE_PRIORITY_BULK },
 }
 
@@ -51,9 +51,11 @@ func formatSeconds(seconds float64) string {
 }
 
 // formatEnum returns the words of a value's name, or "" for the unspecified value.
-func formatEnum(value fmt.Stringer, prefix string) string {
-	name := strings.TrimPrefix(strings.TrimPrefix(value.String(), prefix), "UNSPECIFIED")
-	return strings.ToLower(strings.ReplaceAll(name, "_", " "))
+func formatEnum(value protoreflect.Enum) string {
+	if value.Number() == 0 {
+		return ""
+	}
+	return strings.ReplaceAll(enumname.Format(value), "_", " ")
 }
 
 // getRatio returns zero if total is zero.

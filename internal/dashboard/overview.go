@@ -22,9 +22,9 @@ type overviewPage struct {
 	Grid       fleetGrid
 	Histogram  fillHistogram
 	Budget     budgetSummary
-	// Laggards holds the LaggardCount lagging nodes that are furthest behind, or the first of them.
-	Laggards     []laggard
-	LaggardCount int
+	// LaggingNodes holds the first of the LaggingNodeCount lagging nodes, furthest behind first.
+	LaggingNodes     []laggingNode
+	LaggingNodeCount int
 }
 
 type conditionCount struct {
@@ -32,7 +32,7 @@ type conditionCount struct {
 	Count int
 }
 
-type laggard struct {
+type laggingNode struct {
 	Name     string
 	IsWorker bool
 	Applied  uint64
@@ -64,11 +64,11 @@ func loadOverview(source Source, request *http.Request) (any, error) {
 		return nil, err
 	}
 	workers := describeWorkers(nodes.GetWorkers())
-	laggards := listLaggards(workers, nodes.GetGateways(), status.GetSnapshot())
+	laggingNodes := listLaggingNodes(workers, nodes.GetGateways(), status.GetSnapshot())
 	return &overviewPage{
 		Status: status, Changes: changes.GetChanges(), Conditions: countConditions(workers),
 		Grid: buildGrid(workers), Histogram: buildHistogram(workers), Budget: summarizeBudget(workers),
-		Laggards: truncateRows(laggards, maxSummaryRows), LaggardCount: len(laggards),
+		LaggingNodes: truncateRows(laggingNodes, maxSummaryRows), LaggingNodeCount: len(laggingNodes),
 	}, nil
 }
 
@@ -83,23 +83,23 @@ func countConditions(workers []worker) []conditionCount {
 	return counts
 }
 
-func listLaggards(workers []worker, gateways []*pb.GatewayInfo, snapshot uint64) []laggard {
-	var laggards []laggard
-	addLaggard := func(name string, isWorker bool, applied uint64) {
-		laggards = append(laggards, laggard{name, isWorker, applied, snapshot - min(applied, snapshot)})
+func listLaggingNodes(workers []worker, gateways []*pb.GatewayInfo, snapshot uint64) []laggingNode {
+	var laggingNodes []laggingNode
+	addNode := func(name string, isWorker bool, applied uint64) {
+		laggingNodes = append(laggingNodes, laggingNode{name, isWorker, applied, snapshot - min(applied, snapshot)})
 	}
 	for _, current := range workers {
 		if current.GetLagging() && current.Condition != conditionDead {
-			addLaggard(current.GetName(), true, current.GetApplied())
+			addNode(current.GetName(), true, current.GetApplied())
 		}
 	}
 	for _, gateway := range gateways {
 		if gateway.GetLagging() {
-			addLaggard(gateway.GetName(), false, gateway.GetApplied())
+			addNode(gateway.GetName(), false, gateway.GetApplied())
 		}
 	}
-	slices.SortStableFunc(laggards, func(a, b laggard) int { return cmp.Compare(a.Applied, b.Applied) })
-	return laggards
+	slices.SortStableFunc(laggingNodes, func(a, b laggingNode) int { return cmp.Compare(a.Applied, b.Applied) })
+	return laggingNodes
 }
 
 func summarizeBudget(workers []worker) budgetSummary {

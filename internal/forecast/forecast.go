@@ -8,8 +8,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/state"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // Request describes the hypothetical change. The zero value forecasts the work
@@ -44,7 +44,7 @@ type Result struct {
 	Paused              []string `json:"paused"`
 
 	BytesToMove int64 `json:"bytes_to_move"`
-	// BytesByReason has the keys repair, change, drain, hot and balance.
+	// BytesByReason has a key for each of assignment.Categories.
 	BytesByReason map[string]int64 `json:"bytes_by_reason"`
 	// Seconds is the time until the last download ends.
 	Seconds float64 `json:"seconds"`
@@ -77,7 +77,7 @@ func Run(ctx context.Context, current *state.State, request Request) (*Result, e
 		return nil, errors.New("a restore is in progress, so the replica records are incomplete")
 	}
 	result := &Result{Snapshot: current.Number(), BytesByReason: map[string]int64{}}
-	for _, name := range reasonNames {
+	for _, name := range assignment.Categories {
 		result.BytesByReason[name] = 0
 	}
 	drained, err := applyRequest(current, request, result)
@@ -98,12 +98,6 @@ func Run(ctx context.Context, current *state.State, request Request) (*Result, e
 	}
 	summarizeFinalState(current, result)
 	return result, nil
-}
-
-var reasonNames = map[pb.Reason]string{
-	pb.Reason_REASON_UNAVAILABLE: "repair", pb.Reason_REASON_LAST_COPY: "repair", pb.Reason_REASON_REPAIR: "repair",
-	pb.Reason_REASON_CHANGE: "change", pb.Reason_REASON_LARGE_CHANGE: "change", pb.Reason_REASON_BULK_CHANGE: "change",
-	pb.Reason_REASON_DRAIN: "drain", pb.Reason_REASON_HOT: "hot", pb.Reason_REASON_BALANCE: "balance",
 }
 
 func isRemaining(worker *state.Worker) bool { return worker.IsConnected() && !worker.Draining }

@@ -17,17 +17,14 @@ package gatewaycore
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// Never is the deadline of a state machine with no timer running.
-const Never = time.Duration(math.MaxInt64)
 
 const (
 	// maxContactBackoff limits how often consecutive contact timeouts double the
@@ -206,7 +203,7 @@ func (c *Core) checkSource(number uint64) error {
 	if !c.welcomed {
 		return errors.New("scheduler sent an update before Welcome")
 	}
-	if epoch, expected := snapshot.GetEpoch(number), snapshot.GetEpoch(c.current.Number()); epoch < expected {
+	if epoch, expected := assignment.GetEpoch(number), assignment.GetEpoch(c.current.Number()); epoch < expected {
 		return fmt.Errorf("scheduler is in restore epoch %d, expected at least %d", epoch, expected)
 	}
 	return nil
@@ -270,7 +267,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 
 func (c *Core) getContactDeadline() time.Duration {
 	if !c.connected {
-		return Never
+		return timeline.Never
 	}
 	timeout := c.settings.SilenceTimeout() << c.contactBackoff
 	return min(c.contactAt+timeout, c.acknowledgedAt+acknowledgementTimeouts*timeout)

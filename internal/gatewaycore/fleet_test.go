@@ -14,6 +14,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 )
 
 // fleetResult describes the reads after the fault began.
@@ -46,7 +47,7 @@ func runFleet(t *testing.T, fleet *snapshot.Snapshot, sigma float64, fault func(
 		core.advanceTime(readInterval)
 		for _, id := range core.probed {
 			result := drawReply(id)
-			core.Selector().ProbeFinished(id, result.outcome == gatewaycore.Succeeded && result.delay != gatewaycore.Never)
+			core.Selector().ProbeFinished(id, result.outcome == gatewaycore.Succeeded && result.delay != timeline.Never)
 		}
 		core.probed = nil
 		h := startRead(core.Selector(), fleet, random.Uint64(), core.now)
@@ -64,7 +65,7 @@ func TestTailLatencyWithFaultyWorkers(t *testing.T) {
 	fleet := buildFleet(t, 2000, 20000)
 	faults := map[string]func(reply) reply{
 		"killed": func(healthy reply) reply { return reply{gatewaycore.Unreachable, healthy.delay} },
-		"paused": func(reply) reply { return reply{delay: gatewaycore.Never} },
+		"paused": func(reply) reply { return reply{delay: timeline.Never} },
 		"slow":   func(healthy reply) reply { return reply{delay: 10 * healthy.delay} },
 	}
 	for _, sigma := range []float64{0.1, 0.4, 0.8} {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/snapshot"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 )
 
 // retryHeartbeats is the number of heartbeat intervals for which a read starts new
@@ -113,7 +114,7 @@ type Read struct {
 }
 
 func (s *Selector) newRead(request ReadRequest, output ReadOutput) *Read {
-	r := &Read{selector: s, output: output, request: request, active: true, hedgeAt: Never, bypassAt: Never, retryAt: Never, failingSince: Never}
+	r := &Read{selector: s, output: output, request: request, active: true, hedgeAt: timeline.Never, bypassAt: timeline.Never, retryAt: timeline.Never, failingSince: timeline.Never}
 	r.random.Seed(request.Seed, request.Chunk.Version)
 	r.candidates = r.storage[:0]
 	return r
@@ -151,7 +152,7 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	}
 	switch {
 	case r.hasCandidate(candidateFailed) && now-r.failingSince < retryPeriod:
-		if r.retryAt == Never {
+		if r.retryAt == timeline.Never {
 			backoff := r.selector.getHeartbeatInterval() / 256 << min(r.roundCount, 6)
 			r.retryAt = now + backoff/2 + time.Duration(r.drawFraction()*float64(backoff))
 		}
@@ -252,7 +253,7 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 func (r *Read) Resume(progressed bool, now time.Duration) {
 	r.active = true
 	if progressed {
-		r.failingSince, r.roundCount = Never, 0
+		r.failingSince, r.roundCount = timeline.Never, 0
 	}
 	r.recordFailure(&r.candidates[r.winner], Broken, 0, now)
 	r.continueRead(RetryAttempt, now)
@@ -266,7 +267,7 @@ func (r *Read) StallTimeout() time.Duration {
 
 // Cancel abandons all pending attempts and stops the timers.
 func (r *Read) Cancel() {
-	r.active, r.hedgeAt, r.bypassAt, r.retryAt = false, Never, Never, Never
+	r.active, r.hedgeAt, r.bypassAt, r.retryAt = false, timeline.Never, timeline.Never, timeline.Never
 	for index := range r.candidates {
 		if entry := &r.candidates[index]; entry.state == candidatePending {
 			r.cancelAttempt(entry)
@@ -287,7 +288,7 @@ func (r *Read) failRead(err error) {
 
 func (r *Read) getAttemptDeadline(entry *candidate) time.Duration {
 	if entry.state != candidatePending || r.request.Engine {
-		return Never
+		return timeline.Never
 	}
 	return entry.startedAt + r.selector.Snapshot().Settings().AttemptTimeout()
 }
@@ -295,7 +296,7 @@ func (r *Read) getAttemptDeadline(entry *candidate) time.Duration {
 // NextDeadline returns the time at which Tick is next due, or Never.
 func (r *Read) NextDeadline() time.Duration {
 	if !r.active {
-		return Never
+		return timeline.Never
 	}
 	deadline := min(r.request.Deadline, r.hedgeAt, r.bypassAt, r.retryAt)
 	for index := range r.candidates {
@@ -311,7 +312,7 @@ func (r *Read) Tick(now time.Duration) {
 	}
 	mustContinue := now >= r.request.Deadline
 	if now >= r.retryAt {
-		r.retryAt, mustContinue = Never, true
+		r.retryAt, mustContinue = timeline.Never, true
 		r.roundCount++
 		for index := range r.candidates {
 			if entry := &r.candidates[index]; entry.state == candidateFailed {
@@ -330,13 +331,13 @@ func (r *Read) Tick(now time.Duration) {
 	}
 	switch {
 	case mustContinue:
-		r.hedgeAt, r.bypassAt = Never, Never
+		r.hedgeAt, r.bypassAt = timeline.Never, timeline.Never
 		r.continueRead(RetryAttempt, now)
 	case now >= r.bypassAt:
-		r.hedgeAt, r.bypassAt = Never, Never
+		r.hedgeAt, r.bypassAt = timeline.Never, timeline.Never
 		r.continueRead(BypassAttempt, now)
 	case now >= r.hedgeAt:
-		r.hedgeAt = Never
+		r.hedgeAt = timeline.Never
 		if next, nextTier := r.chooseCandidate(now); next != nil && nextTier == tierHealthy && r.selector.budget.takeHedge() {
 			r.startAttempt(next, HedgeAttempt, now)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -153,7 +154,7 @@ func TestRejectionAndDeadlineEndRead(t *testing.T) {
 
 	deadline := newRequest(fleet, 0).Deadline
 	late := startRead(gatewaycore.NewSelector(fleet), fleet, 0, deadline-time.Second)
-	late.runToEnd(func(recordedAttempt) reply { return reply{delay: gatewaycore.Never} })
+	late.runToEnd(func(recordedAttempt) reply { return reply{delay: timeline.Never} })
 	require.ErrorIs(t, late.err, gatewaycore.ErrDeadline)
 	assert.Equal(t, deadline, late.now)
 }
@@ -166,7 +167,7 @@ func TestHungReplicaIsBypassedWithoutBudget(t *testing.T) {
 		h := startRead(selector, fleet, seed, 0)
 		winner := h.runToEnd(func(attempt recordedAttempt) reply {
 			if attempt.kind == gatewaycore.FirstAttempt {
-				return reply{delay: gatewaycore.Never}
+				return reply{delay: timeline.Never}
 			}
 			return reply{delay: time.Millisecond}
 		})
@@ -186,7 +187,7 @@ func TestRetriesContinueBesideHungAttempt(t *testing.T) {
 	h.runToEnd(func(attempt recordedAttempt) reply {
 		switch {
 		case attempt.worker.ID == 1:
-			return reply{delay: gatewaycore.Never}
+			return reply{delay: timeline.Never}
 		case attempt.startedAt < 5*heartbeatInterval:
 			return reply{outcome: gatewaycore.Overloaded}
 		}
@@ -213,7 +214,7 @@ func TestReadOfHungReplicasUsesOneThatIsListedLater(t *testing.T) {
 		if attempt.worker.ID == 4 {
 			return reply{}
 		}
-		return reply{delay: gatewaycore.Never}
+		return reply{delay: timeline.Never}
 	})
 	require.NoError(t, h.err)
 	assert.Equal(t, listedAt, h.now)
@@ -234,7 +235,7 @@ func TestReadOfReplacedVersionRestartsOnlyWhenExhausted(t *testing.T) {
 			require.NoError(t, h.err)
 			selector.SetSnapshot(corrected)
 			h.ObserveSnapshot(h.now)
-			h.runToEnd(func(recordedAttempt) reply { return reply{delay: gatewaycore.Never} })
+			h.runToEnd(func(recordedAttempt) reply { return reply{delay: timeline.Never} })
 			if !canRestart {
 				require.ErrorIs(t, h.err, gatewaycore.ErrNoReplica)
 				continue
@@ -264,7 +265,7 @@ func TestReadFailsOnlyAfterEveryReplica(t *testing.T) {
 	replies := rapid.Custom(func(t *rapid.T) reply {
 		return reply{
 			outcome: gatewaycore.Outcome(rapid.IntRange(int(gatewaycore.Succeeded), int(gatewaycore.Missing)).Draw(t, "outcome")),
-			delay:   rapid.SampledFrom([]time.Duration{0, time.Millisecond, time.Second, 10 * heartbeatInterval, gatewaycore.Never}).Draw(t, "delay"),
+			delay:   rapid.SampledFrom([]time.Duration{0, time.Millisecond, time.Second, 10 * heartbeatInterval, timeline.Never}).Draw(t, "delay"),
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
@@ -273,13 +274,13 @@ func TestReadFailsOnlyAfterEveryReplica(t *testing.T) {
 			byWorker := rapid.SliceOfN(replies, 3, 3).Draw(t, "replies")
 			h := startRead(selector, fleet, seed, now)
 			winner := h.runToEnd(func(attempt recordedAttempt) reply { return byWorker[attempt.worker.ID-1] })
-			anyWorks := slices.ContainsFunc(byWorker, func(r reply) bool { return r.outcome == gatewaycore.Succeeded && r.delay != gatewaycore.Never })
+			anyWorks := slices.ContainsFunc(byWorker, func(r reply) bool { return r.outcome == gatewaycore.Succeeded && r.delay != timeline.Never })
 			require.Equal(t, anyWorks, winner >= 0)
 			if !anyWorks {
 				require.Subset(t, h.listWorkerIDs(), []uint32{1, 2, 3})
 			}
 			require.False(t, slices.ContainsFunc(h.attempts, func(attempt recordedAttempt) bool { return !attempt.ended }))
-			require.Equal(t, gatewaycore.Never, h.NextDeadline())
+			require.Equal(t, timeline.Never, h.NextDeadline())
 			require.Less(t, h.now-now, 60*heartbeatInterval)
 			now = h.now
 		}

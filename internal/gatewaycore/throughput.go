@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/timeline"
 )
 
 const (
@@ -79,7 +81,7 @@ func (r *Read) findFasterCandidate(now time.Duration) (fastest *candidate) {
 // ReplaceSlowWinner continues on a faster replica. The slow one stays a
 // candidate, so the read returns to it if the others fail.
 func (r *Read) ReplaceSlowWinner(now time.Duration) {
-	r.active, r.failingSince, r.roundCount = true, Never, 0
+	r.active, r.failingSince, r.roundCount = true, timeline.Never, 0
 	r.selector.recordOverload(r.candidates[r.winner].worker.ID, now)
 	if faster := r.findFasterCandidate(now); faster != nil {
 		r.startAttempt(faster, HedgeAttempt, now)

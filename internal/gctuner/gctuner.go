@@ -11,6 +11,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 )
 
 const (
@@ -37,12 +39,7 @@ func Run(ctx context.Context, headroomBytes uint64) {
 		return
 	}
 	samples, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, defaultPercent
-	for ticks := time.Tick(checkInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	for range ctxtime.Tick(ctx, checkInterval) {
 		metrics.Read(samples)
 		if next := selectPercent(samples[0].Value.Uint64(), headroomBytes); next != percent {
 			percent = next

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -46,10 +47,8 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, nodes ...*Node) error {
 				return nil
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, readyPollInterval) {
 			return fmt.Errorf("the cluster is not ready (%w): %w; logs are in %s", ctx.Err(), reason, c.getPath(LogDirectory))
-		case <-time.After(readyPollInterval):
 		}
 	}
 }

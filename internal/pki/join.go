@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/addresslist"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -153,10 +154,8 @@ func callJoin(ctx context.Context, logger *slog.Logger, token *Token, addresses 
 		if round%30 == 3 {
 			logger.Warn("cannot join yet; retrying", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, delay/2+mathrand.N(delay/2)) {
 			return nil, fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
-		case <-time.After(delay/2 + mathrand.N(delay/2)):
 		}
 		if errors.Is(err, context.DeadlineExceeded) {
 			timeout = min(2*timeout, maxJoinTimeout)

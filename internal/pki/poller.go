@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -49,12 +50,7 @@ func (p *RevocationPoller) isRevoked(name string) bool {
 // Run polls at the interval until ctx ends.
 func (p *RevocationPoller) Run(ctx context.Context, interval time.Duration, logger *slog.Logger) {
 	failing := false
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(interval):
-		}
+	for ctxtime.Sleep(ctx, interval) {
 		p.mutex.Lock()
 		names := slices.Collect(maps.Keys(p.active))
 		clear(p.active)

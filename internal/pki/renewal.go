@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -48,10 +49,8 @@ func (c *Credentials) RunRenewal(ctx context.Context, logger *slog.Logger) {
 		}
 		_, lifetime := getLifetime(c.certificate.Load().Leaf)
 		interval := min(max(lifetime/10, minCheckInterval), maxCheckInterval)
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, interval/2+rand.N(interval/2)) {
 			return
-		case <-time.After(interval/2 + rand.N(interval/2)):
 		}
 	}
 }

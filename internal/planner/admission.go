@@ -200,7 +200,7 @@ func (p *Planner) countOperators(index nodeIndex, change *state.Change, matches 
 		}
 	}
 	for _, replica := range change.Adds[0].Replicas {
-		if replica.State == state.Retired && isMember(replica.Worker) {
+		if replica.State == state.Retired && replica.Worker.IsMember() {
 			addOperator(replica.Worker)
 		}
 	}

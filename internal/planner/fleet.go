@@ -166,7 +166,7 @@ func (p *Planner) updateReferenceRate() {
 func (f *fleet) buildEntry(current *node) indexEntry {
 	worker := current.worker
 	entry := indexEntry{
-		isMember:      isMember(worker),
+		isMember:      worker.IsMember(),
 		isDownloading: len(current.downloads) > 0 && worker.IsConnected(),
 		budget:        worker.Spec.GetDownloadBudget(),
 		queryCapacity: worker.Spec.GetQueryCapacity(),

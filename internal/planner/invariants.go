@@ -30,7 +30,7 @@ func (p *Planner) CheckSettled() error {
 		if current := p.fleet.nodes[worker]; current == nil || len(current.downloads) > 0 || current.plannedBytes != 0 || current.outgoingBytes != 0 {
 			return fmt.Errorf("the planner has no entry for worker %s, or one with downloads or moves", worker.Name)
 		}
-		if isMember(worker) {
+		if worker.IsMember() {
 			capacity += worker.Spec.GetCapacity()
 			activeBytes += worker.Usage.Bytes[state.Listed]
 			freeBytes += max(worker.Spec.GetCapacity()-worker.Usage.UsedBytes, 0)

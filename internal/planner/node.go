@@ -23,9 +23,6 @@ const (
 	balance     = pb.Reason_REASON_BALANCE
 )
 
-// precedes reports whether a worker runs a download of reason a before one of reason b.
-func precedes(a, b pb.Reason) bool { return assignment.GetPriority(a) < assignment.GetPriority(b) }
-
 // isEmergency reports whether the reason means that at most one copy is reachable.
 func isEmergency(reason pb.Reason) bool { return reason == unavailable || reason == lastCopy }
 
@@ -68,9 +65,6 @@ type condition struct {
 func getCondition(worker *state.Worker) condition {
 	return condition{worker.Liveness, worker.IsConnected(), worker.Draining}
 }
-
-// isMember reports whether the worker's replicas are expected to stay.
-func isMember(worker *state.Worker) bool { return worker.Liveness != state.Dead && !worker.Draining }
 
 type download struct {
 	version *state.Version
@@ -121,7 +115,7 @@ func (n *node) getRate() float64 {
 func (n *node) getBacklog(reason pb.Reason) float64 {
 	var remainingBytes int64
 	for i := range n.downloads {
-		if entry := &n.downloads[i]; !precedes(reason, entry.reason) {
+		if entry := &n.downloads[i]; !assignment.Precedes(reason, entry.reason) {
 			remainingBytes += max(entry.size-entry.received, 1)
 		}
 	}

@@ -43,7 +43,7 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 		case state.Assigned:
 			current := p.fleet.getNode(worker)
 			switch entry := current.findDownload(version); {
-			case !isMember(worker) || entry == nil || entry.hasFailed:
+			case !worker.IsMember() || entry == nil || entry.hasFailed:
 			case worker.Liveness != state.Alive || current.isLagging:
 				c.doubtful = append(c.doubtful, worker)
 			case p.now >= task.replaceAfter && p.isTooSlow(current, entry):
@@ -66,7 +66,7 @@ func (c *replicaSummary) addCopy(version *state.Version, worker *state.Worker) {
 		if worker.Liveness == state.Alive {
 			c.holders = append(c.holders, worker)
 		}
-	case isMember(worker):
+	case worker.IsMember():
 		c.holders = append(c.holders, worker)
 	case worker.Liveness != state.Dead:
 		c.drainingCount++

@@ -133,7 +133,7 @@ func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *state.Wor
 	var selectedScore float64
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
-		if replica.State != state.Listed || !state.CanUnlist(version, worker) || (isMember(worker) && !isSurplusHolder(version, c, worker)) {
+		if replica.State != state.Listed || !state.CanUnlist(version, worker) || (worker.IsMember() && !isSurplusHolder(version, c, worker)) {
 			continue
 		}
 		// The fill, which is at most about 1, orders workers of the same rank.
@@ -208,12 +208,12 @@ func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 		}
 	}
 	slices.SortStableFunc(downloads, func(a, b *state.Replica) int {
-		return cmp.Compare(assignment.GetPriority(a.Reason), assignment.GetPriority(b.Reason))
+		return assignment.ComparePriority(a.Reason, b.Reason)
 	})
 	// Each download meets the most urgent need that those before it leave.
 	counted := slices.Clone(task.planned)
 	for _, replica := range downloads {
-		if urgency := p.getDeficit(task, c, counted); urgency != noReason && precedes(urgency, replica.Reason) {
+		if urgency := p.getDeficit(task, c, counted); urgency != noReason && assignment.Precedes(urgency, replica.Reason) {
 			p.emit(task, state.OpAssign, replica.Worker, urgency)
 		}
 		counted = append(counted, replica.Worker)

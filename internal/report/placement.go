@@ -22,7 +22,7 @@ type placement struct {
 	fullPages []*pb.SnapshotDelta
 	// lostCopies are listed copies that are missing from, or corrupt on, their disk.
 	lostCopies map[replicaKey]struct{}
-	// losses holds the times at which a chunk below its floor lost replicas for good.
+	// losses holds the times at which a chunk below its floor lost replicas permanently.
 	losses map[*visibleChunk][]time.Duration
 
 	now                                   time.Duration

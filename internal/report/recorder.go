@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/scenario"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const maxExamplesPerPromise = 3
@@ -48,7 +48,7 @@ func NewRecorder(s *scenario.Scenario, checkedPromises []string) *Recorder {
 	for _, promise := range checkedPromises {
 		r.report.Violations[promise] = new(int)
 	}
-	for _, reason := range Reasons {
+	for _, reason := range assignment.Categories {
 		r.report.BytesMovedByReason[reason] = 0
 	}
 	return r
@@ -113,22 +113,7 @@ func (r *Recorder) finishChange(change *scenario.Change, now time.Duration) {
 	}
 }
 
-// GetReasonName returns the key of BytesMovedByReason for a download's reason.
-func GetReasonName(reason pb.Reason) string {
-	switch reason {
-	case pb.Reason_REASON_CHANGE, pb.Reason_REASON_LARGE_CHANGE, pb.Reason_REASON_BULK_CHANGE:
-		return "change"
-	case pb.Reason_REASON_DRAIN:
-		return "drain"
-	case pb.Reason_REASON_HOT:
-		return "hot"
-	case pb.Reason_REASON_BALANCE:
-		return "balance"
-	}
-	return "repair"
-}
-
-// AddBytesMoved counts bytes that a worker received, for one of Reasons.
+// AddBytesMoved counts bytes that a worker received, for one of assignment.Categories.
 func (r *Recorder) AddBytesMoved(reason string, byteCount int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -12,14 +12,12 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/units"
 )
 
 // Promises are the keys of Report.Violations.
 var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9"}
-
-// Reasons are the keys of Report.BytesMovedByReason.
-var Reasons = []string{"repair", "change", "drain", "hot", "balance"}
 
 // Report is the result of a run. docs/scenarios.md defines each field. Durations
 // are in seconds.
@@ -142,7 +140,7 @@ func (r *Report) formatRows() []row {
 			violations = append(violations, promise+" not checked")
 		}
 	}
-	for _, reason := range Reasons {
+	for _, reason := range assignment.Categories {
 		reasons = append(reasons, reason+" "+units.FormatSize(r.BytesMovedByReason[reason]))
 	}
 	amplification := "undefined"

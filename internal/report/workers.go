@@ -52,7 +52,7 @@ func (r *Recorder) DrainWorker(worker int) {
 	r.placement.departWorker(r.placement.workers[worker])
 }
 
-// LoseWorker records that a worker has crashed for good.
+// LoseWorker records that a worker has crashed permanently.
 func (r *Recorder) LoseWorker(worker int, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -6,6 +6,8 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 )
 
 const (
@@ -40,15 +42,8 @@ func AdaptParallelism(ctx context.Context) {
 		return
 	}
 	var policy parallelismPolicy
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
 	meter := newLoadMeter()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range ctxtime.Tick(ctx, sampleInterval) {
 		// Setting the current value again costs nothing.
 		if policy.observeLoad(meter.measureLoad()) {
 			runtime.GOMAXPROCS(maxProcessors)

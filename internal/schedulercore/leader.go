@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/planner"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -50,15 +52,13 @@ type batchSource struct {
 	hasNodes   bool
 }
 
-const never = time.Duration(1<<63 - 1)
-
 func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	current := core.state
 	l := &leader{
 		core: core, state: current, settings: current.Settings(), term: term, startedAt: now,
 		planner: core.config.NewPlanner(current, now), collector: planner.NewCollector(current),
 		submittedAt: map[uint64]time.Duration{},
-		lastTickAt:  now, nextBarrierAt: now, extraBarrierAt: never,
+		lastTickAt:  now, nextBarrierAt: now, extraBarrierAt: timeline.Never,
 	}
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
@@ -90,7 +90,7 @@ func (l *leader) observeOverload(now time.Duration) {
 func (l *leader) getDeadline() time.Duration {
 	switch {
 	case l.state.ClusterID() == "":
-		return never
+		return timeline.Never
 	case l.isCycleInFlight:
 		return min(l.nextBarrierAt, l.extraBarrierAt)
 	default:
@@ -165,7 +165,7 @@ func (l *leader) canEndRestore() bool {
 func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 	barrier := &pb.Barrier{Periodic: isPeriodic, FirstOfTerm: l.barrierCount == 0}
 	l.barrierCount++
-	l.extraBarrierAt = never
+	l.extraBarrierAt = timeline.Never
 	if isPeriodic {
 		l.nextBarrierAt = advanceDeadline(l.nextBarrierAt, l.settings.HeartbeatInterval, now)
 		barrier.Watermark = l.workers.computeWatermark()
@@ -249,8 +249,8 @@ func (l *leader) observeNumber(number uint64) {
 // Until the worker has registered, this restore cannot be where it saw that epoch.
 func (l *leader) observeStoredEpoch(registration *pb.WorkerReport) {
 	worker := l.state.WorkerByName(registration.GetName())
-	if (worker == nil || worker.Session == 0) && state.GetEpoch(registration.GetApplied()) == state.GetEpoch(l.state.Number()) {
-		l.observeNumber(state.GetLastNumber(state.GetEpoch(l.state.Number())))
+	if (worker == nil || worker.Session == 0) && assignment.GetEpoch(registration.GetApplied()) == assignment.GetEpoch(l.state.Number()) {
+		l.observeNumber(state.GetLastNumber(assignment.GetEpoch(l.state.Number())))
 	}
 }
 

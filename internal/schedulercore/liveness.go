@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -70,7 +71,7 @@ func (c *Core) recordSuspects(commit *Commit, now time.Duration) {
 }
 
 func (t *workerTable) initialize(core *Core, now time.Duration) {
-	t.byName, t.massFailureAt = map[string]*workerTracker{}, never
+	t.byName, t.massFailureAt = map[string]*workerTracker{}, timeline.Never
 	getHeardAt := func(worker *state.Worker) time.Duration {
 		if suspectedAt, isSuspect := core.suspectedAt[worker]; isSuspect {
 			return suspectedAt - core.state.Settings().SilenceTimeout()
@@ -152,8 +153,8 @@ func (l *leader) expireSilentWorkers(now time.Duration) {
 	}
 	suspectCount := t.byLiveness[state.Suspect].Len()
 	if 3*suspectCount <= suspectCount+t.byLiveness[state.Alive].Len() {
-		t.massFailureAt = never
-	} else if t.massFailureAt == never {
+		t.massFailureAt = timeline.Never
+	} else if t.massFailureAt == timeline.Never {
 		t.massFailureAt = now
 	}
 	for now >= l.graceUntil && !l.isMassFailure(now) {
@@ -172,7 +173,7 @@ func (l *leader) expireSilentWorkers(now time.Duration) {
 }
 
 func (l *leader) isMassFailure(now time.Duration) bool {
-	return l.workers.massFailureAt != never && now-l.workers.massFailureAt < massFailureDelays*l.settings.RepairDelay
+	return l.workers.massFailureAt != timeline.Never && now-l.workers.massFailureAt < massFailureDelays*l.settings.RepairDelay
 }
 
 // computeWatermark returns the highest number applied by two thirds of the workers

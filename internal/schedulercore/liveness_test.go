@@ -100,12 +100,12 @@ func TestUnreachableWorkerIsToldSoAndNeverConnected(t *testing.T) {
 
 func TestWorkerThatSeveralGatewaysCannotReachCountsAsSilent(t *testing.T) {
 	h := newHarness(t, 4)
-	complain := func(complainerCount int) {
+	reportFailures := func(gatewayCount int) {
 		for range 10 {
 			batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
 			for i, name := range []string{"a", "b", "c"} {
 				batch.Gateways = append(batch.Gateways, &pb.GatewayReport{Name: name})
-				if i < complainerCount {
+				if i < gatewayCount {
 					batch.Gateways[i].UnreachableWorkers = []uint32{h.getRecord(0).ID}
 				}
 			}
@@ -113,11 +113,11 @@ func TestWorkerThatSeveralGatewaysCannotReachCountsAsSilent(t *testing.T) {
 			h.runFor(time.Second)
 		}
 	}
-	complain(1)
+	reportFailures(1)
 	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)
-	complain(2)
+	reportFailures(2)
 	assert.Equal(t, state.Suspect, h.getRecord(0).Liveness)
-	complain(0)
+	reportFailures(0)
 	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)
 }
 
@@ -131,8 +131,8 @@ func TestFailoverDoesNotRestartRepairDelay(t *testing.T) {
 	assert.EqualValues(t, 3, h.getStatus().GetAliveWorkers())
 }
 
-// complainAbout reports the worker as unreachable from the only gateway, for a duration.
-func (h *harness) complainAbout(index int, applied uint64, duration time.Duration) {
+// reportUnreachable reports the worker as unreachable from the only gateway, for a duration.
+func (h *harness) reportUnreachable(index int, applied uint64, duration time.Duration) {
 	for range duration / time.Second {
 		report := &pb.GatewayReport{Name: "gateway", Applied: applied, UnreachableWorkers: []uint32{h.getRecord(index).ID}}
 		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
@@ -142,7 +142,7 @@ func (h *harness) complainAbout(index int, applied uint64, duration time.Duratio
 
 func TestComplaintOfAGatewayInAnotherEpochIsIgnored(t *testing.T) {
 	h := newHarness(t, 4)
-	h.complainAbout(0, 1<<40, 20*time.Second)
+	h.reportUnreachable(0, 1<<40, 20*time.Second)
 	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)
 }
 
@@ -153,12 +153,12 @@ func TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits(t *testing.T) {
 	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events"}}})
 	h.apply(state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
 	h.apply(&pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: 1}}})
-	h.complainAbout(0, 0, 130*time.Second)
+	h.reportUnreachable(0, 0, 130*time.Second)
 	require.Equal(t, state.Dead, h.getRecord(0).Liveness)
 
 	number := h.machine.State().Number()
 	h.workers[0].unknown = []*pb.UnknownCopy{{Version: 1, Size: 1}}
-	h.complainAbout(0, 0, 10*time.Second)
+	h.reportUnreachable(0, 0, 10*time.Second)
 	assert.Equal(t, number, h.machine.State().Number())
 	h.runFor(10 * time.Second)
 	assert.Len(t, h.getRecord(0).Versions, 1, "the copy is recorded once the worker is reachable")

@@ -19,7 +19,7 @@ func (l *leader) describeMigration() *pb.MigrationStatus {
 		}
 	}
 	for worker := range l.state.Workers() {
-		if !worker.Spec.GetAdopts() || worker.Liveness == state.Dead || worker.Draining {
+		if !worker.Spec.GetAdopts() || !worker.IsMember() {
 			continue
 		}
 		status.AdoptingWorkers++

@@ -15,8 +15,8 @@ type reachability struct {
 	nextProbeAt time.Duration
 	// probeResult is that of the last probe until it is committed: "" for success.
 	probeResult *string
-	// complaints holds when each gateway last failed to reach the worker.
-	complaints map[string]time.Duration
+	// gatewayFailures holds when each gateway last failed to reach the worker.
+	gatewayFailures map[string]time.Duration
 }
 
 // probeWorker probes an address that no scheduler has reached in this incarnation.
@@ -56,22 +56,22 @@ func (l *leader) recordComplaints(gateway string, workerIDs []uint32, now time.D
 	for _, id := range workerIDs {
 		if worker := l.state.Worker(id); worker != nil {
 			r := &l.workers.byName[worker.Name].reachability
-			if r.complaints == nil {
-				r.complaints = map[string]time.Duration{}
+			if r.gatewayFailures == nil {
+				r.gatewayFailures = map[string]time.Duration{}
 			}
-			r.complaints[gateway] = now
+			r.gatewayFailures[gateway] = now
 		}
 	}
 }
 
 // isUnreachable reports whether the last probe failed, or whether two gateways,
-// and a tenth of all, currently complain. A sole gateway suffices.
+// and a tenth of all, currently cannot reach it. A sole gateway suffices.
 func (l *leader) isUnreachable(tracker *workerTracker, now time.Duration) bool {
 	r := &tracker.reachability
-	if len(r.complaints) > 0 {
-		maps.DeleteFunc(r.complaints, func(_ string, at time.Duration) bool { return now-at > 2*l.settings.HeartbeatInterval })
+	if len(r.gatewayFailures) > 0 {
+		maps.DeleteFunc(r.gatewayFailures, func(_ string, at time.Duration) bool { return now-at > 2*l.settings.HeartbeatInterval })
 		gatewayCount := l.gateways.byName.Len()
-		if len(r.complaints) >= max(min(gatewayCount, 2), gatewayCount/10, 1) {
+		if len(r.gatewayFailures) >= max(min(gatewayCount, 2), gatewayCount/10, 1) {
 			return true
 		}
 	}

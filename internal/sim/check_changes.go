@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 	"github.com/fathom-archive/chunksched/internal/state"
@@ -61,7 +62,9 @@ func (t *changeTracker) getVersion(id uint64) submittedVersion {
 	return submittedVersion{}
 }
 
-func splitVersionID(id uint64) (epoch, index int) { return int(state.GetEpoch(id)), int(uint32(id)) }
+func splitVersionID(id uint64) (epoch, index int) {
+	return int(assignment.GetEpoch(id)), int(uint32(id))
+}
 
 func extendSlice[T any](items []T, length int) []T {
 	return append(items, make([]T, max(0, length-len(items)))...)

@@ -8,6 +8,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -51,7 +52,7 @@ func newChecker(s *simulation) *checker {
 	empty := snapshot.Empty()
 	return &checker{
 		s: s, newestState: state.New(), newest: empty, workersByID: map[uint32]*workerHost{},
-		publications:  map[uint64]*publication{0: {coveredUntil: never, checksum: empty.Checksum()}},
+		publications:  map[uint64]*publication{0: {coveredUntil: timeline.Never, checksum: empty.Checksum()}},
 		changeTracker: newChangeTracker(),
 	}
 }
@@ -103,7 +104,7 @@ func (c *checker) addPublication(delta *pb.SnapshotDelta, published *snapshot.Sn
 		c.publications[c.newest.Number()].coveredUntil = c.s.now + former.GraceWindow
 		c.retainedUntil = max(c.retainedUntil, c.s.now+former.Retention())
 	}
-	added := &publication{coveredUntil: never, checksum: published.Checksum(), isRestoring: c.newestState.IsRestoring(), delta: delta, snapshot: published}
+	added := &publication{coveredUntil: timeline.Never, checksum: published.Checksum(), isRestoring: c.newestState.IsRestoring(), delta: delta, snapshot: published}
 	c.publications[published.Number()], c.retained, c.newest = added, append(c.retained, added), published
 	for ; c.retained[0].coveredUntil < c.s.now; c.retained = c.retained[1:] {
 		c.retained[0].delta, c.retained[0].snapshot = nil, nil

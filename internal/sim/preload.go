@@ -144,7 +144,7 @@ func (p *preloader) placeBatch(batch *preloadBatch) error {
 				host = p.s.workers[indexes[replicaIndex]]
 			}
 			if host == nil {
-				return fmt.Errorf("the initial chunks do not fit: fewer than %d operators have room for chunk %d:%d of dataset %q",
+				return fmt.Errorf("the initial chunks do not fit: fewer than %d operators have space for chunk %d:%d of dataset %q",
 					dataset.Replicas, chunk.Start, chunk.End, dataset.Name)
 			}
 			host.disk.files[version] = file{size: chunk.Size, object: uint32(chunk.Object), state: fileComplete}
@@ -156,7 +156,7 @@ func (p *preloader) placeBatch(batch *preloadBatch) error {
 	return nil
 }
 
-// chooseWorker returns a worker with room and with another operator than holders, or nil.
+// chooseWorker returns a worker with space and with another operator than holders, or nil.
 func (p *preloader) chooseWorker(size int64, holders []*workerHost) (chosen *workerHost) {
 	chosenFill := 0.0
 	considerWorker := func(host *workerHost) {

@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/timeline"
 )
 
 // maxTicksPerInstant stops a run whose core stays due after every Tick.
@@ -31,7 +33,7 @@ type process struct {
 }
 
 func (s *simulation) newProcess(name string) process {
-	return process{s: s, name: name, clockOffset: s.drawDuration(time.Hour), timerAt: never}
+	return process{s: s, name: name, clockOffset: s.drawDuration(time.Hour), timerAt: timeline.Never}
 }
 
 // readClock returns the process's monotonic time.
@@ -42,7 +44,7 @@ func (p *process) isPaused() bool { return p.s.now < p.pausedUntil }
 // armTimer must follow every call of the core. The event loop calls it for the
 // owner of each event.
 func (p *process) armTimer() {
-	if deadline := p.core.NextDeadline(); deadline != never && deadline-p.clockOffset < p.timerAt {
+	if deadline := p.core.NextDeadline(); deadline != timeline.Never && deadline-p.clockOffset < p.timerAt {
 		p.timerAt = max(deadline-p.clockOffset, p.s.now)
 		p.s.schedule(p.timerAt, p, p, nil)
 	}
@@ -53,7 +55,7 @@ func (p *process) receive(any) {
 	if p.s.now < p.timerAt {
 		return
 	}
-	p.timerAt = never
+	p.timerAt = timeline.Never
 	if p.core.NextDeadline() > p.readClock() {
 		return
 	}

@@ -199,7 +199,7 @@ func (c *testCluster) checkChunk(version *state.Version, space map[*workerHost]i
 	for _, host := range c.workers {
 		freeBytes, isMember := space[host]
 		if isMember && freeBytes >= version.Size && !slices.Contains(holders, host) && (len(holders) < version.Floor() || !operators[host.Operator]) {
-			return fmt.Errorf("it has %d replicas at %d operators, its floor is %d, and %s has room", len(holders), len(operators), version.Floor(), host.Name)
+			return fmt.Errorf("it has %d replicas at %d operators, its floor is %d, and %s has space", len(holders), len(operators), version.Floor(), host.Name)
 		}
 	}
 	return errNoCapacity

@@ -18,6 +18,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -184,7 +185,7 @@ func (c *testCluster) start() error {
 	if err := c.startCluster(); err != nil {
 		return err
 	}
-	return c.runUntil(func() bool { return c.measuredFrom != never })
+	return c.runUntil(func() bool { return c.measuredFrom != timeline.Never })
 }
 
 // runUntil stops at the first violation of a promise.

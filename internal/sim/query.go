@@ -8,6 +8,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/report"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 )
 
 // query is one sampled query. It reads its chunks in order, each through a Read of
@@ -80,7 +81,7 @@ func (m *loadModel) startQuery(isLong bool) {
 	}
 	maxDuration := gateway.served.Settings().MaxQueryDuration
 	q := &query{
-		s: s, gateway: gateway, startedAt: s.now, timerAt: never, isLong: isLong,
+		s: s, gateway: gateway, startedAt: s.now, timerAt: timeline.Never, isLong: isLong,
 		deadline: s.now + min(s.scenario.Queries.Timeout, maxDuration),
 		dataset:  s.scenario.Datasets[first.Dataset].Name, from: first.Start, to: first.Start + 1,
 	}
@@ -142,7 +143,7 @@ func (q *query) armTimer() {
 	if q.read.IsExhausted() && !q.isWaitingForSnapshot {
 		q.isWaitingForSnapshot, q.gateway.waitingQueries = true, append(q.gateway.waitingQueries, q)
 	}
-	if deadline := q.read.NextDeadline(); deadline != never && deadline-q.gateway.clockOffset < q.timerAt {
+	if deadline := q.read.NextDeadline(); deadline != timeline.Never && deadline-q.gateway.clockOffset < q.timerAt {
 		q.timerAt = max(q.s.now, deadline-q.gateway.clockOffset)
 		q.s.schedule(q.timerAt, nil, q, nil)
 	}
@@ -151,7 +152,7 @@ func (q *query) armTimer() {
 // receive handles a timer event.
 func (q *query) receive(any) {
 	if q.s.now >= q.timerAt && q.isRunning() {
-		q.timerAt = never
+		q.timerAt = timeline.Never
 		q.read.Tick(q.gateway.readClock())
 		q.armTimer()
 	}

@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"math"
 	"time"
 )
-
-const never = time.Duration(math.MaxInt64)
 
 // receiver is the target of an event. Messages are pointers, so scheduling one
 // allocates nothing.

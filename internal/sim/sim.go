@@ -19,6 +19,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/report"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 )
 
 const (
@@ -93,7 +94,7 @@ func newSimulation(spec *scenario.Scenario, options Options) *simulation {
 	s := &simulation{
 		scenario: spec, settings: spec.Settings, options: options, random: spec.NewRandom("simulation"),
 		recorder: report.NewRecorder(spec, report.Promises), catalog: spec.NewCatalog(), fleet: spec.NewFleet(),
-		latency: spec.NetworkLatency, measuredFrom: never, workersByName: map[string]*workerHost{},
+		latency: spec.NetworkLatency, measuredFrom: timeline.Never, workersByName: map[string]*workerHost{},
 	}
 	for _, event := range spec.Events {
 		s.maxDiskAge = max(s.maxDiskAge, event.DiskAge)

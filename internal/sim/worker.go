@@ -113,7 +113,7 @@ func (h *workerHost) crash() {
 	h.process = nil
 }
 
-// leave ends a worker for good.
+// leave ends a worker permanently.
 func (h *workerHost) leave() {
 	if h.process != nil {
 		h.crash()

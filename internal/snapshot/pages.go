@@ -28,7 +28,7 @@ type pager struct {
 	columns *columnWriter
 }
 
-// reserveEntry makes room for one entry in p.page. It returns false once the consumer has stopped.
+// reserveEntry makes space for one entry in p.page. It returns false once the consumer has stopped.
 func (p *pager) reserveEntry(variableBytes int) bool {
 	if p.pageBytes >= p.maxBytes {
 		number := p.page.Number

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -149,9 +148,6 @@ func Empty() *Snapshot {
 // Number returns the number of the commit that published the snapshot.
 func (s *Snapshot) Number() uint64 { return s.number }
 
-// GetEpoch returns the restore epoch of a commit number.
-func GetEpoch(number uint64) uint64 { return number >> assignment.EpochShift }
-
 // IsPartial reports whether further pages of a full snapshot are missing. Until the
 // last page, its chunks cannot be found by version.
 func (s *Snapshot) IsPartial() bool { return s.partial }
@@ -200,9 +196,6 @@ func (s *Snapshot) Workers() iter.Seq[*Worker] {
 		s.workers.scanAll(func(_ int64, worker *Worker) bool { return yield(worker) })
 	}
 }
-
-// WorkerCount returns the number of workers.
-func (s *Snapshot) WorkerCount() int { return s.workers.length }
 
 // Version returns the visible or retained chunk version with the ID, or nil.
 func (s *Snapshot) Version(id uint64) *Chunk { return s.findVersion(id) }

@@ -24,9 +24,6 @@ const (
 	maxEpoch = 1<<(53-epochShift) - 1
 )
 
-// GetEpoch returns the restore epoch of a commit number, version ID or change ID.
-func GetEpoch(number uint64) uint64 { return number >> epochShift }
-
 // GetLastNumber returns the highest number of a restore epoch.
 func GetLastNumber(epoch uint64) uint64 { return (epoch+1)<<epochShift - 1 }
 

@@ -61,6 +61,9 @@ type Worker struct {
 // IsConnected reports whether the worker's replicas count toward a floor.
 func (w *Worker) IsConnected() bool { return w.Liveness == Alive && w.Reconciled && w.Reachable }
 
+// IsMember reports whether the worker's replicas are expected to stay.
+func (w *Worker) IsMember() bool { return w.Liveness != Dead && !w.Draining }
+
 // ToStatus returns the worker's committed condition.
 func (w *Worker) ToStatus() *pb.WorkerStatus {
 	return &pb.WorkerStatus{

@@ -1,10 +1,15 @@
-// Package timeline remembers when a process reached each commit number.
+// Package timeline holds what the cores share about time: the value of a missing
+// deadline, and when a process reached each commit number.
 package timeline
 
 import (
+	"math"
 	"sort"
 	"time"
 )
+
+// Never is the deadline of a timer that is not running.
+const Never = time.Duration(math.MaxInt64)
 
 // Timeline maps increasing numbers to times. The zero value is empty.
 type Timeline struct{ points []point }

@@ -52,11 +52,11 @@ func (w *worker) offerLocalFiles() {
 	w.logger.Info("hashed the adopt directory", "directory", w.config.AdoptDirectory, "files", listing.ReadableFileCount, "unreadable", listing.UnreadableCount)
 	for heartbeatCount := 1; len(unoffered) > 0; {
 		delay := w.settings.Load().Cycle
-		offeredBelow, isAble := w.offerHashes(unoffered)
+		offeredBelow, canOffer := w.offerHashes(unoffered)
 		if offeredBelow > 0 {
 			w.runEvent(func(time.Duration) { w.core.SetOfferedBelow(offeredBelow) })
 		}
-		if isAble {
+		if canOffer {
 			delay = time.Duration(heartbeatCount) * w.settings.Load().HeartbeatInterval
 			heartbeatCount = min(2*heartbeatCount, maxOfferHeartbeats)
 		}
@@ -68,14 +68,14 @@ func (w *worker) offerLocalFiles() {
 }
 
 // offerHashes removes the hashes that it has offered. Its search covers the versions
-// below offeredBelow. isAble is false if the worker is not yet able to offer any.
-func (w *worker) offerHashes(unoffered map[string]bool) (offeredBelow uint64, isAble bool) {
+// below offeredBelow. canOffer is false while the worker is out of contact or draining.
+func (w *worker) offerHashes(unoffered map[string]bool) (offeredBelow uint64, canOffer bool) {
 	if status := w.getStatus(false); !status.InContact || status.Leaving || status.Draining {
 		return 0, false
 	}
 	offeredBelow = math.MaxUint64
 	for hashes := range slices.Chunk(slices.Sorted(maps.Keys(unoffered)), assignment.MaxReportEntries) {
-		response, err := w.schedulers.FindVersions(w.ctx, hashes)
+		response, err := w.schedulers.FindVersionsByHash(w.ctx, hashes)
 		if err != nil {
 			w.logger.Warn("cannot look up the files of the adopt directory; retrying", "error", err)
 			return 0, true

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/controlstream"
+	"github.com/fathom-archive/chunksched/internal/enumname"
 	"github.com/fathom-archive/chunksched/internal/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -97,7 +98,7 @@ func (w *worker) addKeyRanges(ctx context.Context, replicas []Replica) {
 		for index := range batch {
 			byVersion[batch[index].Version] = &batch[index]
 		}
-		response, err := w.schedulers.DescribeVersions(ctx, slices.Collect(maps.Keys(byVersion)))
+		response, err := w.schedulers.FindVersionsByID(ctx, slices.Collect(maps.Keys(byVersion)))
 		if err != nil {
 			w.logger.Warn("cannot look up the datasets and ranges for the status", "error", err)
 			return
@@ -154,7 +155,7 @@ var downloadReasons = map[pb.Reason]string{
 func describeReplica(replica workercore.ReplicaStatus) Replica {
 	described := Replica{
 		Version: replica.Version, Size: replica.Charge, Complete: replica.Complete, Received: replica.Received, Error: replica.Error,
-		State: strings.ToLower(strings.TrimPrefix(replica.State.String(), "REPLICA_STATE_")),
+		State: enumname.Format(replica.State),
 	}
 	switch replica.State {
 	case pb.ReplicaState_REPLICA_STATE_ASSIGNED:

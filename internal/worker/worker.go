@@ -19,6 +19,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/queryserver"
 	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	"github.com/fathom-archive/chunksched/internal/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -104,8 +105,8 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	w.startedAt = time.Now()
 	w.core = workercore.New(coreConfig, w, 0)
 	w.settings.Store(new(w.core.GetSettings()))
-	w.timerDeadline = workercore.Never
-	w.timer = time.AfterFunc(workercore.Never, w.runTimers)
+	w.timerDeadline = timeline.Never
+	w.timer = time.AfterFunc(timeline.Never, w.runTimers)
 	return w, nil
 }
 
@@ -151,7 +152,7 @@ func (w *worker) runEvent(event func(now time.Duration)) {
 
 func (w *worker) runTimers() {
 	w.runEvent(func(now time.Duration) {
-		w.timerDeadline = workercore.Never
+		w.timerDeadline = timeline.Never
 		w.core.Tick(now)
 	})
 }

@@ -3,6 +3,8 @@ package workercore
 import (
 	"slices"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/timeline"
 )
 
 // bucketsPerCycle is the time resolution of a ledger.
@@ -65,7 +67,7 @@ func (l *ledger) findExpiry(byteCount int64, cycle time.Duration) time.Duration 
 			return b.getExpiry(cycle)
 		}
 	}
-	return Never
+	return timeline.Never
 }
 
 // budget enforces that downloads.getUsed() + uploads.getUsed() never grows past

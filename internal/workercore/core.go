@@ -10,7 +10,6 @@
 package workercore
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -19,9 +18,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// Never is the deadline of a Core that has no timer running.
-const Never = time.Duration(math.MaxInt64)
 
 // Config is the state of a worker at its start.
 type Config struct {
@@ -126,11 +122,11 @@ func New(config Config, output Output, now time.Duration) *Core {
 		leaving:       config.Leaving,
 		settings:      settings.Default(),
 		clusterID:     config.ClusterID,
-		highestNumber: config.Epoch << epochShift,
+		highestNumber: config.Epoch << assignment.EpochShift,
 		replicas:      make(map[uint64]replica, len(config.Copies)),
 		downloads:     map[uint64]*download{},
 		budget:        budget{startedAt: now},
-		scheduleAt:    Never,
+		scheduleAt:    timeline.Never,
 	}
 	c.reporter.phase = c.random.Float64()
 	for _, partial := range config.Partials {

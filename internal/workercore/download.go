@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -110,8 +111,8 @@ func (c *Core) beginFetch(d *download, length int64, now time.Duration) {
 }
 
 func (c *Core) cancelFetch(d *download) {
-	if d.fetch.active && d.fetch.deadline != Never {
-		d.fetch.deadline = Never
+	if d.fetch.active && d.fetch.deadline != timeline.Never {
+		d.fetch.deadline = timeline.Never
 		c.output.CancelFetch(d.version)
 	}
 }
@@ -134,7 +135,7 @@ func (c *Core) FetchProgressed(version uint64, received int64, now time.Duration
 		return
 	}
 	c.recordReceived(d, received, now)
-	if d.fetch.deadline != Never {
+	if d.fetch.deadline != timeline.Never {
 		d.fetch.deadline = now + c.getFetchTimeout(d)
 	}
 	c.scheduleDownloads(now)
@@ -180,7 +181,7 @@ func (c *Core) FetchFinished(version uint64, result FetchResult, now time.Durati
 		message := "no data for " + c.getFetchTimeout(d).String()
 		d.timeoutCount++
 		c.switchSource(d, FetchResult{Fault: FaultTransient, Message: message}, now)
-	case finished.deadline != Never:
+	case finished.deadline != timeline.Never:
 		c.switchSource(d, result, now)
 	}
 	held := c.replicas[version]
@@ -201,7 +202,7 @@ func (c *Core) estimateLastArrival(d *download, result FetchResult, now time.Dur
 	case result.Fault == FaultDisk:
 		// The response has only just begun.
 		roundTrip = now - d.fetch.requestedAt
-	case roundTrip == 0 && d.fetch.deadline == Never && !d.fetch.timedOut:
+	case roundTrip == 0 && d.fetch.deadline == timeline.Never && !d.fetch.timedOut:
 		// Only the timeout of a range bounds an unknown round trip.
 		roundTrip = c.getFetchTimeout(d)
 	}

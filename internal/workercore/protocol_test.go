@@ -53,10 +53,10 @@ func TestOtherClusterIsRefusedAfterRestart(t *testing.T) {
 
 func TestLowerEpochIsRefusedAfterRestart(t *testing.T) {
 	h := startWithListedCopy(t)
-	h.sendHeartbeat(&pb.Heartbeat{Number: 1<<epochShift + 5})
+	h.sendHeartbeat(&pb.Heartbeat{Number: 1<<assignment.EpochShift + 5})
 	h.entries[1] = &pb.AssignmentEntry{Version: 1, State: stateDropping}
 	h.startWorker()
-	assert.EqualValues(t, 1<<epochShift, h.hello.Applied)
+	assert.EqualValues(t, 1<<assignment.EpochShift, h.hello.Applied)
 	require.Len(t, h.reconnects, 1)
 	assert.ErrorIs(t, h.reconnects[0], ErrLowerEpoch)
 	assert.Empty(t, h.deletes)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,7 +22,7 @@ const (
 
 func compareDownloads(a, b *download) int {
 	return cmp.Or(
-		cmp.Compare(assignment.GetPriority(a.order.Reason), assignment.GetPriority(b.order.Reason)),
+		assignment.ComparePriority(a.order.Reason, b.order.Reason),
 		cmp.Compare(a.order.Number, b.order.Number),
 		cmp.Compare(a.version, b.version))
 }
@@ -46,7 +47,7 @@ func removeDownload(downloads []*download, d *download) []*download {
 // scheduleDownloads gives the free budget to the queue in priority order. A
 // download gets only what those before it cannot use, unless they are backing off.
 func (c *Core) scheduleDownloads(now time.Duration) {
-	c.scheduleAt = Never
+	c.scheduleAt = timeline.Never
 	if len(c.queue) > 0 && c.session.status.GetReconciled() {
 		c.startRanges(now)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -77,7 +78,7 @@ func (r *reporter) setFailed(version uint64, failed bool) {
 func (c *Core) getReportDeadline() time.Duration {
 	switch {
 	case !c.stream.open || c.session.id == 0:
-		return Never
+		return timeline.Never
 	case c.reporter.changed:
 		return min(c.reporter.periodicAt, c.reporter.allowedAt)
 	}

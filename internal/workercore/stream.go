@@ -7,10 +7,9 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-const epochShift = assignment.EpochShift
 
 // Reasons for Output.Reconnect.
 var (
@@ -82,7 +81,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 		return fmt.Errorf("%w: the Welcome has no cluster_id", ErrInvalidUpdate)
 	case c.clusterID == "":
 		c.clusterID = welcome.ClusterId
-		c.output.SaveCluster(c.clusterID, c.highestNumber>>epochShift)
+		c.output.SaveCluster(c.clusterID, assignment.GetEpoch(c.highestNumber))
 	case c.clusterID != welcome.ClusterId:
 		return fmt.Errorf("%w: its cluster ID is %s, and the data directory has %s", ErrOtherCluster, welcome.ClusterId, c.clusterID)
 	}
@@ -125,15 +124,15 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 }
 
 func (c *Core) checkEpoch(number uint64) error {
-	if epoch, known := number>>epochShift, c.highestNumber>>epochShift; epoch < known {
+	if epoch, known := assignment.GetEpoch(number), assignment.GetEpoch(c.highestNumber); epoch < known {
 		return fmt.Errorf("%w: it has epoch %d, and this worker has seen epoch %d", ErrLowerEpoch, epoch, known)
 	}
 	return nil
 }
 
 func (c *Core) setApplied(number uint64, now time.Duration) {
-	if number>>epochShift > c.highestNumber>>epochShift {
-		c.output.SaveCluster(c.clusterID, number>>epochShift)
+	if assignment.GetEpoch(number) > assignment.GetEpoch(c.highestNumber) {
+		c.output.SaveCluster(c.clusterID, assignment.GetEpoch(number))
 	}
 	c.session.applied, c.highestNumber = number, number
 	c.sampleApplied(now)
@@ -200,5 +199,5 @@ func (c *Core) renewSession(now time.Duration) {
 
 func (c *Core) startSession(now time.Duration) {
 	c.session = sessionState{id: max(c.random.Uint64(), 1), startedAt: now}
-	c.registerAt = Never
+	c.registerAt = timeline.Never
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/bench/eventlog"
 	"github.com/fathom-archive/chunksched/internal/checker"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 )
 
 // The directories of a worker that hold chunk bytes, in files named by version.
@@ -95,16 +96,12 @@ func (s *Scanner) useAllDirectories(use func(*directory) error) (err error) {
 
 // Run scans every worker once in each interval until ctx ends.
 func (s *Scanner) Run(ctx context.Context, interval time.Duration) error {
-	for ticks := time.Tick(interval); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticks:
-		}
+	for range ctxtime.Tick(ctx, interval) {
 		if err := s.useAllDirectories(func(d *directory) error { return s.scanDirectory(d, scanPeriodic) }); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // Scan records a scan of one worker, even if nothing has changed.

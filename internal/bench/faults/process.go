@@ -11,6 +11,7 @@ import (
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/bench/disk"
 	"github.com/fathom-archive/chunksched/internal/checker"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -90,9 +91,7 @@ func (i *Injector) listUnreadyNodes() (names []string) {
 // pollUntil returns false if ctx ends before the condition holds.
 func pollUntil(ctx context.Context, interval time.Duration, condition func() bool) bool {
 	for !condition() {
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, interval) {
 			return false
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 )
 
 const (
@@ -22,12 +24,7 @@ func FollowCycles(ctx context.Context, metricsURL string, interval time.Duration
 	transport := new(http.Transport)
 	defer transport.CloseIdleConnections()
 	var previous *dto.Histogram
-	for ticks := time.Tick(interval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	for range ctxtime.Tick(ctx, interval) {
 		current, err := fetchHistogram(ctx, &http.Client{Transport: transport, Timeout: scrapeTimeout}, metricsURL)
 		if err != nil {
 			continue // A fault has stopped the scheduler.

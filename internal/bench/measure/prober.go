@@ -8,12 +8,12 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/fathom-archive/chunksched/internal/bench/chunkdata"
 	"github.com/fathom-archive/chunksched/internal/bench/eventlog"
 	"github.com/fathom-archive/chunksched/internal/bench/observer"
 	"github.com/fathom-archive/chunksched/internal/checker"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
@@ -74,9 +74,7 @@ func (p *Prober) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		select {
-		case <-time.After((next.due - p.log.Now()).Duration()):
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, (next.due - p.log.Now()).Duration()) {
 			return nil
 		}
 		if object := p.store.GetByVersion(next.Version); object != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/checker"
 	"github.com/fathom-archive/chunksched/internal/controlstream"
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -90,14 +91,7 @@ func (s *subscription) run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { s.stream.Run(ctx) })
-	ticker := time.NewTicker(s.observer.settings.HeartbeatInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range ctxtime.Tick(ctx, s.observer.settings.HeartbeatInterval) {
 		s.mutex.Lock()
 		if time.Since(s.lastReceived) > s.observer.settings.SilenceTimeout() {
 			s.stream.Reconnect()

@@ -18,6 +18,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/bench/eventlog"
 	"github.com/fathom-archive/chunksched/internal/bench/httporigin"
 	"github.com/fathom-archive/chunksched/internal/checker"
+	"github.com/fathom-archive/chunksched/internal/enumname"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -163,7 +164,7 @@ func (p *Publisher) RecordOutcomes(ctx context.Context, changes []*scenario.Chan
 		outcome := &checker.Outcome{Key: change.IdempotencyKey, State: checker.StateUnknown}
 		status, err := p.config.Client.GetChange(ctx, id.(uint64))
 		if err == nil {
-			outcome.State = strings.ToLower(strings.TrimPrefix(status.State.String(), "CHANGE_STATE_"))
+			outcome.State = enumname.Format(status.State)
 			outcome.Detail = status.Error + status.WaitingReason
 		} else if refusal, isRefusal := errors.AsType[*client.RefusalError](err); !isRefusal || refusal.Code != connect.CodeNotFound {
 			return

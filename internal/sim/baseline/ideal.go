@@ -66,7 +66,7 @@ func (ideal *Ideal) computeMaxFill(loadFactor float64) float64 {
 }
 
 // placeSlots gives each slot the nearest members of distinct operators that are
-// below maxFill or, if there are too few, that have room.
+// below maxFill or, if there are too few, that have space.
 func (ideal *Ideal) placeSlots(maxFill float64) {
 	r := ideal.ring
 	loads := make([]int64, len(r.members))
@@ -107,7 +107,7 @@ func (ideal *Ideal) placeSlots(maxFill float64) {
 func (ideal *Ideal) getHolders(s *slot) []int { return ideal.holders[s.holdersStart:s.holdersEnd] }
 
 // FindHolders returns the indexes of the members that should hold a live version.
-// They are fewer than its floor if too few operators have room.
+// They are fewer than its floor if too few operators have space.
 func (ideal *Ideal) FindHolders(version *state.Version) []int {
 	index, exists := slices.BinarySearchFunc(ideal.slots, hashVersion(version), func(s slot, target uint64) int { return cmp.Compare(s.position, target) })
 	if !exists {

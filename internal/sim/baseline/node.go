@@ -33,19 +33,13 @@ type download struct {
 	hasFailed bool
 }
 
-// isMember reports whether the worker is on the ring. A silent worker stays on it
-// for repair_delay, so that a restart moves nothing.
-func isMember(worker *state.Worker) bool { return worker.Liveness != state.Dead && !worker.Draining }
-
+// getMember keeps a silent worker on the ring for repair_delay, so that a restart moves nothing.
 func getMember(worker *state.Worker) Member {
-	if !isMember(worker) {
+	if !worker.IsMember() {
 		return Member{}
 	}
 	return Member{worker.Name, worker.Operator, worker.Spec.GetCapacity()}
 }
-
-// precedes reports whether a worker runs a download of reason a before one of reason b.
-func precedes(a, b pb.Reason) bool { return assignment.GetPriority(a) < assignment.GetPriority(b) }
 
 func (p *Planner) getNode(worker *state.Worker) *node {
 	current := p.nodes[worker]
@@ -161,7 +155,7 @@ func (p *Planner) hasQueueSpace(current *node, reason pb.Reason) bool {
 	count := 0
 	for _, entries := range [][]download{current.downloads, current.proposals} {
 		for _, entry := range entries {
-			if !precedes(reason, entry.reason) {
+			if !assignment.Precedes(reason, entry.reason) {
 				count++
 			}
 		}

@@ -3,6 +3,7 @@ package baseline
 import (
 	"slices"
 
+	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -78,9 +79,9 @@ func (p *Planner) updateListing(version *state.Version, holders []*state.Worker)
 // canRetire reports whether the floor stays listed on distinct operators without the worker.
 func canRetire(version *state.Version, worker *state.Worker) bool {
 	isOtherListed := func(replica *state.Replica) bool {
-		return replica.State == state.Listed && replica.Worker != worker && isMember(replica.Worker)
+		return replica.State == state.Listed && replica.Worker != worker && replica.Worker.IsMember()
 	}
-	return state.CanUnlist(version, worker) && (!isMember(worker) || version.CountOperators(isOtherListed) >= version.Floor())
+	return state.CanUnlist(version, worker) && (!worker.IsMember() || version.CountOperators(isOtherListed) >= version.Floor())
 }
 
 // rankSurplus is highest for the worker whose replica is the least useful.
@@ -114,7 +115,7 @@ func (p *Planner) countCopies(version *state.Version, holders []*state.Worker) c
 		isRelisted := replicaState == state.Retired && version.Phase == state.Visible && worker.IsConnected() && slices.Contains(holders, worker)
 		switch {
 		case replicaState != state.Confirmed && replicaState != state.Listed && !isRelisted:
-		case version.Phase == state.Pending && worker.IsConnected(), version.Phase == state.Visible && isMember(worker):
+		case version.Phase == state.Pending && worker.IsConnected(), version.Phase == state.Visible && worker.IsMember():
 			c.addCopy(worker)
 		case version.Phase == state.Visible && worker.Liveness != state.Dead:
 			c.drainingCount++
@@ -197,7 +198,7 @@ func (p *Planner) reviewDownload(c *coverage, replica state.Replica, isHolder bo
 	switch reason := p.addDownload(c, worker); {
 	case reason == balance && !isHolder:
 		p.emitOperation(state.OpCancel, c.version, worker, noReason)
-	case precedes(reason, replica.Reason) && worker.IsConnected():
+	case assignment.Precedes(reason, replica.Reason) && worker.IsConnected():
 		p.emitOperation(state.OpAssign, c.version, worker, reason)
 	}
 }

@@ -1,0 +1,37 @@
+package ctxtime_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
+)
+
+func TestSleepEndsWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		startedAt := time.Now()
+		assert.True(t, ctxtime.Sleep(ctx, 2*time.Second))
+		assert.False(t, ctxtime.Sleep(ctx, 2*time.Second))
+		assert.Equal(t, 3*time.Second, time.Since(startedAt))
+	})
+}
+
+func TestTickKeepsItsPeriodUntilItsContextEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 7500*time.Millisecond)
+		defer cancel()
+		startedAt := time.Now()
+		var offsets []time.Duration
+		for range ctxtime.Tick(ctx, 2*time.Second) {
+			offsets = append(offsets, time.Since(startedAt))
+			time.Sleep(time.Second)
+		}
+		assert.Equal(t, []time.Duration{2 * time.Second, 4 * time.Second, 6 * time.Second}, offsets)
+	})
+}
