@@ -21,7 +21,7 @@ Repetition makes stale reports routine, so each needs a guard. Each of these is 
 
 1. *Confirmed, dropped, assigned again, old report arrives.* The guard is `applied >= Since` of the record, and the incarnation. I use the commit of the record's latest state, not of its assignment: stricter, and it costs nothing because the report repeats.
 2. *An unknown copy has no record to compare with.* A delayed "I have version 7" after version 7 was recorded, dropped and forgotten would create a retired record of nothing, which the planner would list again at no cost. The guard is a per-worker `LastRemoval` number.
-3. *Cancelling a download is not a delete order.* The download may have finished, or the worker may hold an old copy that a covered snapshot lists. So there is a state that the design does not name, `cancelling`: the worker removes a partial file only, and a complete one becomes retired with a fresh retention. It also keeps the capacity charged until the worker answers.
+3. *Cancelling a download is not a delete order.* The download may have finished, or the worker may hold an old copy that a covered snapshot lists. So there is a state that the initial design does not name, `cancelling`: the worker removes a partial file only, and a complete one becomes retired with a fresh retention. It also keeps the capacity charged until the worker answers.
 4. *A dead worker's unlisted records are forgotten*, or they would never go away. So a worker that returns without having restarted must take its inventory again before it gets downloads (P7).
 
 ## Latency

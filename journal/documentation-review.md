@@ -1,6 +1,6 @@
 # Review against external documentation
 
-A reviewer who wrote none of the code compared its assumptions with the documentation of S3, HTTP, Connect and hashicorp/raft.
+This review, made independently of the implementation, compared the code's assumptions with the documentation of S3, HTTP, Connect and hashicorp/raft.
 Each fixed finding has a test that failed before the fix. The S3 findings were reproduced with mock servers, not on Amazon S3.
 
 ## Sources

@@ -13,7 +13,7 @@ Problem: a revoked node must be cut off, and its operator must be able to read w
 
 The scheduler's port admits anonymous clients for Join anyway, so it leaves the check to `Require`, whose error names the node. Other ports also check in the handshake.
 
-The design gave the file origin no source of revocations. A third kind of stream would have needed scheduler state. It polls `FindRevoked` with the names of its
+The initial design gave the file origin no source of revocations. A third kind of stream would have needed scheduler state. It polls `FindRevoked` with the names of its
 active clients instead, and asks before each upload. The price is one poll interval of reads.
 
 ## Key exchange

@@ -1,6 +1,6 @@
 # Journey review
 
-A reviewer who wrote none of the code followed the documentation with a binary installed from a clone. Everything ran on loopback: three
+This review, made independently of the implementation, followed the documentation with a binary installed from a clone. Everything ran on loopback: three
 schedulers, two TLS gateways, five workers and SeaweedFS.
 
 | journey | result |

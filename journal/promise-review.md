@@ -50,7 +50,7 @@ Not checked here: engine queries, revocation, full disks, S3, and power loss tha
 | 6 | The docs omitted that refusals start later than W and that a restarted worker delays them, what `--wait` skips, and that a suspended machine stops a gateway's clock. | reading | docs corrected |
 
 The [stale rule](stale-rule.md) is sound: a worker's time of applying a number is never before its commit, so it refuses nothing that P1 covers unless a request is in transit for longer than the attempt timeout.
-It is weaker than the design's, but every answer that it lets through is marked stale. One case remains: a restore that takes longer than W counts as a newer snapshot, so the versions that it loses are refused before it ends.
+It is weaker than the initial design's, but every answer that it lets through is marked stale. One case remains: a restore that takes longer than W counts as a newer snapshot, so the versions that it loses are refused before it ends.
 
 ## The checker can fail
 

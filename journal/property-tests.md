@@ -67,7 +67,7 @@ The range of 97ed70a had already exposed two failures. The last range is a fresh
 
 ## Independent review of the changed checks
 
-The reviewer wrote none of these changes. Each experiment ran seeds 1 to 800, unless it says otherwise. No change hides a fault of the present product; one would have hidden a regression.
+The review was independent of these changes. Each experiment ran seeds 1 to 800, unless it says otherwise. No change hides a fault of the present product; one would have hidden a regression.
 
 | change | verdict |
 | --- | --- |
@@ -77,7 +77,7 @@ The reviewer wrote none of these changes. Each experiment ran seeds 1 to 800, un
 | An empty chunk gets a file | Right: a fault of the simulated disk. No check changed. |
 | A damaged copy on an old disk is an undetected loss | Right. A copy whose damage was found is already being deleted when it is reported, so listing it again is still a violation. |
 | P6 is checked only up to the query's deadline | Right: P6 ends at `max_query_duration`, and `checkDeletion` still checks every deletion against the retention. |
-| Each snapshot has its own retention and grace window | Right, and the running maximum is the design's hold after a setting is lowered. The floor now comes from the state under test; only `internal/checker` takes it from the scenario. |
+| Each snapshot has its own retention and grace window | Right, and the running maximum is the initial design's hold after a setting is lowered. The floor now comes from the state under test; only `internal/checker` takes it from the scenario. |
 | A gateway may be stale if `grace_window` is below six heartbeats | Accepted: it must still serve the newest snapshot, and a needless stale mark breaks no promise. Without the exception, 1 seed failed. |
 | A change need not fit in the space that repairs need; the deadline restarts | Right. It restarts only at a new minimum of pending changes, so a livelock still fails, and all work must finish once the spare workers join. |
 | `bench`: a URL that is read after its retention is excused (1e6f8d9, [chaos.md](chaos.md)) | Right. It counts from the latest possible time of the replacement, and both sides of the boundary are tested. |

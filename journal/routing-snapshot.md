@@ -26,7 +26,7 @@ That run took 0.6 s and 14 s at a load average of 220, including the generation 
 
 ## A wrong guess
 
-Contiguous keys were expected to bring lookups to 200 ns. They did not: the two trees are within noise of each other. A pointer chase on this machine took 220 to 300 ns
+Contiguous keys were expected to bring lookups to 200 ns. They did not: the two trees are within noise of each other. A pointer chase on the test machine took 220 to 300 ns
 for each load beyond the 1 MB L2 cache, and a lookup of a cold key needs at least two dependent loads, the leaf and the chunk. The target is met only for keys in cache.
 A lookup is still about 1% of the CPU time of a proxied read, so the own tree stays for its memory alone. The small indexes keep the library.
 [snapshot-layout.md](snapshot-layout.md) describes the layout that followed.

@@ -3,7 +3,7 @@
 ## Problem
 
 One scheduler of three may return with an empty or an old disk (P9). Plain Raft then loses committed entries or
-elects two leaders in a term. The design offered two unproven rules.
+elects two leaders in a term. The initial design offered two unproven rules.
 
 ## Options
 

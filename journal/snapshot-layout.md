@@ -8,7 +8,7 @@ Searching a node among every sixth key had brought cached keys to 95 ns. A unifo
 ## Limit
 
 A pointer chase over 20 MB took 166 to 254 ns for each load at load averages of 41 to 73, and 500 to 1,200 ns at 90 to 100, waits for a core included. Over 512 kB it took 5 to 13 ns. Other work
-took most of the L3 cache: a load within 4 MB usually cost as much as one within 20 MB. So on this machine one miss spends the whole 200 ns, and 19 MB of chunks cannot avoid that one.
+took most of the L3 cache: a load within 4 MB usually cost as much as one within 20 MB. So on the test machine one miss spends the whole 200 ns, and 19 MB of chunks cannot avoid that one.
 
 ## Lookup
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design says that a gateway which cannot tell that its snapshot was the newest within W tells workers to refuse every version that they know to be replaced. Built that way, the simulator counted 20 avoidable failures in `f3-stale-gateways.yaml` and 46 in `chaos.yaml`, where none is allowed. The rule contradicts P1 and P6, because "cannot tell" is not "was not":
+The initial design says that a gateway which cannot tell that its snapshot was the newest within W tells workers to refuse every version that they know to be replaced. Built that way, the simulator counted 20 avoidable failures in `f3-stale-gateways.yaml` and 46 in `chaos.yaml`, where none is allowed. The rule contradicts P1 and P6, because "cannot tell" is not "was not":
 
 1. All schedulers are down for 45 minutes. Snapshot N stays the newest, so P1 covers it, but every gateway is stale.
 2. A 28-minute query starts on N, marked stale.

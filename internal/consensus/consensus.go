@@ -4,7 +4,7 @@
 //
 // The caller must:
 //  1. call Open, and mount Node.Handler at PathPrefix behind authentication;
-//  2. serve nothing from the state machine until Node.Ready is closed;
+//  2. serve nothing from the state machine until Node.IsReady is true;
 //  3. act as leader only between the two calls of Config.OnLeadership;
 //  4. call Node.Barrier before a linearizable read;
 //  5. call Node.Close at shutdown, or when Node.Failed delivers an error.

@@ -103,7 +103,7 @@ func TestLeadershipAndReadinessWaitForTheStateMachine(t *testing.T) {
 		follower := listOthers(c.waitForLeader(testNames...).name)[0]
 		c.stop(follower)
 		c.start(follower)
-		<-c.processes[follower].Ready()
+		<-c.processes[follower].recovery.ready
 		require.Equal(t, commands, c.processes[follower].machine.getCommands())
 	})
 }

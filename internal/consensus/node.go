@@ -164,10 +164,7 @@ func (n *Node) fail(err error) {
 // Failed delivers the error that stopped the node, such as a corrupt snapshot. The caller must still call Close.
 func (n *Node) Failed() <-chan error { return n.failed }
 
-// Ready is closed once this node has applied an entry that was committed after Open.
-func (n *Node) Ready() <-chan struct{} { return n.recovery.ready }
-
-// IsReady reports whether Ready is closed.
+// IsReady reports whether this node has applied an entry that was committed after Open.
 func (n *Node) IsReady() bool { return isClosed(n.recovery.ready) }
 
 // GetLeader returns the name of the leader and the address at which this node

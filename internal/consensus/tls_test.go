@@ -110,7 +110,7 @@ func (c *loopbackCluster) open(node *loopbackNode) {
 
 func (c *loopbackCluster) waitUntilReady() {
 	for _, node := range c.nodes {
-		<-node.Load().Ready()
+		<-node.Load().recovery.ready
 	}
 }
 
@@ -174,7 +174,7 @@ func BenchmarkThroughput(b *testing.B) {
 	b.ReportMetric(float64(b.N*batchSize)/b.Elapsed().Seconds(), "commands/s")
 }
 
-// BenchmarkFailover measures from the leader's stop to its successor's notification, and from its restart to Ready.
+// BenchmarkFailover measures from the leader's stop to its successor's notification, and from its restart until it is ready.
 func BenchmarkFailover(b *testing.B) {
 	c := startLoopbackCluster(b)
 	c.waitUntilReady()

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"context"
 	"fmt"
-	"math"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -86,7 +86,7 @@ func (s *server) runTimers(ctx context.Context) {
 			if s.leadership != nil && now >= s.timerDeadline {
 				s.metrics.timerDelaySeconds.Observe((now - max(s.timerDeadline, s.timerSetAt)).Seconds())
 			}
-			s.timerDeadline = math.MaxInt64
+			s.timerDeadline = timeline.Never
 			if s.hasRefusedWorker.Swap(false) {
 				s.core.ObserveOverload()
 			}

@@ -3,8 +3,8 @@ package scheduler
 import (
 	"context"
 	"log/slog"
-	"strings"
 
+	"github.com/fathom-archive/chunksched/internal/enumname"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -47,7 +47,7 @@ func (s *server) logCommit(commit *schedulercore.Commit) {
 				level = slog.LevelWarn
 			}
 			addEvent(level, "worker status changed", "worker", worker.Name, "operator", worker.Operator,
-				"liveness", strings.ToLower(strings.TrimPrefix(worker.Liveness.String(), "LIVENESS_")),
+				"liveness", enumname.Format(worker.Liveness),
 				"connected", worker.IsConnected(), "draining", worker.Draining, "probe_error", worker.ProbeError)
 		}
 	}
