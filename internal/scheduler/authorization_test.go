@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -172,7 +173,12 @@ func TestRevokedNodeIsCutOff(t *testing.T) {
 
 	assertRevoked := func() {
 		for _, m := range c.members {
-			_, err = api.NewSchedulerServiceClient(c.connect(c.pki.Issue(pki.RolePublisher, "pipeline"), m)).ListDatasets(ctx, &pb.ListDatasetsRequest{})
+			publisher := api.NewSchedulerServiceClient(c.connect(c.pki.Issue(pki.RolePublisher, "pipeline"), m))
+			_, err = publisher.ListDatasets(ctx, &pb.ListDatasetsRequest{})
+			if m != leader && err != nil && strings.Contains(err.Error(), "INTERNAL_ERROR") {
+				// A follower that applies the revocation during the call resets its stream. It must refuse the next.
+				_, err = publisher.ListDatasets(ctx, &pb.ListDatasetsRequest{})
+			}
 			assertCode(t, connect.CodePermissionDenied, err, "revoked")
 		}
 		assertCode(t, connect.CodePermissionDenied, drainStream(c.openGatewayStream(follower, "gateway", nil).Receive), "revoked")

@@ -101,6 +101,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"downloads", "Assigned replicas that are not yet confirmed.", float64(status.Downloads)},
 		{"mass_failure", "1 if over a third of the fleet is silent, and only last copies are repaired.", convertBool(status.MassFailure)},
 		{"restoring", "1 while inventories rebuild the replica records after a restore.", convertBool(status.Restoring)},
+		{"migrating", "1 from the start of a migration until `migration finish`.", convertBool(status.Migration != nil)},
 	} {
 		emit(gauge.name, gauge.help, gauge.value, nil)
 	}
