@@ -30,23 +30,35 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			h := recordRun(t, seed, *roundCount)
-			encoded, err := json.Marshal(h)
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "history.json"), encoded, 0o644))
-			require.False(t, t.Failed(), "the run did not finish")
-
-			result := checkHistory(h)
-			t.Logf("%d submissions, %d reads, %d faults, %d damaged copies; checked: %v", len(h.Submissions), len(h.Reads), len(h.Faults), len(h.Damaged), result.counts)
-			for rule, messages := range result.violations {
-				t.Errorf("%d violations of %q, the first: %.1500s", len(messages), rule, messages[0])
-			}
-			for _, name := range []string{"read rows complete", "read listing complete", "read bytes complete", "stale header", "P1 refusal", "P1 files", "P3 files"} {
-				assert.Positive(t, result.counts[name], "the run has no case of %q", name)
-			}
-			if !t.Failed() {
-				requireMutationsAreDetected(t, encoded)
-			}
+			auditRandomFaults(t, seed)
 		})
+		t.Run(fmt.Sprint("fleet ", seed), func(t *testing.T) {
+			t.Parallel()
+			auditFleetLifecycle(t, seed)
+		})
+	}
+}
+
+func auditRandomFaults(t *testing.T, seed uint64) {
+	h := recordRun(t, seed, *roundCount)
+	encoded, err := json.Marshal(h)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "history.json"), encoded, 0o644))
+	require.False(t, t.Failed(), "the run did not finish")
+
+	result := checkHistory(h)
+	t.Logf("%d submissions, %d reads, %d faults, %d damaged copies; checked: %v", len(h.Submissions), len(h.Reads), len(h.Faults), len(h.Damaged), result.counts)
+	for rule, messages := range result.violations {
+		t.Errorf("%d violations of %q, the first: %.1500s", len(messages), rule, messages[0])
+	}
+	expectedCases := []string{"refused reruns", "read rows complete", "read listing complete", "read bytes complete", "stale header", "P1 refusal", "P1 files", "P3 files"}
+	for _, style := range rawStyles {
+		expectedCases = append(expectedCases, "style "+style)
+	}
+	for _, name := range expectedCases {
+		assert.Positive(t, result.counts[name], "the run has no case of %q", name)
+	}
+	if !t.Failed() {
+		requireMutationsAreDetected(t, encoded)
 	}
 }

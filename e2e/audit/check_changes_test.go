@@ -80,6 +80,10 @@ func (c *checker) checkChanges() {
 				}
 			}
 		}
+		if s.IsReplace && len(s.Adds) > 0 {
+			c.checkRule("valid change", !s.IsRefused, "submission %d replaces a whole group with new bytes, and was refused", tag)
+		}
+		c.checkRule("valid change", s.Final.SkippedCount == 0, "submission %d has new bytes, and ended as %+v", tag, s.Final)
 		if s.Final.ID == 0 {
 			continue
 		}
@@ -90,6 +94,12 @@ func (c *checker) checkChanges() {
 		c.checkRule("failure", s.Final.State != stateFailed || s.HasWrongHash || strings.Contains(s.Final.Error, "depends on"), "valid submission %d ended as %+v", tag, s.Final)
 		c.checkRule("P8 once", byID[s.Final.ID] == nil, "two submissions have change ID %d", s.Final.ID)
 		byID[s.Final.ID] = s
+	}
+	for _, repeated := range c.Reruns {
+		c.checkRule("rerun", repeated.Answer.AddedCount+repeated.Answer.RemovedCount == 0, "a rerun has an effect: %+v", repeated.Answer)
+		if repeated.IsRefused {
+			c.counts["refused reruns"]++
+		}
 	}
 	for _, id := range c.ChangeIDs {
 		c.checkRule("P8 once", byID[id] != nil, "change %d belongs to no idempotency key", id)

@@ -12,8 +12,12 @@ import (
 )
 
 func (c *checker) checkRead(r *read) {
+	c.checkRule("framing", r.FramingError == "", "%+v", r)
 	if r.Status == 0 {
 		return
+	}
+	if r.Style != "" {
+		c.counts["style "+r.Style]++
 	}
 	c.counts["read "+r.Kind+" "+cmp.Or(r.Code, map[bool]string{true: "complete", false: "incomplete"}[r.IsComplete])]++
 	c.checkStaleHeader(r)
@@ -116,7 +120,7 @@ func (c *checker) isCovered(r *read) bool {
 
 // checkAvailability requires a cause for a failed read: faults of its gateway, or of a whole floor of copies.
 func (c *checker) checkAvailability(r *read, chunks []chunk) {
-	if _, maxQuery := c.getLowerBounds(r.End); r.End-r.Start >= maxQuery || !c.isCovered(r) {
+	if _, maxQuery := c.getLowerBounds(r.End); r.End-r.Start >= maxQuery || !c.isCovered(r) || r.IsAbandoned && r.Code == "" {
 		return
 	}
 	failedWorkers := map[string]bool{}

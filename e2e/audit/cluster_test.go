@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -13,6 +14,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -49,6 +52,7 @@ type cluster struct {
 	schedulers, workers, gateways []*node
 	origin                        *node
 	client                        *http.Client
+	servedRequests                []object
 	publications                  []publication
 	readers                       sync.WaitGroup
 	proxy                         schedulerProxy
@@ -57,12 +61,13 @@ type cluster struct {
 	abort context.CancelFunc
 }
 
-func startCluster(t *testing.T) *cluster {
+// startCluster passes flags to dev, where they override those for the parameters of history_test.go.
+func startCluster(t *testing.T, flags string) *cluster {
 	c := &cluster{t: t, directory: t.TempDir(), recorder: recorder{startedAt: time.Now(), history: history{Scans: map[string][]*diskScan{}}}}
 	c.ctx, c.abort = context.WithCancel(t.Context())
 	dev := exec.Command(binaryPath, strings.Fields(fmt.Sprintf("dev --dir . --workers %d --gateways %d --capacity %dB --download-budget %dB/s "+
-		"--set cycle=%s --set heartbeat_interval=%s --set repair_delay=3s --set grace_window=%s --set max_query_duration=%s",
-		workerCount, gatewayCount, capacityBytes, budgetBytesPerSecond, cycle, heartbeatInterval, initialGraceWindow, initialMaxQuery))...)
+		"--set cycle=%s --set heartbeat_interval=%s --set repair_delay=3s --set grace_window=%s --set max_query_duration=%s %s",
+		workerCount, gatewayCount, capacityBytes, budgetBytesPerSecond, cycle, heartbeatInterval, initialGraceWindow, initialMaxQuery, flags))...)
 	var devOutput bytes.Buffer
 	dev.Dir, dev.Env, dev.Stderr = c.directory, []string{"HOME=" + c.directory, "TMPDIR=" + c.directory}, &devOutput
 	require.NoError(t, dev.Start())
@@ -92,16 +97,20 @@ func startCluster(t *testing.T) *cluster {
 	}
 	c.schedulers, c.workers, c.gateways, c.origin = byRole["scheduler"], byRole["worker"], byRole["gateway"], byRole["origin"][0]
 
-	identityPath := filepath.Join(c.directory, "pki", "admin", "node.pem")
-	identity, err := tls.LoadX509KeyPair(identityPath, identityPath)
-	require.NoError(t, err)
-	authority, err := os.ReadFile(filepath.Join(c.directory, "pki", "admin", "ca.pem"))
-	require.NoError(t, err)
-	config := &tls.Config{Certificates: []tls.Certificate{identity}, RootCAs: x509.NewCertPool()}
-	require.True(t, config.RootCAs.AppendCertsFromPEM(authority))
-	c.client = &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 16}}
+	c.client = &http.Client{Transport: &http.Transport{TLSClientConfig: c.loadIdentity(filepath.Join(c.directory, "pki", "admin")), MaxIdleConnsPerHost: 16}}
 	t.Cleanup(c.client.CloseIdleConnections)
 	return c
+}
+
+func (c *cluster) loadIdentity(directory string) *tls.Config {
+	identityPath := filepath.Join(directory, "node.pem")
+	identity, err := tls.LoadX509KeyPair(identityPath, identityPath)
+	require.NoError(c.t, err)
+	authority, err := os.ReadFile(filepath.Join(directory, "ca.pem"))
+	require.NoError(c.t, err)
+	config := &tls.Config{Certificates: []tls.Certificate{identity}, RootCAs: x509.NewCertPool()}
+	require.True(c.t, config.RootCAs.AppendCertsFromPEM(authority))
+	return config
 }
 
 // checkError fails and ends the run. Unlike require, it works on any goroutine.
@@ -128,13 +137,19 @@ func (c *cluster) waitUntil(description string, condition func() bool) {
 	}
 }
 
+func (c *cluster) newCommand(ctx context.Context, arguments string) *exec.Cmd {
+	command := exec.CommandContext(ctx, binaryPath, strings.Fields(arguments)...)
+	command.Dir = c.directory
+	return command
+}
+
 func (c *cluster) tryCommand(ctx context.Context, format string, values ...any) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	arguments := fmt.Sprintf(format, values...)
-	command := exec.CommandContext(ctx, binaryPath, strings.Fields(arguments+" --config client.yaml")...)
+	command := c.newCommand(ctx, arguments+" --config client.yaml")
 	var stderr bytes.Buffer
-	command.Dir, command.Stderr = c.directory, &stderr
+	command.Stderr = &stderr
 	output, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("chunksched %s: %w: %s", arguments, err, &stderr)
@@ -197,11 +212,47 @@ type clusterStatus struct {
 	PendingChanges   int    `json:"pendingChanges,string"`
 	ChunksBelowFloor int    `json:"chunksBelowFloor,string"`
 	Restoring        bool   `json:"restoring"`
+	// Migration is nil unless one is in progress.
+	Migration *struct{ AdoptionFinished bool }
 }
 
 func (c *cluster) getStatus() (status clusterStatus) {
 	c.callUntilAnswered("GetStatus", object{}, &status)
 	return status
+}
+
+func findNode(nodes []*node, name string) *node {
+	return nodes[slices.IndexFunc(nodes, func(n *node) bool { return n.Name == name })]
+}
+
+func (c *cluster) findLeader() *node {
+	name := c.schedulers[0].Name
+	c.waitUntil("a leader is known", func() bool {
+		leader := c.getStatus().Leader
+		name = cmp.Or(leader, name)
+		return leader != ""
+	})
+	return findNode(c.schedulers, name)
+}
+
+// sumMetric adds the samples that start with prefix, of the nodes that answer.
+func (c *cluster) sumMetric(prefix string, nodes ...*node) (sum float64) {
+	client := http.Client{Transport: c.client.Transport, Timeout: 3 * time.Second}
+	for _, n := range nodes {
+		response, err := client.Get(n.MetricsURL)
+		if err != nil {
+			continue
+		}
+		text, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		for line := range strings.Lines(string(text)) {
+			if fields := strings.Fields(line); strings.HasPrefix(line, prefix) {
+				value, _ := strconv.ParseFloat(fields[len(fields)-1], 64)
+				sum += value
+			}
+		}
+	}
+	return sum
 }
 
 func (c *cluster) signalNode(n *node, signal syscall.Signal) {

@@ -2,6 +2,9 @@
 // records what clients send and receive, and what the workers' directories hold,
 // while the nodes of a dev cluster fail under load, and then checks that record.
 //
+// A second cluster is migrated while nodes fail, and then loses a worker and a gateway
+// by `worker leave` and by revocation.
+//
 // It uses only the binary, HTTP and files, and shares no code with the product or
 // with internal/checker, so that one mistake cannot hide in both.
 //

@@ -58,6 +58,10 @@ type changeStatus struct {
 	SupersededBy uint64 `json:"supersededBy,string"`
 	Served       bool   `json:"served"`
 	Error        string `json:"error"`
+	Priority     string `json:"priority"`
+	AddedCount   int    `json:"addedCount"`
+	RemovedCount int    `json:"removedCount"`
+	SkippedCount int    `json:"skippedCount"`
 }
 
 const (
@@ -84,6 +88,12 @@ type submission struct {
 	ServedSnapshot uint64
 }
 
+// rerun repeats submissions that have been visible, without their idempotency keys.
+type rerun struct {
+	IsRefused bool
+	Answer    changeStatus
+}
+
 type listedChunk struct {
 	Start    int64    `json:"start"`
 	End      int64    `json:"end"`
@@ -102,6 +112,11 @@ type read struct {
 	From, To             int64
 	Version, MinSnapshot uint64
 	AllowGaps            bool
+	// Style is set for a read on a raw connection. IsAbandoned means that the client closed it, or half of it.
+	Style       string
+	IsAbandoned bool
+	// FramingError describes a response that a client cannot delimit.
+	FramingError string
 
 	HeaderAt time.Duration
 	Snapshot uint64
@@ -148,8 +163,9 @@ type replica struct {
 // history is the record of one run. Samples and each worker's scans are in time order.
 type history struct {
 	Submissions []*submission
-	// ChangeIDs are all changes that the scheduler listed.
+	// ChangeIDs are all changes that the scheduler listed, except those of reruns.
 	ChangeIDs []uint64
+	Reruns    []rerun
 	Reads     []*read
 	Samples   []*sample
 	Scans     map[string][]*diskScan

@@ -38,6 +38,9 @@ var mutations = map[string]func(h *history){
 	},
 	"P8 acknowledged": func(h *history) { h.Submissions[0].Final = changeStatus{} },
 	"P8 once":         func(h *history) { h.ChangeIDs = append(h.ChangeIDs, 1<<30) },
+	"rerun":           func(h *history) { h.Reruns[0].Answer.RemovedCount = 1 },
+	"valid change":    func(h *history) { h.Submissions[0].IsRefused = true },
+	"framing":         func(h *history) { findRead(h, readRows).FramingError = "unexpected bytes" },
 	"min_snapshot":    func(h *history) { findRead(h, readRows).MinSnapshot = 1 << 60 },
 	"restore epoch":   func(h *history) { h.RestoredSnapshots[1] = h.RestoredSnapshots[0] },
 	"stale header":    func(h *history) { r := findRead(h, readRows); r.Snapshot, r.IsStale = 1, false },
@@ -55,7 +58,7 @@ func getLastScan(h *history) *diskScan { return h.Scans["worker-1"][len(h.Scans[
 // findRead returns the last complete, fresh, quick and non-empty read of a kind.
 func findRead(h *history, kind string) *read {
 	for _, r := range slices.Backward(h.Reads) {
-		if r.Kind == kind && r.IsComplete && !r.IsStale && r.End-r.Start < loweredMaxQuery && (r.Length > 0 || len(r.Chunks) > 0) {
+		if r.Kind == kind && r.IsComplete && !r.IsAbandoned && !r.IsStale && r.End-r.Start < loweredMaxQuery && (r.Length > 0 || len(r.Chunks) > 0) {
 			return r
 		}
 	}

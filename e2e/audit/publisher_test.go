@@ -44,6 +44,13 @@ func (c *cluster) prepareChange(s *submission, ends ...int64) publication {
 		request["replace"] = []object{{"start": s.From, "end": s.To}}
 		request["force"] = len(s.Adds) == 0 // A later deletion of the same range is no rerun.
 	}
+	if !s.IsReplace {
+		request["skipOutdated"] = tag%2 == 0 // New bytes are never outdated.
+	}
+	return c.addPublication(s, request)
+}
+
+func (c *cluster) addPublication(s *submission, request object) publication {
 	p := publication{s, request}
 	c.updateHistory(func(*history) { c.publications = append(c.publications, p) })
 	return p
@@ -136,6 +143,7 @@ func (c *cluster) runPublisher(ctx context.Context, random *rand.Rand) {
 		p.ServedSnapshot = wait(waitCtx, p, id)
 		if cancel(); p.ServedSnapshot != 0 {
 			p.Wait.End = c.getTime()
+			c.updateHistory(func(*history) { c.servedRequests = append(c.servedRequests, p.request) })
 			for _, gateway := range c.gateways {
 				c.readers.Go(func() { c.readRows(&read{Gateway: gateway.Name, From: p.From, To: p.From + 1, AllowGaps: true}, 0) })
 			}
@@ -164,7 +172,13 @@ func (c *cluster) resolveChanges() {
 		}
 		c.callUntilAnswered("ListChanges", object{"beforeId": before}, &page)
 		for _, change := range page.Changes {
-			c.updateHistory(func(h *history) { h.ChangeIDs = append(h.ChangeIDs, change.ID) })
+			c.updateHistory(func(h *history) {
+				if change.Priority == rerunPriority {
+					h.Reruns = append(h.Reruns, rerun{Answer: change})
+				} else {
+					h.ChangeIDs = append(h.ChangeIDs, change.ID)
+				}
+			})
 		}
 		if before = page.NextBeforeID; before == 0 {
 			return

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -28,22 +27,30 @@ var slowClient = &http.Client{Transport: &http.Transport{
 	},
 }}
 
+func (c *cluster) newRequest(ctx context.Context, r *read, path string) *http.Request {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, findNode(c.gateways, r.Gateway).URL+path, nil)
+	if r.Kind == readBytes {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", r.From, r.To-1))
+	}
+	return request
+}
+
 // sendRequest fills in the response fields of r, and passes a successful body to consume.
 func (c *cluster) sendRequest(client *http.Client, r *read, path string, consume func(body io.Reader) error) {
 	ctx, cancel := context.WithTimeout(c.ctx, 4*initialMaxQuery)
 	defer cancel()
-	gateway := c.gateways[slices.IndexFunc(c.gateways, func(n *node) bool { return n.Name == r.Gateway })]
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, gateway.URL+path, nil)
-	if r.Kind == readBytes {
-		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", r.From, r.To-1))
-	}
 	r.Start = c.getTime()
-	response, err := client.Do(request)
-	defer func() { r.End = c.getTime() }()
-	if err != nil {
-		return
+	if response, err := client.Do(c.newRequest(ctx, r, path)); err == nil {
+		defer response.Body.Close()
+		c.recordResponse(r, response, consume)
 	}
-	defer response.Body.Close()
+	r.End = c.getTime()
+}
+
+func (c *cluster) recordResponse(r *read, response *http.Response, consume func(body io.Reader) error) {
+	if response.ContentLength < 0 && len(response.TransferEncoding) == 0 {
+		r.FramingError = "the body has neither a Content-Length nor chunked encoding"
+	}
 	r.HeaderAt, r.Status, r.IsStale = c.getTime(), response.StatusCode, response.Header.Get("Chunksched-Stale") == "true"
 	r.Snapshot, _ = strconv.ParseUint(response.Header.Get("Chunksched-Snapshot"), 10, 64)
 	if r.Status < http.StatusBadRequest {
@@ -63,14 +70,18 @@ func (c *cluster) readBody(r *read, path string, pause time.Duration) {
 	if pause > 0 {
 		client = slowClient
 	}
-	c.sendRequest(client, r, path, func(body io.Reader) (err error) {
+	c.sendRequest(client, r, path, func(body io.Reader) error {
 		sleepFor(c.ctx, pause)
-		digest := xxhash.New()
-		r.Length, err = io.Copy(digest, body)
-		r.Digest = digest.Sum64()
-		return err
+		return r.digestBody(body)
 	})
 	c.updateHistory(func(h *history) { h.Reads = append(h.Reads, r) })
+}
+
+func (r *read) digestBody(body io.Reader) (err error) {
+	digest := xxhash.New()
+	r.Length, err = io.Copy(digest, body)
+	r.Digest = digest.Sum64()
+	return err
 }
 
 func formatParameters(r *read) string {

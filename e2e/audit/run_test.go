@@ -2,9 +2,13 @@ package audit
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -13,7 +17,7 @@ func forkRandom(random *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(rand
 
 // recordRun returns the history of one cluster. The seed fixes the choices, but not the timing.
 func recordRun(t *testing.T, seed uint64, roundCount int) *history {
-	c, random := startCluster(t), rand.New(rand.NewPCG(seed, 0))
+	c, random := startCluster(t, ""), rand.New(rand.NewPCG(seed, 0))
 	c.runCommand("dataset create events --replicas %d", replicaFloor)
 	c.startProxy()
 	ctx, stopReaders := context.WithCancel(c.ctx)
@@ -29,6 +33,11 @@ func recordRun(t *testing.T, seed uint64, roundCount int) *history {
 		random := forkRandom(random)
 		c.readers.Go(func() { c.runReader(ctx, random, kind) })
 	}
+	for range 2 {
+		random := forkRandom(random)
+		c.readers.Go(func() { c.runRawReader(ctx, random) })
+	}
+	c.correctUnreachableChunk(random)
 
 	c.runWithPublishers(random, func() {
 		var faults sync.WaitGroup
@@ -45,6 +54,9 @@ func recordRun(t *testing.T, seed uint64, roundCount int) *history {
 		c.drainWorker(c.workers[random.IntN(workerCount)])
 		faults.Wait()
 	})
+	c.compactLogs()
+	c.injectFault(faultKill, 0, c.schedulers...)
+	c.rerunVisibleChanges()
 	c.waitUntilConverged()
 	c.runCommand("backup state.backup")
 	c.loseChangeBehindIsolatedGateway(random)
@@ -61,6 +73,8 @@ func recordRun(t *testing.T, seed uint64, roundCount int) *history {
 		c.restoreBackup(slices.Concat(c.workers, c.gateways)...)
 	})
 	c.runCommand("resume deletions")
+	c.rerunVisibleChanges()
+	c.revertFirstGroup(random)
 	c.runWithPublishers(random, func() { sleepFor(c.ctx, 3*time.Second) })
 	c.waitUntilConverged()
 	stopReaders()
@@ -76,10 +90,52 @@ func (c *cluster) runWithPublishers(random *rand.Rand, run func()) {
 		random := forkRandom(random)
 		publishers.Go(func() { c.runPublisher(ctx, random) })
 	}
+	rerunRandom := forkRandom(random)
+	publishers.Go(func() { c.runRerunner(ctx, rerunRandom) })
 	run()
 	stop()
 	publishers.Wait()
 	c.resolveChanges()
+}
+
+// correctUnreachableChunk pauses every replica of a chunk, and corrects it while queries wait for it.
+// It repeats that until a gateway has restarted a query.
+func (c *cluster) correctUnreachableChunk(random *rand.Rand) {
+	c.waitUntil("a query has restarted on a newer snapshot", func() bool {
+		s := c.takeSample()
+		if s == nil {
+			return false
+		}
+		target := s.Chunks[random.IntN(len(s.Chunks))]
+		var holders []*node
+		for _, name := range target.Replicas {
+			holders = append(holders, findNode(c.workers, name))
+		}
+		c.recordFault(faultPause, holders, func() {
+			// Otherwise a repair makes the old version readable before the correction is visible.
+			paths, _ := filepath.Glob(filepath.Join(c.origin.DataDirectory, "objects", fmt.Sprintf("*-%d.jsonl", target.Start)))
+			for _, path := range paths {
+				c.checkError(os.Rename(path, path+".hidden"))
+				defer func() { c.checkError(os.Rename(path+".hidden", path)) }()
+			}
+			for _, holder := range holders {
+				c.signalNode(holder, syscall.SIGSTOP)
+				defer c.signalNode(holder, syscall.SIGCONT)
+			}
+			p := c.prepareChange(&submission{From: target.Start, To: target.End}, target.End)
+			id := c.submitChange(p, time.Second)
+			ctx, cancel := context.WithTimeout(c.ctx, 2*initialMaxQuery)
+			var waiter sync.WaitGroup
+			waiter.Go(func() { c.waitWithAPI(ctx, p, id); cancel() })
+			for sleepFor(ctx, cycle) {
+				r := &read{Gateway: c.gateways[random.IntN(gatewayCount)].Name, From: target.Start - random.Int64N(2), To: target.End + random.Int64N(2), AllowGaps: true}
+				c.readers.Go(func() { c.readRows(r, 0) })
+			}
+			waiter.Wait()
+			sleepFor(c.ctx, heartbeatInterval)
+		})
+		return c.sumMetric("chunksched_gateway_query_restarts_total", c.gateways...) > 0
+	})
 }
 
 func (c *cluster) lowerRetention() {
