@@ -1,7 +1,7 @@
 # Design review
 
 Two reviews of the layout, duplication, dead code and names, each made independently of the implementation. Neither changed behaviour.
-The first read samples and the output of analysers. The second read every change to the Go code, outside tests, from 37033e3 to the fast path's first version, and the README and the guides in `docs/`.
+The first read samples and the output of analysers. The second read every change to the Go code, outside tests, from 37033e3 to ca69c31, and the README and the guides in `docs/`.
 It searched the rest with `deadcode`, the import graph, and comparisons of lines and of function bodies.
 
 ## What holds
@@ -17,7 +17,7 @@ It searched the rest with `deadcode`, the import graph, and comparisons of lines
 | first | Four copies each of a sleep that a context ends, and of fsync by path | `internal/ctxtime`, `internal/fsync` |
 | first | `planner/admission.go` also suspended changes | `suspension.go` |
 | first | Metaphors: ladder, rung, census, misfit, obstacle, narrate | tier, replica summary, backoff, blocker, print progress. Older journal entries keep the old words |
-| second | Eleven more handwritten sleeps, and six ticker loops | `ctxtime.Sleep`, `ctxtime.Tick` |
+| second | Eleven more handwritten sleeps, six ticker loops and three polling loops | `ctxtime.Sleep`, `Tick`, `Poll` |
 | second | "No deadline" was declared in five packages, and the simulator relied on their being equal | `timeline.Never` |
 | second | The order of downloads was compared in five places, and their categories were listed in the forecast and in the report | `assignment.Precedes`, `ComparePriority`, `GetCategory` |
 | both | The epoch of a number was computed in three packages | `assignment.GetEpoch` |
@@ -26,7 +26,7 @@ It searched the rest with `deadcode`, the import graph, and comparisons of lines
 | second | `controlstream/client.go` also made the unary calls, one of which had a file of its own; `bench/restarts.go` held methods of two types | `calls.go`; the methods are with their types |
 | second | Two test files exceeded 400 lines | fixtures and the harness's `Output` have their own files |
 | both | No caller in the product: `Core.CycleCount`, `Inspector.MeasuredFrom`, `Snapshot.WorkerCount`, `Node.Ready`. `deadcode` keeps exported methods that reflection can reach | removed |
-| second | Names: laggard, complaint, room, `isAble`, `DescribeVersions` | lagging node, gateway failure, space, `canOffer`, `FindVersionsByID` |
+| second | Names: laggard, complaint, strike, room, `isAble`, `DescribeVersions` | lagging node, gateway failure, failed attempt, space, `canOffer`, `FindVersionsByID` |
 | second | The docs said that a gateway needs a restart for a renewed certificate, gave the old snapshot's size and GC behaviour, omitted two packages, and used "floor" and "barrier" without defining them | corrected |
 
 ## Right as it is

@@ -29,7 +29,7 @@ without it. Seeds are those of the generator at that time, and may no longer rep
 | 5 | 3367, 1 in 4,000 | A chunk stays on one operator although another has room. | The last rung needs the queue to have stalled, and other demands that found no room counted as served. | Only an assignment counts. `TestDemandsWithoutSpaceDoNotKeepAnotherFromAFullWorker` |
 | 6 | 17491, 1 in 20,000 | Every new change waits forever "for disk space, which change N gets first". | N was marked as starved, and then its dependency was suspended; the early return never cleared the mark. | Clear it. `TestStarvedChangeBlocksNothingWhileItsDependencyIsSuspended` |
 | 7 | 17470, 1 in 20,000 | Changes that cannot fit take turns in blocking one that can. | Admission checked total space and the largest chunk, but an operator takes at most one copy of a change. | Check that bound before starting. `TestChangeThatOneOperatorHasNoSpaceForDoesNotStart` |
-| 8 | 18323, 1 in 20,000 | A restore never ends, with a commit in every cycle. | A gateway of the old epoch complained of a worker ID that now named a healthy worker, which was declared dead. The copies of a dead worker that still reports were recorded and forgotten in turn, also without a restore. | Ignore complaints from another epoch, and unknown copies of dead workers. `TestComplaintOfAGatewayInAnotherEpochIsIgnored`, `TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits` |
+| 8 | 18323, 1 in 20,000 | A restore never ends, with a commit in every cycle. | A gateway of the old epoch complained of a worker ID that now named a healthy worker, which was declared dead. The copies of a dead worker that still reports were recorded and forgotten in turn, also without a restore. | Ignore complaints from another epoch, and unknown copies of dead workers. `TestFailureReportOfAGatewayInAnotherEpochIsIgnored`, `TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits` |
 | 9 | a known-fault test | On three workers, a correction whose third download is slow is suspended as "fragmented", and loses its two finished copies. | Finding no worker for a replacement counted as a lack of space. | It does not. `TestStalledCorrectionKeepsTheOldVersionVisible` |
 | 10 | 101690, 1 in 8,000 | A bulk change is started and suspended forever. | A correction that depends on it outranked it, took its space, and could not finish first. | First fix: dependents yield whatever their priority, and do not start while a dependency lacks space. Seeds 253305 and 287367 still looped, because the correction could suspend its own dependency. So it now starts only once the bulk change is visible. `TestCorrectionLeavesSpaceToTheBulkChangeThatItWaitsFor` |
 

@@ -211,10 +211,7 @@ func (r *run) catchUp() {
 
 // waitUntil returns false if the timeout or the end of ctx comes first.
 func waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) bool {
-	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(pollInterval) {
-		if ctx.Err() != nil || time.Now().After(deadline) {
-			return false
-		}
-	}
-	return true
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return ctxtime.Poll(ctx, pollInterval, condition)
 }

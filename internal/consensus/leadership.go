@@ -153,10 +153,5 @@ func (n *Node) selectTransferTarget(ctx context.Context, target string) (*peer, 
 func (n *Node) waitUntil(ctx context.Context, condition func() bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, n.timeouts.query)
 	defer cancel()
-	for !condition() {
-		if !ctxtime.Sleep(ctx, n.timeouts.retry/10) {
-			return false
-		}
-	}
-	return true
+	return ctxtime.Poll(ctx, n.timeouts.retry/10, condition)
 }

@@ -22,6 +22,17 @@ func TestSleepEndsWithItsContext(t *testing.T) {
 	})
 }
 
+func TestPollEndsWithItsConditionOrContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5500*time.Millisecond)
+		defer cancel()
+		callCount := 0
+		assert.True(t, ctxtime.Poll(ctx, time.Second, func() bool { callCount++; return callCount == 3 }))
+		assert.False(t, ctxtime.Poll(ctx, time.Second, func() bool { callCount++; return false }))
+		assert.Equal(t, 7, callCount)
+	})
+}
+
 func TestTickKeepsItsPeriodUntilItsContextEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 7500*time.Millisecond)

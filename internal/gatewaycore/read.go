@@ -225,7 +225,7 @@ func (r *Read) acceptWinner(index int, now time.Duration) {
 	r.selector.recordSuccess(winner.worker.ID, latency, now)
 	for _, entry := range r.candidates {
 		if entry.state == candidatePending && entry.attempt < winner.attempt {
-			r.selector.recordStrike(entry.worker.ID, now-entry.startedAt, now)
+			r.selector.recordFailedAttempt(entry.worker.ID, now-entry.startedAt, now)
 		}
 	}
 	r.Cancel()
@@ -242,7 +242,7 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 	case Overloaded:
 		r.selector.recordOverload(entry.worker.ID, now)
 	default:
-		r.selector.recordStrike(entry.worker.ID, elapsed, now)
+		r.selector.recordFailedAttempt(entry.worker.ID, elapsed, now)
 	}
 	r.failingSince = min(r.failingSince, now)
 }

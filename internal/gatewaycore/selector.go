@@ -11,8 +11,8 @@ import (
 
 const (
 	shardCount = 64
-	// ejectionStrikes is the number of consecutive failed or overtaken attempts that ejects a worker.
-	ejectionStrikes = 3
+	// ejectionFailureCount is the number of consecutive failed or overtaken attempts that ejects a worker.
+	ejectionFailureCount = 3
 	// sampleLifetimeHeartbeats is the age at which a worker's latency is
 	// forgotten, so that one that was slow regains its share of the reads.
 	sampleLifetimeHeartbeats = 60
@@ -33,7 +33,7 @@ type workerHealth struct {
 	latency, sampledAt time.Duration
 	// pendingCount is the number of attempts without an answer yet.
 	pendingCount int32
-	strikeCount  uint8
+	failureCount uint8
 	// ejectionCount is the number of ejections since the last successful read.
 	ejectionCount uint8
 	ejected       bool
@@ -133,7 +133,7 @@ func (s *Selector) recordSuccess(id uint32, latency, now time.Duration) {
 	wasEjected := false
 	s.updateHealth(id, func(health workerHealth) workerHealth {
 		wasEjected = health.ejected
-		health.strikeCount, health.ejectionCount = 0, 0
+		health.failureCount, health.ejectionCount = 0, 0
 		if latency > 0 {
 			if s.hasRecentSample(health, now) {
 				health.latency += (latency - health.latency) / 2
@@ -157,14 +157,14 @@ func (s *Selector) recordOverload(id uint32, now time.Duration) {
 	})
 }
 
-// recordStrike records an attempt that broke, or had no answer after elapsed.
-func (s *Selector) recordStrike(id uint32, elapsed, now time.Duration) {
+// recordFailedAttempt records an attempt that broke, or had no answer after elapsed.
+func (s *Selector) recordFailedAttempt(id uint32, elapsed, now time.Duration) {
 	isOutlier := false
 	s.updateHealth(id, func(health workerHealth) workerHealth {
 		// elapsed is only a lower bound of the latency, hence the factor.
 		health.latency, health.sampledAt = max(health.latency, 2*elapsed), now
-		health.strikeCount = min(health.strikeCount+1, ejectionStrikes)
-		isOutlier = health.strikeCount == ejectionStrikes
+		health.failureCount = min(health.failureCount+1, ejectionFailureCount)
+		isOutlier = health.failureCount == ejectionFailureCount
 		return health
 	})
 	if isOutlier {

@@ -48,7 +48,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	}
 	// A restore reassigns the IDs of the workers that joined after the backup.
 	if assignment.GetEpoch(report.GetApplied()) == assignment.GetEpoch(l.state.Number()) {
-		l.recordComplaints(report.GetName(), report.GetUnreachableWorkers(), now)
+		l.recordGatewayFailures(report.GetName(), report.GetUnreachableWorkers(), now)
 	}
 	l.planner.ObserveReads(report, now)
 }

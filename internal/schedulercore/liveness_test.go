@@ -140,7 +140,7 @@ func (h *harness) reportUnreachable(index int, applied uint64, duration time.Dur
 	}
 }
 
-func TestComplaintOfAGatewayInAnotherEpochIsIgnored(t *testing.T) {
+func TestFailureReportOfAGatewayInAnotherEpochIsIgnored(t *testing.T) {
 	h := newHarness(t, 4)
 	h.reportUnreachable(0, 1<<40, 20*time.Second)
 	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)

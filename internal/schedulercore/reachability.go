@@ -47,7 +47,7 @@ func (c *Core) ProbeFinished(name string, session uint64, err error, now time.Du
 	c.leader.workers.markChanged(tracker)
 }
 
-func (l *leader) recordComplaints(gateway string, workerIDs []uint32, now time.Duration) {
+func (l *leader) recordGatewayFailures(gateway string, workerIDs []uint32, now time.Duration) {
 	// A gateway that reaches less than half of the fleet has a fault of its own.
 	const minSuspiciousCount = 4
 	if len(workerIDs) >= minSuspiciousCount && 2*len(workerIDs) > len(l.workers.byName) {

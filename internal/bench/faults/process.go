@@ -41,7 +41,7 @@ func (i *Injector) crashNode(event scenario.Event, target *member, copyPath stri
 		}
 		i.setRestarting(target, true)
 		defer i.setRestarting(target, false)
-		if !pollUntil(ctx, readyPollInterval, func() bool { return target.ProbeReadiness(ctx) == nil }) {
+		if !ctxtime.Poll(ctx, readyPollInterval, func() bool { return target.ProbeReadiness(ctx) == nil }) {
 			return nil
 		}
 		if isWorker {
@@ -65,7 +65,7 @@ func (i *Injector) CheckRestarts(ctx context.Context, timeout time.Duration) err
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var names []string
-	if pollUntil(waitContext, readyPollInterval, func() bool { names = i.listUnreadyNodes(); return len(names) == 0 }) || ctx.Err() != nil {
+	if ctxtime.Poll(waitContext, readyPollInterval, func() bool { names = i.listUnreadyNodes(); return len(names) == 0 }) || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return fmt.Errorf("restarted and not ready %s after the end of the run: %s", timeout, strings.Join(names, ", "))
@@ -88,16 +88,6 @@ func (i *Injector) listUnreadyNodes() (names []string) {
 	return names
 }
 
-// pollUntil returns false if ctx ends before the condition holds.
-func pollUntil(ctx context.Context, interval time.Duration, condition func() bool) bool {
-	for !condition() {
-		if !ctxtime.Sleep(ctx, interval) {
-			return false
-		}
-	}
-	return true
-}
-
 func (i *Injector) pauseNode(event scenario.Event, target *member) error {
 	endFault := i.startFault(event, target, checker.EffectDown)
 	i.scheduleEnd(event, func(context.Context) error {
@@ -115,8 +105,8 @@ func (i *Injector) drainWorker(event scenario.Event, target *member) {
 	i.Spawn(func(ctx context.Context) error {
 		interval := i.Scenario.Settings.HeartbeatInterval
 		// A worker that has only just joined is unknown at first, so refusals are retried too.
-		if !pollUntil(ctx, interval, func() bool { return i.Client.DrainNode(ctx, target.Name) == nil }) ||
-			!pollUntil(ctx, interval, func() bool { return isDrained(ctx, i.Client, target.Name) }) {
+		if !ctxtime.Poll(ctx, interval, func() bool { return i.Client.DrainNode(ctx, target.Name) == nil }) ||
+			!ctxtime.Poll(ctx, interval, func() bool { return isDrained(ctx, i.Client, target.Name) }) {
 			return nil
 		}
 		i.recordFault(event, target.Name, checker.EffectDown, 0)
