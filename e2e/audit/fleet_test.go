@@ -25,7 +25,7 @@ import (
 // is silent, lets a worker leave, and revokes a gateway. No worker is ever declared dead,
 // so no repair excuses a download.
 func auditFleetLifecycle(t *testing.T, seed uint64) {
-	c := startCluster(t, "--set repair_delay=1h --set heartbeat_interval=2s --set grace_window=3s --set max_query_duration=1s")
+	c := startCluster(t, "--set repair_delay=1h --set heartbeat_interval=2s --set grace_window=6s --set max_query_duration=1s")
 	random := rand.New(rand.NewPCG(seed, 1))
 	c.runCommand("dataset create events --replicas %d", replicaFloor)
 	c.runCommand("pause rebalance")
@@ -35,7 +35,7 @@ func auditFleetLifecycle(t *testing.T, seed uint64) {
 	require.NoError(t, c.ctx.Err())
 	assert.Equal(t, missingCount, c.countDownloads(), "downloads after the migration")
 
-	c.runCommand("config set grace_window=5s max_query_duration=10s")
+	c.runCommand("config set max_query_duration=9s")
 	c.correctWithSilentLeader(random)
 	c.leaveUnderLoad(c.workers[random.IntN(workerCount)], 15*time.Second)
 	c.revokeOnOpenConnections()
@@ -88,7 +88,7 @@ func (c *cluster) migrateUnderFaults(random *rand.Rand) (missingCount int) {
 	c.injectFault(faultKill, 0, c.schedulers...)
 	c.runCommand("chunk import events manifest.jsonl --priority bulk")
 	// The surplus copies are retired, and outlast their retention.
-	sleepFor(c.ctx, 6*time.Second)
+	sleepFor(c.ctx, 9*time.Second)
 	c.waitUntil("status and the metrics show the unfinished migration", func() bool {
 		migration := c.getStatus().Migration
 		return migration != nil && migration.AdoptionFinished && c.sumMetric("chunksched_migrating", c.schedulers...) == 1 &&
