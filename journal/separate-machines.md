@@ -47,8 +47,8 @@ which the gateway held while it retried. The checker counts every unsent query a
 
 - In run 6, a repair listed a replica 0.03 to 0.45 s before the timeout, and the read looked for one only every 0.5 s. It now looks every 125 ms (2ce9110).
   Five failures of run 7 still fall within about that interval.
-- **Open:** in the other 64 of run 7, a correction replaced the version while the read hung. The query stays pinned to the old version, which nothing repairs, although the gateway has
-  sent no byte and its newest snapshot has a readable successor. The fix is to restart such a query on the newest snapshot. The checker rightly counts them: no response named the old one.
+- In the other 64 of run 7, a correction replaced the version while the read hung. The query stays pinned to the old version, which nothing repairs, although the gateway has
+  sent no byte and its newest snapshot has a readable successor. Such a query now restarts on the newest snapshot (5fb1d07). The checker rightly counts them: no response named the old one.
 
 **Confirmed copies.** After each power loss of workers, and before their restart, every file was hashed. Each copy that any snapshot had listed there
 was compared with the catalog's SHA-256, and read again over TLS at the end: 4,386 comparisons in run 1, 2,538 in run 3 and 2,551 in run 6, with none missing or different.
@@ -80,6 +80,75 @@ The 5.12 s is a 4 s handshake timeout on the destroyed machine: nodes do not lea
 A publisher that is connected to a scheduler which goes silent, leader or not, waits for its attempt timeout. In runs 1 to 3 the benchmark set that to 6 s,
 twice the client's default; it now uses the default. So in run 6 its next acknowledgement came 3.0 to 3.9 s after the failure, although snapshots had resumed.
 Both were changed afterwards ([scheduler-addresses.md](scheduler-addresses.md)), and have not been repeated on separate machines.
+
+## Independent review: runs 8 and later
+
+A reviewer who wrote none of the product repeated the faults as one fixed sequence, and judged it by `bench`'s checker and by a second one.
+
+### Promises that need separate machines
+
+| promise | fault | evidence |
+| --- | --- | --- |
+| P3: confirmed means fsynced | power loss of workers under corrections | every file is hashed before the restart |
+| P4, P8: a commit survives | power loss of the leader, of all schedulers, and of everything | each acknowledged key has one change, which keeps its snapshot; catalog reads are linearizable |
+| P4: fencing | leader paused for 18 s, isolated, cut off one way in each direction, cut off from its peers only | a number has one content at all gateways |
+| P1, P6 | each half of the workers isolated for 25 s; workers cut off one way from gateways, and from schedulers | hash of every answer; each failure has a cause; no deletion within the retention |
+| P2, stale rule | a gateway cut off one way for 42 s; power loss of a gateway | monotonic numbers; old answers are marked |
+| P7 | all, with the short cluster's disks filling up | files on disk, about every 50 ms |
+| P9 | even machines +1 h and odd ones -1 h, then the reverse, with restarts and failovers | all rules |
+| P5, and all under delay | 72 s of 80 ms round trips with 1% loss on every link, with two failovers and a worker's power loss | the origin's log; all rules |
+| addresses are learned | two leaders destroyed and replaced at new addresses, with failovers between, then power loss of the last original. No running node is reconfigured | failover time |
+| publication resumes within 3 s | 15 of the faults above hit only the leader | a 25 ms health poll; a held request at each gateway |
+
+The layout and load are those above, with two spare machines, and 28 MB a worker in the short cluster. From the start of the machines to the verdict takes 13 minutes.
+
+The second checker shares no code with the product. Its client has its own origin and dataset. Four publishers replace one of 32 key ranges by one to three chunks, about three times a second, and repeat old keys.
+Readers send 125 queries/s, some across chunks, some slow and some with `min_snapshot`, and record the hash of what arrives. A node counts as down, for both checkers, only while it fails a health poll in a phase that targets its machine.
+
+**It can fail.** In each run, 15 edits of the record must each break the matching rule, and did. In run 8 a third cluster ran a build with no fsync of chunks and a retention of W only:
+1,466 of 1,466 listed copies were missing or wrong after power losses, and 11,718 deletions were early. In every audit, a control file written without fsync was empty.
+
+Its first version reported two false violations in run 8, and was corrected before run 9. It expected reads of a snapshot older than the retention to succeed, and took a copy as listed forever after its last sample.
+
+### Results
+
+| run | commit | cluster, seed | `bench` queries | failed | avoidable | own reads | copies intact after power loss |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 | c10c96f | default, 4101 | 1,094,253 | 1,389 | **80** | 86,449 | 9,126 |
+| | | short, 4102 | 1,095,244 | 5,346 | 0 | 83,439 | 3,813 |
+| 9 | c7888ec | default, 4201 | 1,004,551 | 1,422 | **71** | 75,864 | 9,156 |
+| | | short, 4202 | 1,005,426 | 5,449 | 0 | 75,396 | 3,865 |
+| 11 | bcdbb5e | default, 4401 | 1,004,085 | 1,254 | 0 | 75,743 | 9,002 |
+| | | short, 4402 | 1,003,637 | 5,726 | 0 | 75,852 | 3,777 |
+
+No run had a violation, a wrong answer or an unfinished change in either checker. The short cluster's disks reached their capacity and never exceeded it.
+About 1,200 failures of each cluster went to the gateway that was off, and about 4,000 of the short cluster to the one that was cut off for longer than its grace window.
+
+Seconds from the leader's last answer, at default settings, over 14 failures a run. The last column is the longest pause at a gateway when the leader loses only its peers. No query failed in any of these.
+
+| run | first snapshot | last gateway | Go client's acknowledgement | leader without peers |
+| --- | --- | --- | --- | --- |
+| 8 | 0.82 to 2.26 | 0.90 to 2.56, and **23.6** | 0.51 to **3.74**, and **15.7** | **6.0** |
+| 9 | 0.80 to 1.93 | 0.89 to 2.21 | 0.48 to 1.58 | **6.0** |
+| 11 | 0.39 to 2.02 | 0.81 to 2.53 | 0.57 to 2.00 | 1.3 |
+
+### Findings
+
+1. **Unreadable chunks waited behind readable ones** (every avoidable failure of runs 8 and 9). A chunk with no reachable replica had the priority of one with a single replica, and got both new copies before the next chunk got its first.
+   Its first was listed 7 to 12 s after the isolation, and a client's timeout is 10 s. The avoidable timeouts came 2 to 770 ms after the listing. With a priority of its own (bcdbb5e) it is listed after 7 to 9 s,
+   and the timeouts of both isolations fell from 211 to 2. Those read the URL of a replaced version, which nothing repairs. The second isolation is the harder one, because the first has left 84 to 122 chunks wholly on the other half.
+2. **Gateways stayed on a leader that had lost its peers** for three heartbeats, because it still answered pings. A scheduler that knows no leader now releases them (014fe22).
+3. **Nodes did not learn new addresses, and clients waited 3 s on a silent scheduler.** Both were known; 50da4f6 gives the difference between runs 8 and 9.
+
+The checker judges a timeout by the gateway's snapshot at its end, so a replica listed less than a round trip before it counts as usable. No system can always meet that. A margin of one heartbeat interval could be met,
+but would have hidden finding 1, so the rule is unchanged. A repair that takes about as long as the client's timeout will fail it again.
+
+Smaller observations, not fixed:
+
+- After a power loss of all schedulers, gateways resume up to 3 s after the first new snapshot, because of their reconnect backoff.
+- After a 4 s power loss of all workers, the backlog takes up to 9 s to clear on gateway machines that are 70 to 90% busy, mostly with tunnels. In runs 8 and 9, 13 queries timed out in it, all of chunks that were corrected meanwhile. The restart probably moves them to the end of a queue.
+- Each restart of all schedulers restarts the retention. After two, the short cluster's disks were full, and it published nothing for 16 s, as designed.
+- One `leader transfer` at 80 ms with 1% loss timed out, and succeeded when repeated.
 
 ## The load of fleet-1000.yaml on two sites
 
@@ -126,7 +195,7 @@ at the default cycle the factor is 1.08. The 8 to 9 s cases had a download on th
    which follows the order of registration. It did, and now uses a permutation (3fb1393), but the share fell only to 75%; chunks on one machine fell from 48 to 23, against 9 by chance.
    The likely remaining cause, not tested: workers near the origin finish sooner, so they become idle together and take one chunk's replicas together. Only `--operator` guarantees separation.
 
-Open: in the first seconds of run 5's warmup, when 2,500 queries/s met gateways with no connection to any worker, some queries took over 2 s.
+In the first seconds of run 5's warmup, when 2,500 queries/s met gateways with no connection to any worker, some queries took over 2 s.
 
 ## A changed test
 
