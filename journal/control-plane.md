@@ -4,7 +4,7 @@
 
 The simulator runs the cores but no sockets, TLS, goroutines or garbage collector, and real processes stop at about 1,000 nodes. Nothing measured a scheduler with 20,000 connections or 5 million chunks. docs/performance-control.md has the method and the current figures.
 
-Every number here comes from a shared machine at a load average of 50 to 770 on 32 cores. CPU times, bytes and memory are fairly reliable; wall times are not. "Before" is commit 9f8eead: the tag `baseline` lacks the metrics that the driver reads. There was time for two runs of it against three of later builds, not for three clean alternations.
+The sections up to "The soak" are the first round. Every number in them comes from a shared machine at a load average of 50 to 770 on 32 cores. CPU times, bytes and memory are fairly reliable; wall times are not. "Before" is commit 9f8eead: the tag `baseline` lacks the metrics that the driver reads. There was time for two runs of it against three of later builds, not for three clean alternations.
 
 ## The driver
 
@@ -43,3 +43,49 @@ In some mass restarts, 4 to 416 gateways lost their first connection and retried
 ## The soak
 
 The 45-minute run used a build with the first two changes, the shared snapshot, the settings delta and the event queues. It predates the GC percentage, the handshake limit and the index of irregular versions.
+
+# Second round: the full size, and the collapse
+
+The runs had 14 cores of their own, or 7 when two ran side by side. "Before" is dd75140, which has the new driver and the old product. Few changes were measured alone, and none in three alternations: a full-size run takes 17 minutes.
+
+## The initial placement
+
+It ran at 5,000-6,000 chunks/s because the leader planned and applied cycles 100% of the time: about 0.2 s of wall time for each, on 14 saturated cores, with a third of the leader's CPU time in the garbage collector. The profile had no single hot spot, and a real fleet's budgets allow 460 chunks/s, so the product is not the limit. The driver now writes a checkpoint with the catalog placed: 56-74 s to write and 57-79 s to load, instead of 15 minutes. The price is that no run shows the leader's memory after a real placement of all 5 million chunks; it was 4.4 GB after 0.9 million.
+
+## The collapse
+
+`scenarios/control/starved.yaml` reproduces it with the three schedulers on two cores and `GOMAXPROCS=12`, like processes on a busy host. All 20,000 workers start at once. There were four feedback loops, and each fix exposed the next.
+
+| build | result |
+| --- | --- |
+| before | Two of two runs collapsed. One had no leader from 43 s until it was stopped at 3.6 min. The other lost six leaders in 92 s, and then had none for the remaining 95 s. Under 9,000 streams were open. |
+| + throttle on workers' connections, own handshake slots, batched events, pings by the cluster's interval | Registration reached 19,997 workers in about 150 s, with two elections. The last three hung by a bug of the driver: it lacked the shells' second `Reconnect`. |
+| + handshakes queue at the throttle one at a time | Registration: 92 s, one election. With a placed catalog it stuck at 12,000 workers: cycles held the core's mutex for two thirds of the time, and 14,491 dead streams waited for it while more were admitted. |
+| + an event batch may last as long as it waited; no admission while the core is behind | 14,900-18,100 workers after 2 minutes: about 7,000 pings timed out every 15 s. |
+| + pings are suspended after a refusal or a timeout | Connected in 56 s. After a failover, 9,441 workers became suspect and their repairs kept the leader busy. The restarted scheduler needed 118 s, because it spent its time on handshakes that it then refused. |
+| + no verdicts during refusals; 20 handshakes/s while recovering | Connected in 79 and 48 s. Restart 39 and 11 s, the latter after the workers had reconnected. |
+
+Go has no goroutine priorities. The throttle is a mutex whose holder calls `runtime.Gosched` after each 2 ms of estimated work, so the run queue stays short and the rate follows the CPU time that is left. The earlier limit failed because 8 handshakes a core and 128 probes are themselves half a second of run queue at 0.7 core. Under the throttle the leader still changed two to four times in a run, probably during garbage collections, but each election took seconds and no longer disconnected the fleet.
+
+Wrong guesses:
+
+- That Raft's heartbeats were the whole problem. The third row has one leader throughout, and is as stuck.
+- That a fixed 2 ms batch would be fair. A thread that loses its core uses that up in one event.
+- That the ping timeouts of a mass restart came from the transfer. A first connection kept the default interval's 1 s timeout for life, and its workers pinged twice between heartbeats at a 5 s interval. Go's HTTP/2 cannot change those timeouts, and it also counts the node's own delay. Pings are now requests, and the connection's reader gives the verdict.
+
+The costs: a worker leaves a silent scheduler after 3.1-3.6 s instead of 3.1 s, or after 6 s while its pings are suspended. The leader of fathom.yaml used 0.35 core against 0.29 before, in one pair of 40 s runs. The first round's 0.15 core was the same work on an overloaded machine; I did not find out why that is cheaper.
+
+## Gains at the full size
+
+| change | before | after |
+| --- | --- | --- |
+| Pings as above | 490 of 1,000 gateways disconnected in a mass restart of 47 s | none, in five restarts |
+| All of the previous section, uncompressed assignments, and 2,000 registrations a cycle instead of 500; not isolated | 20,000 workers register in 45 s (paced), and reconnect in 45 s with a timer delay of 2.9 s | 16-20 s; 19-25 s with 30-76 ms |
+| A checkpoint copies versions under the mutex and allocates nothing for them; klauspost's gzip; 1.5 GiB of heap headroom instead of 30%; not isolated | 43 s, timer delay 356 ms | 17-21 s, 3-9 ms |
+
+Commit to last gateway needed no change: the earlier 104 ms was the maximum of 73 commits on an overloaded machine.
+
+## Open
+
+- When a worker's condition changes, the planner queues all of its versions, and reviews 4,096 in a cycle. After thousands of workers were suspect or restarted at the full size, a later repair would wait behind millions of settled versions. This is from reading the code, not measured.
+- Loading a 5-million checkpoint takes a minute, and over half of its CPU time is garbage collection.
