@@ -53,12 +53,12 @@ one write for two (five on a young TLS connection), and one read for three. Larg
 
 ## Choices
 
-- **An own connection pool, with net/http's message codec.** The first attempt runs on the caller's goroutine until the hedge delay, and only then moves to its own.
+- **An own connection pool, at first with net/http's message codec.** The first attempt runs on the caller's goroutine until the hedge delay, and only then moves to its own.
   The header is awaited with `Peek`, so that move loses no byte. Without a reading goroutine, a connection that the worker has closed is found at its next use, and the request is repeated once.
 - **A losing attempt finishes.** Reading up to 64 KiB is cheaper than a handshake.
 - **HTTP/1.1 stays.** HTTP/2 would bring back a reading goroutine for each connection. It was not measured.
-- **net/http stays as the server.** The fasthttp prototype had no routing, parameter checks, metrics, streaming, disconnect detection or HTTP/2, so 0.92 is an upper bound.
-  Keeping those needs an adapter that runs each handler as a coroutine and watches the socket. That is the next step for this target; it was not built.
+- **net/http stayed as the server at first.** The fasthttp prototype had no routing, parameter checks, metrics, streaming, disconnect detection or HTTP/2, so 0.92 is an upper bound.
+  Keeping those needs an adapter that runs each handler as a coroutine and watches the socket. It was built later: see [The fast path](#the-fast-path).
 - **One processor for a lightly loaded process.** The price is that a burst, or the verification of a download, shares one thread with queries for up to 500 ms.
   Setting `GOMAXPROCS` also stops the runtime from following later changes of a cgroup's CPU limit.
 
@@ -72,6 +72,57 @@ The thresholds were not tuned for it.
 - **GC with tiny heaps as a main cost of workers.** Allocation and collection are under 10% of a worker. Page faults (1.5 a query) looked large, but fall to 0.1 once the heap has reached 4 MB.
 - **`GOMAXPROCS=32` in 1,000 processes.** `bench` already set 2. The second processor alone causes the wake-ups.
 - **Aggressive health checks for HAProxy.** With checks every 250 ms to 1 s and a 100 ms timeout, it spent its thread on handshakes and marked healthy workers down. That would have flattered the gateway.
+
+## The tail of the full fleet
+
+`fleet-1000.yaml` had a p99 of 29 ms on an idle 32-core machine, against a target of 10 ms. A temporary trace recorded the scheduled, send and end time of each query,
+and grouped those above 10 ms by 100 ms window and by gateway. The runs were shortened to 45 s, with all faults, on a VM that ran nothing else.
+
+| cause | evidence | change |
+| --- | --- | --- |
+| The workers' heartbeats | Slow queries came once a second, at a fixed phase, on all gateways, and after their send. One barrier woke all 960 workers and their proxies at once. | A scheduler spreads them over an eighth of the interval. The period is gone from the trace. |
+| No spare cores | At 24 of 32 cores, a run in which the host withheld four had a p99 of 133 ms. | The fast path, and a harness on a third of the processors: 20 cores. |
+| The harness's idle threads | They spin, and collect garbage on every idle processor. | The same limit. By itself: 139 to 100 µs a query, p99 4.0 to 2.5 ms (one run each). |
+| The leader's crash | 4,000 to 5,000 slow queries within a second, as its nodes reconnect. | None. It is 0.25% of a 45 s run, and so sets the p99.9. |
+
+The recorder also sorted each second's latencies, and grew one slice, under the mutex that every query takes. That was fixed from reading the code, and not measured alone.
+
+Not causes: cold TLS connections and the paused or crashed workers (a few hundred slow queries at most, at their times), downloads (chunks of 256 kB and 1 MB gave the same p99),
+and the load generator's own delay (p99 1.5 ms).
+
+Removing one change at a time, one run each, with 256 kB chunks and the first fast path:
+
+| variant | worker µs | gateway µs | p99 ms | cores withheld by the host |
+| --- | --- | --- | --- | --- |
+| all changes | 182 | 206 | 3.6 | 1.0 |
+| no fast path, and so no merged writes | 305 | 256 | 60 | 0.5 |
+| heartbeats not spread | 203 | 192 | 63 | 7.4, which makes this run void |
+| gateways on one processor (an earlier run; 175, 199 and 2.5 ms without) | 166 | 144 | 2.6 | 0 |
+
+So the gain of the spread by itself is not resolved. It adds up to an eighth of an interval to the delay that the planner sees for a worker.
+One processor would save a gateway 55 µs, but its p99.9 was 25 ms against 15 ms, so `runtimetuner` kept its thresholds.
+
+The slowest of 60 corrections took 8.9 to 10.4 s in four of six runs after these changes, and 4.1 to 4.2 s in two; before them, 4.3, 4.3 and 7.9 s.
+The median was 3.9 s in all. A download on a crashed or paused worker would explain it, but the cause was not established.
+
+## The fast path
+
+Plain `GET` and `HEAD` requests bypass the server of net/http. Any other request moves its connection there, with its bytes, so bodies, HTTP/2, malformed and slow requests
+keep net/http's handling, and there is one handler. Tests compare both paths' responses, and a fuzz test both parsers.
+
+| design | 4 KiB requests, as a share of nginx's | worker µs in the fleet | gateway µs in the fleet |
+| --- | --- | --- | --- |
+| net/http | 0.61, 0.61, 0.67 | 199 to 214 | 236 to 263 |
+| commit `dbd8728`: fasthttp's parser, with an own loop and response framing | 0.83, 0.85, 0.94 | 180 to 185 | 203 to 209 |
+| chosen: fasthttp's server, with the handler as a coroutine | 0.75, 0.79, 0.80 | 191 to 199 | 205 to 213 |
+
+The own loop was faster, but was an HTTP implementation to maintain. Both rows include the pool's change to fasthttp's codec, which was not measured alone.
+
+- **Disconnects.** One timer starts a read for the requests that are running after 500 ms. At 100 ms, timer wake-ups were up to 9% of a worker's profile.
+- **The write deadline** is set by that timer too. With a reused `http.Request` that gained 7% (15 rounds), which is within the noise.
+- **`writev` for large answers** instead of one copy: -6% and +4%. Not kept.
+- **What remains.** With the own loop, a saturated gateway spent 51% in system calls and 8% in TLS and its buffering, and no other function took over 2.5%.
+- **Wrong guess:** that parsing was most of a worker's cost. A worker with 40 queries/s runs everything on cold caches, and the fast path saves it under 10%.
 
 ## A slow worker in mid-stream
 
