@@ -78,3 +78,66 @@ Every run edits its own record in 19 ways, and requires the matching rule to fai
 | 515f3b2 | 900 to 903, 2 | no violation |
 
 The first attempt ended when a paused scheduler shut down, at the moment at which the shell that had put the test in the background exited: probably the SIGHUP for an orphaned process group. Keep the test in the foreground.
+
+# Second review
+
+Another reviewer read what changed from 37033e3 to f8a898e: both versions of the fast path, the response decoder, query restarts, the snapshot's blocks, reruns,
+migration mode, learned addresses, handshake admission and the client's probes. The reading and the runs found no wrong, partial or mixed answer, no lost change and no early deletion.
+
+## Promises that the audit did not check
+
+Each seed now has a second cluster, `fleet`. The first one also gained the scenarios marked `seed`.
+
+| promise | cluster | check |
+| --- | --- | --- |
+| a broken answer never looks complete, and no answer has another's bytes | seed | Two readers write to sockets in nine styles: keep-alive, after HEAD, split, with a body, pipelined, overlapped, `Connection: close`, half-closed and abandoned. `framing`, and `P6 rows` on each answer |
+| a restarted query is from the snapshot in its header | seed | All replicas of a chunk are paused and its object is hidden while it is corrected, until a gateway counts a restart. `P6 rows` |
+| a pinned snapshot never changes | seed | `P6 rows` on slow and overlapped reads; `TestChunkIndexMatchesSlice` covers trees of many blocks |
+| a rerun undoes nothing | seed | Served changes are repeated as plain JSON without a key during the faults. All are repeated after a compaction and a restart of all schedulers, and after the restores, also with `chunk import`. `rerun`, `P4 catalog` |
+| new bytes are never refused or skipped, and `force` reverts | seed | `valid change`; the model includes one revert |
+| a migration downloads and deletes nothing | fleet | The directories are polled while workers, the leader and all schedulers restart. After `migration finish`, exactly the missing copies are downloaded |
+| an unfinished migration is visible | fleet | `status`, `chunksched_migrating`, and the series of `ChunkschedPaused` |
+| P8 with the client's own retries | fleet | The CLI submits while the followers, and then the leader, are paused. The number of changes is exact |
+| `worker leave` ends, and then the worker is not needed | fleet | With a retention of 15 s it took 16.1 to 19.7 s in 13 runs |
+| a worker checks roles, revocations and the header size on both HTTP servers | fleet | An administrator is refused, and so is a revoked gateway on connections that it opened before |
+
+Not checked here: a gateway's HTTPS listener, engine queries, a scheduler at a new address (see [separate machines](separate-machines.md)) and handshakes under overload.
+
+## Findings
+
+| | finding | state |
+| --- | --- | --- |
+| 7 | No metric told a migration from a pause switch. | added `chunksched_migrating` |
+| 8 | The docs said that a newer version ends the reruns of a failed change. That holds only while the range has that version: after a deletion, the rerun is accepted. | docs corrected. Refusing it needs a history for each range |
+| 9 | `TestRevokedNodeIsCutOff` got `internal` in 3 runs under load. A follower that applies a revocation during a call resets its HTTP/2 stream, so the call fails all the same. | the test now repeats such a call once, and requires `permission_denied` |
+| 10 | A deletion followed by the same import skips every chunk, with exit status 0. The output says so, and `--force` reloads them. | as designed |
+
+## Changed tests
+
+| change | verdict |
+| --- | --- |
+| dff66ed | Stricter: a `Missing` answer no longer excuses a failure, and a second run of each seed accepts no excuse. The report omits a copy only if an injected fault had destroyed it when that read's request arrived |
+| 053c999 | As strict. The assertions are the same; `TestLateBytesOfACancelledRangeStayCharged` covers an unmeasured round trip. `TestRandomHistories` gained long round trips and changing limits, and lost only the withdrawal of a delete order from a disconnected worker, which the protocol forbids |
+| e1e6be2 | The same deletions take effect as before. It left deletions without `force` untested under faults; the audit's reruns now send them |
+| 32861db | Stricter: the same assertions hold without the three pause switches |
+| 1318180 | As strict: the assertions are the same, and the fault lasts forever, so only a restart can answer |
+
+## The new checks can fail
+
+| defect put into the product | what failed |
+| --- | --- |
+| the fast path completes an aborted response | `P6 rows`, on a half-closed connection |
+| a restarted query keeps the old snapshot header | `P6 rows` |
+| a checkpoint loses the tombstones | `rerun`, `P4 catalog` and four more |
+| a migration does not pause deletions | fleet: a deleted version |
+| revocations are checked only in the handshake | fleet: 206 instead of 403 |
+| the client sets no idempotency key | fleet: one change too many, in 3 of 4 seeds. A pause of the leader alone had missed it in both of 2 |
+
+The first scenario for restarts never caused one: the repair of the old version was listed before the correction. Hiding the object fixed that.
+
+## Runs
+
+| commit | seeds, rounds | result |
+| --- | --- | --- |
+| febc1ed | 2000 to 2003, 2 | no violation in 40,000 reads, 598 submissions and 248 node faults; 3 minutes on 4 cores |
+| 57e332d | 2010, 1, with the product under `-race` | no violation and no data race |

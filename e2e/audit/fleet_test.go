@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,8 +22,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// auditFleetLifecycle migrates a fleet while nodes fail, corrects a chunk while the leader
-// is silent, lets a worker leave, and revokes a gateway. No worker is ever declared dead,
+// auditFleetLifecycle migrates a fleet while nodes fail, corrects a chunk while schedulers
+// are paused, lets a worker leave, and revokes a gateway. No worker is ever declared dead,
 // so no repair excuses a download.
 func auditFleetLifecycle(t *testing.T, seed uint64) {
 	c := startCluster(t, "--set repair_delay=1h --set heartbeat_interval=2s --set grace_window=6s --set max_query_duration=1s")
@@ -36,7 +37,7 @@ func auditFleetLifecycle(t *testing.T, seed uint64) {
 	assert.Equal(t, missingCount, c.countDownloads(), "downloads after the migration")
 
 	c.runCommand("config set max_query_duration=9s")
-	c.correctWithSilentLeader(random)
+	c.correctWithPausedSchedulers()
 	c.leaveUnderLoad(c.workers[random.IntN(workerCount)], 15*time.Second)
 	c.revokeOnOpenConnections()
 }
@@ -124,30 +125,27 @@ func (c *cluster) forbidDownloadsAndDeletions(ctx context.Context) {
 	}
 }
 
-// correctWithSilentLeader makes the CLI abandon a scheduler that may still commit its request. With
-// --force, only the CLI's own idempotency key keeps that request from undoing the next correction.
-func (c *cluster) correctWithSilentLeader(random *rand.Rand) {
-	const correctionCount = 4
+// correctWithPausedSchedulers makes the CLI repeat requests that may still be committed: it pauses
+// the followers, and then the leader. Only the CLI's own idempotency key identifies such a request.
+func (c *cluster) correctWithPausedSchedulers() {
 	countChanges := func() int {
 		var page struct{ Changes []changeStatus }
 		c.callUntilAnswered("ListChanges", object{}, &page)
 		return len(page.Changes)
 	}
-	initialCount, leader, delay := countChanges(), c.findLeader(), time.Duration(random.IntN(100))*time.Millisecond
-	var fault sync.WaitGroup
-	fault.Go(func() {
-		sleepFor(c.ctx, delay)
-		c.injectFault(faultPause, 3*time.Second, leader)
-	})
-	for index := range correctionCount {
-		p := c.prepareChange(&submission{To: slotKeys}, slotKeys)
+	initialCount := countChanges()
+	for _, pausesLeader := range []bool{false, true} {
+		p, leader := c.prepareChange(&submission{To: slotKeys}, slotKeys), c.findLeader()
 		c.checkError(os.WriteFile(filepath.Join(c.directory, "correction.jsonl"), appendManifestLine(nil, p.request["add"].([]object)[0]), 0o644))
-		_, err := c.tryCommand(c.ctx, "chunk import events correction.jsonl --force --wait=%t", index == correctionCount-1)
+		paused := slices.DeleteFunc(slices.Clone(c.schedulers), func(n *node) bool { return (n == leader) != pausesLeader })
+		var fault sync.WaitGroup
+		fault.Go(func() { c.injectFault(faultPause, 2*time.Second, paused...) })
+		_, err := c.tryCommand(c.ctx, "chunk import events correction.jsonl --force --wait")
 		c.checkError(err)
+		fault.Wait()
 		c.history.Submissions[0] = p.submission
 	}
-	fault.Wait()
-	assert.Equal(c.t, initialCount+correctionCount, countChanges(), "the number of changes")
+	assert.Equal(c.t, initialCount+2, countChanges(), "the number of changes")
 }
 
 // leaveUnderLoad requires the whole dataset from every complete answer, and the floor without the worker.
