@@ -81,7 +81,7 @@ The first attempt ended when a paused scheduler shut down, at the moment at whic
 
 # Second review
 
-Another reviewer read what changed from 37033e3 to f8a898e: both versions of the fast path, the response decoder, query restarts, the snapshot's blocks, reruns,
+A second independent review read what changed from 37033e3 to f8a898e: both versions of the fast path, the response decoder, query restarts, the snapshot's blocks, reruns,
 migration mode, learned addresses, handshake admission and the client's probes. The reading and the runs found no wrong, partial or mixed answer, no lost change and no early deletion.
 
 ## Promises that the audit did not check

@@ -83,7 +83,7 @@ Both were changed afterwards ([scheduler-addresses.md](scheduler-addresses.md)),
 
 ## Independent review: runs 8 and later
 
-A reviewer who wrote none of the product repeated the faults as one fixed sequence, and judged it by `bench`'s checker and by a second one.
+An independent review repeated the faults as one fixed sequence, and judged it by `bench`'s checker and by a second one.
 
 ### Promises that need separate machines
 
