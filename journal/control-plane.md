@@ -87,5 +87,5 @@ Commit to last gateway needed no change: the earlier 104 ms was the maximum of 7
 
 ## Open
 
-- When a worker's condition changes, the planner queues all of its versions, and reviews 4,096 in a cycle. After thousands of workers were suspect or restarted at the full size, a later repair would wait behind millions of settled versions. This is from reading the code, not measured.
+- When a worker's condition changes, the planner queues all of its versions, and reviews 4,096 in a cycle. Those of dead workers now go first, and then those of suspects. A chunk of a new suspect still waits behind those of earlier ones, which is unmeasured at the full size.
 - Loading a 5-million checkpoint takes a minute, and over half of its CPU time is garbage collection.

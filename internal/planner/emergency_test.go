@@ -56,3 +56,20 @@ func TestDownloadsArePromotedOneByOneWhenTheLastCopyIsLost(t *testing.T) {
 	h.runCycles(1)
 	assert.ElementsMatch(t, []pb.Reason{pb.Reason_REASON_UNAVAILABLE, pb.Reason_REASON_LAST_COPY}, listDownloadReasons(version))
 }
+
+func TestRepairDoesNotWaitForTheSweepOfOtherWorkers(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(6, 400*chunkSize)
+	h.SetSetting("pause_rebalance", "true")
+	h.addChunks(100, workers[:3])
+	version := h.AddVisible(-10, 0, chunkSize, workers[3:]...)
+	h.runCycles(10)
+	for _, liveness := range []pb.Liveness{state.Suspect, state.Alive} {
+		for _, worker := range workers[:3] {
+			h.SetLiveness(worker, liveness)
+		}
+	}
+	h.SetLiveness(workers[3], state.Dead)
+	h.runCycles(1)
+	assert.Equal(t, []pb.Reason{pb.Reason_REASON_REPAIR}, listDownloadReasons(version))
+}

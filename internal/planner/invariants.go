@@ -13,7 +13,7 @@ func (p *Planner) CheckSettled() error {
 	a := &p.admission
 	switch {
 	case len(p.tasks) > 0 || !p.IsIdle():
-		return fmt.Errorf("the planner has %d tasks, and %d versions to review", len(p.tasks), len(p.dirty)+len(p.sweep))
+		return fmt.Errorf("the planner has %d tasks, and %d versions to review", len(p.tasks), len(p.dirty)+p.sweep.getLength())
 	case len(a.changes)+a.started.Len()+a.waiting[0].Len()+a.waiting[1].Len()+a.waiting[2].Len() > 0 || a.starved != nil:
 		return fmt.Errorf("the planner tracks %d changes, of which %d are started", len(a.changes), a.started.Len())
 	case a.reservedBytes != 0:

@@ -24,6 +24,6 @@ func hasRetiredCopy(change *state.Change) bool {
 // reviewStartedChanges follows the start or end of a migration, on which their demands and reservations depend.
 func (p *Planner) reviewStartedChanges() {
 	for _, current := range p.admission.started.Values() {
-		p.sweep = append(p.sweep, current.change.Adds...)
+		p.sweep.addVersions(current.change.Adds...)
 	}
 }

@@ -144,7 +144,7 @@ func (p *Planner) observeAssignment(delta state.WorkerAssignment) {
 	if updated := getCondition(worker); updated != current.condition {
 		current.condition = updated
 		p.reviewDownloads(current)
-		p.sweep = append(p.sweep, worker.Versions...)
+		p.sweep.addWorker(worker)
 	}
 }
 

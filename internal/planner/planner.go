@@ -48,7 +48,7 @@ type Planner struct {
 	// dirty holds the tasks to review. sweep holds versions to review after those:
 	// all versions of a worker or dataset whose condition changed.
 	dirty  []*task
-	sweep  []*state.Version
+	sweep  sweepQueue
 	timers timerQueue[*task]
 	queues [len(tiersByReason)]demandQueue
 	// confirming holds the replicas that the current step confirms.
@@ -113,7 +113,7 @@ func New(current *state.State, now time.Duration) *Planner {
 		if isSettled(version) {
 			continue
 		}
-		p.sweep = append(p.sweep, version)
+		p.sweep.addVersions(version)
 		p.hotspots.track(version, now)
 		for _, replica := range version.Replicas {
 			if replica.State == state.Assigned {
@@ -157,7 +157,7 @@ func (p *Planner) ObserveCommit(result *state.Result, now time.Duration) {
 		}
 		for version := range p.state.Versions() {
 			if version.Dataset == dataset {
-				p.sweep = append(p.sweep, version)
+				p.sweep.addVersions(version)
 			}
 		}
 	}
@@ -185,7 +185,7 @@ func (p *Planner) Plan(step *Step) {
 }
 
 // IsIdle reports whether every marked version has been reviewed.
-func (p *Planner) IsIdle() bool { return len(p.dirty) == 0 && len(p.sweep) == 0 }
+func (p *Planner) IsIdle() bool { return len(p.dirty) == 0 && p.sweep.getLength() == 0 }
 
 func (p *Planner) collectConfirmations() {
 	if len(p.confirming) > 0 {
@@ -216,14 +216,13 @@ func (p *Planner) reviewVersions() {
 		task.isDirty = false
 		p.review(task)
 	}
-	sweepCount := min(max(len(p.sweep)/2, minSweepPerStep), maxReviewsPerStep)
+	sweepCount := min(max(p.sweep.getLength()/2, minSweepPerStep), maxReviewsPerStep)
 	if p.step.MassFailure {
 		// Chunks without a reachable copy are likely among them.
 		sweepCount = maxReviewsPerStep
 	}
-	for limit := reviewCount + sweepCount; reviewCount < limit && len(p.sweep) > 0 && !p.step.IsFull(); reviewCount++ {
-		version := p.sweep[0]
-		p.sweep[0], p.sweep = nil, p.sweep[1:]
+	for limit := reviewCount + sweepCount; reviewCount < limit && p.sweep.getLength() > 0 && !p.step.IsFull(); reviewCount++ {
+		version := p.sweep.popVersion()
 		if p.tasks[version] != nil || !isSettled(version) {
 			p.review(p.getTask(version))
 		}

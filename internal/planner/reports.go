@@ -52,7 +52,7 @@ func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, l
 	}
 	if current.hasDeferredAdoption && !current.isLagging {
 		current.hasDeferredAdoption = false
-		p.sweep = append(p.sweep, worker.Versions...)
+		p.sweep.addWorker(worker)
 	}
 	// A report shows no delay while there are no commits, so the highest is kept for a while.
 	if lag.Delay >= current.delay || now >= current.delayUntil {
