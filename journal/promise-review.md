@@ -141,3 +141,7 @@ The first scenario for restarts never caused one: the repair of the old version 
 | --- | --- | --- |
 | febc1ed | 2000 to 2003, 2 | no violation in 40,000 reads, 598 submissions and 248 node faults; 3 minutes on 4 cores |
 | 57e332d | 2010, 1, with the product under `-race` | no violation and no data race |
+
+## Found by a later run on two cores
+
+Seed 1 failed at 57e332d with 9 violations of "rerun". One initial group had survived all corrections, and the audit's import named its objects without a format. `auto` differed from the stored `jsonl`, so the import replaced each chunk by itself. An addition without a format now takes that of the current chunk with the same object. The audit is unchanged.

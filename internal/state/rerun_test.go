@@ -175,3 +175,18 @@ func TestStagedChangeKeepsForce(t *testing.T) {
 	require.NoError(t, err)
 	assert.EqualValues(t, 1, status.GetAddedCount())
 }
+
+func TestSameObjectWithoutAFormatChangesNothing(t *testing.T) {
+	f := newRerunFixture(t)
+	chunk := f.NewChunk(0, 10, 1)
+	submitWithFormat := func(format pb.ChunkFormat, force bool) uint32 {
+		request := newAddition(proto.CloneOf(chunk))
+		request.Add[0].Format, request.Force = format, force
+		return f.publishRequest(request).GetAddedCount()
+	}
+	require.EqualValues(t, 1, submitWithFormat(pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES, false))
+	assert.Zero(t, submitWithFormat(pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED, false))
+	assert.EqualValues(t, 1, submitWithFormat(pb.ChunkFormat_CHUNK_FORMAT_OPAQUE, false))
+	assert.Zero(t, submitWithFormat(pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED, false))
+	assert.EqualValues(t, 1, submitWithFormat(pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED, true))
+}

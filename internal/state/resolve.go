@@ -40,6 +40,9 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !request.GetForce() {
+		inheritFormats(adds)
+	}
 	change := &Change{Dataset: dataset, Priority: request.GetPriority(), NewObjects: request.GetNewObjects(), State: pb.ChangeState_CHANGE_STATE_PENDING}
 	if len(request.GetReplace()) > 0 {
 		change.replacementKey = new(getReplacementKey(dataset, adds, request.GetReplace()))
@@ -115,6 +118,19 @@ func parseAdditions(dataset *Dataset, chunks []*pb.ChunkSpec) ([]*Version, error
 		}
 	}
 	return adds, nil
+}
+
+// inheritFormats gives an addition without a format that of the current chunk, if
+// both name one object. It would otherwise replace the chunk, and move all its bytes.
+func inheritFormats(adds []*Version) {
+	for _, version := range adds {
+		if version.Format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
+			continue
+		}
+		if current, found := version.Dataset.head.Get(version.Start); found && current.URL == version.URL && current.SHA256 == version.SHA256 {
+			version.Format = current.Format
+		}
+	}
 }
 
 // matchRemovals returns, in key order, the head versions that lie in a replaced
