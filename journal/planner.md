@@ -75,7 +75,7 @@ Now a task of a large or bulk change gets one replica and moves back in its queu
 
 ## Chunks with no reachable copy
 
-With half of the workers isolated, such a chunk waited in one queue with ten times as many that still had a copy, and got both missing copies before the next got its first. Some stayed unreadable for 12 s where 8 or 9 s were possible ([separate-machines.md](separate-machines.md)). Its first copy now has a reason of its own, above `last copy`, and the sweep is not limited during a mass failure. The order within that queue ignores popularity.
+With half of the workers isolated, such a chunk waited in one queue with ten times as many that still had a copy, and got both missing copies before the next got its first. Some stayed unreadable for 12 s where 8 or 9 s were possible ([separate-machines.md](separate-machines.md)). Its first copy now has a reason of its own, above `last copy`, and the sweep is not limited during a mass failure. One later run still had a timeout: the repairs of the last second released about 4,400 waiting queries, and a gateway needed longer than the remaining 0.77 s for them. The chunks that gateways report as their most read now go first, so that fewer queries wait for the last repairs.
 
 ## Amplification on seed 3
 

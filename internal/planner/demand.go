@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -40,11 +41,36 @@ func (p *Planner) enqueue(task *task, reason pb.Reason) {
 }
 
 func (p *Planner) serveDemands() {
+	p.serveMostReadUnavailable()
 	for _, reason := range servingOrder {
 		isDeferred := p.step.MassFailure && (reason == repair || reason == drain || reason == hot || reason == balance)
 		if !isDeferred && (reason != balance || !p.settings.IsRebalancePaused()) {
 			p.serveQueue(reason)
 		}
+	}
+}
+
+// serveMostReadUnavailable takes the unavailable versions that gateways report as
+// their most read out of queue order, because the most queries wait for them.
+func (p *Planner) serveMostReadUnavailable() {
+	if len(p.queues[unavailable].tasks) == 0 {
+		return
+	}
+	rates := p.hotspots.rates
+	var tasks []*task
+	for id := range rates {
+		if task := p.tasks[p.state.Version(id)]; task != nil && task.queuedAs == unavailable {
+			tasks = append(tasks, task)
+		}
+	}
+	slices.SortFunc(tasks, func(a, b *task) int {
+		return cmp.Or(cmp.Compare(rates[b.version.ID], rates[a.version.ID]), cmp.Compare(a.version.ID, b.version.ID))
+	})
+	for _, task := range tasks {
+		if p.visitsLeft <= 0 || p.step.IsFull() || p.serveDemand(task, unavailable) != demandEnded {
+			return
+		}
+		task.queuedAs = noReason
 	}
 }
 

@@ -2,9 +2,11 @@ package planner_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -39,6 +41,23 @@ func TestUnavailableChunksGetTheirFirstCopyBeforeAnySecondCopy(t *testing.T) {
 	h.runUntil(300, func() bool {
 		return unavailable[0].CountConnected(state.Listed) == 2
 	})
+}
+
+func TestMostReadUnavailableChunkIsRestoredFirst(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(4, 40*chunkSize)
+	versions := h.addChunks(30, workers[:3])
+	h.SetSetting("pause_rebalance", "true")
+	reads := []*pb.VersionReads{{Version: versions[10].ID, ReadCount: 1}, {Version: versions[20].ID, ReadCount: 2}}
+	h.planner.ObserveReads(&pb.GatewayReport{Name: "gateway", HotWindow: durationpb.New(time.Second), HotVersions: reads}, h.now)
+	h.runCycles(2)
+	for _, worker := range workers[:3] {
+		h.SetLiveness(worker, state.Suspect)
+	}
+	h.runUntil(100, func() bool { return versions[20].CountConnected(state.Listed) == 1 })
+	for _, version := range versions[:20] {
+		assert.Zero(t, version.CountConnected(state.Listed))
+	}
 }
 
 func TestDownloadsArePromotedOneByOneWhenTheLastCopyIsLost(t *testing.T) {
