@@ -52,6 +52,10 @@ func compareFaults(ctx context.Context, o options) error {
 		for _, link := range t.links {
 			link.SetConditions(proxy.Conditions{Delay: o.workerDelay})
 		}
+		// At the full rate from the start, HAProxy's handshakes time out and it never recovers.
+		for divisor := 32.0; divisor > 1; divisor /= 2 {
+			t.runOpenLoop(ctx, o.rate/divisor, 2*time.Second)
+		}
 		fmt.Println("fault    frontend     round  requests  failed  p50-ms  p99-ms  p99.9-ms  extra-reads")
 		for round := range o.roundCount {
 			for _, current := range t.listFaults(o) {
@@ -85,6 +89,9 @@ func (t *testbed) measureFault(ctx context.Context, o options, round int, curren
 		}
 		fmt.Printf("%-8s %-12s %5d  %8d  %6d  %6.1f  %6.1f  %8.1f  %11s\n", current.name, target.name, round+1, count, result.failureCount,
 			result.getQuantile(0.5), result.getQuantile(0.99), result.getQuantile(0.999), extraReads)
+		if result.lastFailure != nil {
+			fmt.Println("  last failure:", result.lastFailure)
+		}
 	}
 	for _, index := range faulty {
 		err = errors.Join(err, current.undo(t.workers[index]))
@@ -97,6 +104,7 @@ type loadResult struct {
 	mutex        sync.Mutex
 	latencies    []time.Duration
 	failureCount int
+	lastFailure  error
 }
 
 // getQuantile returns milliseconds.
@@ -122,7 +130,7 @@ func (t *testbed) runOpenLoop(ctx context.Context, rate float64, duration time.D
 			result.mutex.Lock()
 			defer result.mutex.Unlock()
 			if result.latencies = append(result.latencies, time.Since(scheduled)); err != nil {
-				result.failureCount++
+				result.failureCount, result.lastFailure = result.failureCount+1, err
 			}
 		}
 		group.Go(func() {

@@ -53,7 +53,7 @@ func (t *testbed) startFrontends(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
-	if err := t.startProxy(ctx, o, gateway, "nginx", "-e", "stderr", "-p", t.directory, "-c"); err != nil {
+	if err := t.startProxy(ctx, o, gateway, "nginx", "-e", "stderr", "-p", t.directory, "-c"); err != nil || o.skipHAProxy {
 		return err
 	}
 	return t.startProxy(ctx, o, gateway, "haproxy", "-db", "-f")

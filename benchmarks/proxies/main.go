@@ -22,6 +22,7 @@ type options struct {
 	binary, oldBinary, directory string
 	duration                     time.Duration
 	roundCount                   int
+	skipHAProxy                  bool
 	// The remaining fields are for the fault comparison.
 	rate                    float64
 	workerDelay, tryTimeout time.Duration
@@ -34,6 +35,7 @@ func main() {
 	pflag.StringVar(&o.directory, "temp-dir", "", "the parent of the nodes' data")
 	pflag.DurationVar(&o.duration, "duration", 5*time.Second, "the length of one measurement")
 	pflag.IntVar(&o.roundCount, "rounds", 3, "the number of repetitions")
+	pflag.BoolVar(&o.skipHAProxy, "skip-haproxy", false, "compare with nginx only; an overloaded HAProxy uses up this program's file descriptors")
 	pflag.Float64Var(&o.rate, "rate", 500, "faults: requests per second to each frontend")
 	pflag.DurationVar(&o.workerDelay, "worker-delay", 5*time.Millisecond, "faults: the response delay of a healthy worker")
 	pflag.DurationVar(&o.tryTimeout, "try-timeout", 100*time.Millisecond, "faults: the time after which nginx and HAProxy try another worker")
