@@ -114,3 +114,30 @@ This commit makes a worker wait when its disk is full before it has joined, the 
 ## Niceness only with proxied reads
 
 On two cores, beside the `e2e` package, small.yaml had 7 avoidable failures and a query p99 of 6.3 s: the other tests starved its workers, which ran at niceness 10. The niceness now applies only to scenarios whose reads pass through proxies, as chaos.yaml's do. Three runs beside `e2e` on two cores then passed, with a p99 of 1.2 to 2.7 s. The fleet-1000.yaml run at a405642 still had the niceness.
+
+## The 20 seeds on 282b898
+
+This commit has the fast path, the query restart, the new pings and the scheduler's load shedding. Four ran at once, each seed once, beside the control-plane soak (load average 105 to 125). **All 20 passed.** The one later change to the product orders the repairs of unavailable chunks by their reads.
+
+| seed | queries | failed | avoidable | p99, ms |
+| --- | --- | --- | --- | --- |
+| 1 | 659,564 | 6,323 | 0 | 280 |
+| 2 | 659,803 | 6,863 | 0 | 210 |
+| 3 | 658,755 | 6,165 | 0 | 193 |
+| 4 | 660,129 | 5,746 | 0 | 218 |
+| 5 | 659,555 | 7,290 | 0 | 157 |
+| 6 | 659,189 | 6,933 | 0 | 231 |
+| 7 | 660,677 | 7,005 | 0 | 159 |
+| 8 | 658,613 | 7,261 | 0 | 193 |
+| 9 | 659,733 | 4,855 | 0 | 275 |
+| 10 | 661,267 | 6,332 | 0 | 361 |
+| 11 | 660,178 | 5,547 | 0 | 144 |
+| 12 | 659,647 | 6,814 | 0 | 202 |
+| 13 | 659,072 | 6,649 | 0 | 196 |
+| 14 | 660,950 | 5,785 | 0 | 190 |
+| 15 | 659,409 | 6,100 | 0 | 198 |
+| 16 | 660,163 | 6,922 | 0 | 293 |
+| 17 | 659,237 | 7,021 | 0 | 182 |
+| 18 | 659,618 | 5,705 | 0 | 183 |
+| 19 | 661,156 | 6,771 | 0 | 246 |
+| 20 | 660,238 | 5,986 | 0 | 266 |

@@ -143,3 +143,19 @@ The load needs 15 replicas of the hottest chunk. Each row is one run.
 | the same, at load average 67 | 5.6, 5.6, 6.2 | 20 | 298 | 322 |
 
 The failure counts vary too much to show a gain. The short window reacts first, but takes every burst after a stall for demand, and extra replicas shrink only after five repair delays.
+
+## A fast path that wrote HTTP
+
+The first fast path had its own request loop, status line and chunked encoding, which the target excludes. f8a898e replaced them by `fasthttp.Server` and a coroutine for the handler. The faster version is in commit dbd8728.
+
+## Faulty workers at a gateway's peak rate
+
+The earlier comparison had 200 requests/s and 80 ms of worker delay, and showed a p99.9 1.9 times better than both proxies'. Three attempts at a higher rate were void, because HAProxy's one thread collapsed under its TLS handshakes, and the waiting requests then used up the benchmark's 20,000 file descriptors:
+
+| requests/s; worker delay; try timeout | outcome |
+| --- | --- |
+| 2,500; 5 ms; 50 ms | Both proxies failed most requests even without a fault. The gateway's client failed 437 of 112,000, with no cause recorded, while the benchmark was at its descriptor limit. |
+| 1,000; 10 ms; 150 ms | HAProxy failed 96% without a fault. The gateway and nginx failed none. |
+| 2,500; 10 ms; 100 ms, with a ramp and `maxconn 4` | HAProxy's p99.9 was 31, 100 and 163 ms for no fault, killed and paused workers, against the gateway's 58, 29 and 25. It collapsed at the first slow workers. Later failures of the other two frontends include `too many open files` in the benchmark. |
+
+I did not find a configuration of HAProxy that survives this rate on one thread, so the documented comparison is with nginx.
