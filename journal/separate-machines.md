@@ -120,6 +120,8 @@ Its first version reported two false violations in run 8, and was corrected befo
 | | | short, 4202 | 1,005,426 | 5,449 | 0 | 75,396 | 3,865 |
 | 11 | bcdbb5e | default, 4401 | 1,004,085 | 1,254 | 0 | 75,743 | 9,002 |
 | | | short, 4402 | 1,003,637 | 5,726 | 0 | 75,852 | 3,777 |
+| 12 | 282b898 | default, 4501 | 1,005,662 | 1,243 | **1** | 75,651 | 8,855 |
+| | | short, 4502 | 1,004,216 | 5,350 | 0 | 75,802 | 3,707 |
 
 No run had a violation, a wrong answer or an unfinished change in either checker. The short cluster's disks reached their capacity and never exceeded it.
 About 1,200 failures of each cluster went to the gateway that was off, and about 4,000 of the short cluster to the one that was cut off for longer than its grace window.
@@ -131,6 +133,7 @@ Seconds from the leader's last answer, at default settings, over 14 failures a r
 | 8 | 0.82 to 2.26 | 0.90 to 2.56, and **23.6** | 0.51 to **3.74**, and **15.7** | **6.0** |
 | 9 | 0.80 to 1.93 | 0.89 to 2.21 | 0.48 to 1.58 | **6.0** |
 | 11 | 0.39 to 2.02 | 0.81 to 2.53 | 0.57 to 2.00 | 1.3 |
+| 12 | 0.63 to 1.75 | 0.84 to 2.27 | 0.46 to 1.76 | 1.4 |
 
 ### Findings
 
@@ -139,6 +142,9 @@ Seconds from the leader's last answer, at default settings, over 14 failures a r
    and the timeouts of both isolations fell from 211 to 2. Those read the URL of a replaced version, which nothing repairs. The second isolation is the harder one, because the first has left 84 to 122 chunks wholly on the other half.
 2. **Gateways stayed on a leader that had lost its peers** for three heartbeats, because it still answered pings. A scheduler that knows no leader now releases them (014fe22).
 3. **Nodes did not learn new addresses, and clients waited 3 s on a silent scheduler.** Both were known; 50da4f6 gives the difference between runs 8 and 9.
+4. **Run 12 failed by one query**, in the second isolation. Its chunk was listed after 9.2 s, and its gateway served that snapshot 0.77 s before the timeout. About 4,400 waiting queries were released in those two seconds,
+   and the median of all reads at that gateway rose from 5 to 345 ms. So the likely cause is a backlog that drains in no order; the read itself was not traced. The most read chunks are now restored first (81ad5c1).
+   The phase's other 21 timeouts were unavoidable: 18 reads of a replaced version's URL, and 3 scans that had sent bytes.
 
 The checker judges a timeout by the gateway's snapshot at its end, so a replica listed less than a round trip before it counts as usable. No system can always meet that. A margin of one heartbeat interval could be met,
 but would have hidden finding 1, so the rule is unchanged. A repair that takes about as long as the client's timeout will fail it again.
@@ -146,8 +152,8 @@ but would have hidden finding 1, so the rule is unchanged. A repair that takes a
 Smaller observations, not fixed:
 
 - After a power loss of all schedulers, gateways resume up to 3 s after the first new snapshot, because of their reconnect backoff.
-- After a 4 s power loss of all workers, the backlog takes up to 9 s to clear on gateway machines that are 70 to 90% busy, mostly with tunnels. In runs 8 and 9, 13 queries timed out in it, all of chunks that were corrected meanwhile. The restart probably moves them to the end of a queue.
-- Each restart of all schedulers restarts the retention. After two, the short cluster's disks were full, and it published nothing for 16 s, as designed.
+- After a 4 s power loss of all workers, the backlog takes up to 9 s to clear on gateway machines whose 2 cores are 70 to 90% busy; the gateways themselves use 0.3 core. In runs 8 and 9, 13 queries timed out in it, all of chunks that were corrected meanwhile. The restart probably moves them to the end of a queue.
+- Each restart of all schedulers restarts the retention. After two, the short cluster's disks were full, and it published nothing for 16 s in runs 9 and 11, as designed.
 - One `leader transfer` at 80 ms with 1% loss timed out, and succeeded when repeated.
 
 ## The load of fleet-1000.yaml on two sites
@@ -194,8 +200,33 @@ at the default cycle the factor is 1.08. The 8 to 9 s cases had a download on th
 3. **Replicas were correlated.** 84% of the initial chunks had all replicas at one site, where independent choices give 25%. My guess was that the planner broke ties of fill by worker ID,
    which follows the order of registration. It did, and now uses a permutation (3fb1393), but the share fell only to 75%; chunks on one machine fell from 48 to 23, against 9 by chance.
    The likely remaining cause, not tested: workers near the origin finish sooner, so they become idle together and take one chunk's replicas together. Only `--operator` guarantees separation.
+   The share is now that of chance (6e7a881; runs 10, 13 and 14).
 
-In the first seconds of run 5's warmup, when 2,500 queries/s met gateways with no connection to any worker, some queries took over 2 s.
+### Runs 10, 13 and 14
+
+The layout is that of run 5. Run 10 was a trial with 100 s measured. Run 14 repeats run 13 and its seed with 4 cores for each gateway's machine, to tell the product from the tunnels.
+None had a violation, a wrong answer, an unfinished change or a failed query in the measured period. The warmup is 20 s, in which 2,500 queries/s meet each gateway with no connection to any worker.
+
+| | run 5 | run 10 (d536800) | run 13 (282b898) | run 14 (282b898) |
+| --- | --- | --- | --- | --- |
+| cores of a gateway's machine | 2 | 2 | 2 | 4 |
+| queries, millions | 19.2 | 4.6 | 19.2 | 19.2 |
+| change p50 / p99 / max, s | 5.67 / **6.12** / 8.96 | 5.67 / **5.97** / 11.5 | 5.71 / **6.26** / 6.75 | 5.72 / **6.10** / 12.5 |
+| correction p99 of the worst benchmark, s | **8.31** | **11.5** | **6.35** | **7.50** |
+| repair p99, s | 18.0 | 18.0 | 18.2 | 18.1 |
+| query p50 / p99 / p99.9, ms | 9 / **100** / 144 | 7 / **98** / 188 | 9 / **369** / 1,571 | 7 / **90** / 101 |
+| answers of 80 ms or more | 31% | 9% | 16% | 7% |
+| chunks with all replicas at one site (25% by chance) | 75% | 24% | 25% | 24% |
+| chunks with all replicas on one machine | 23 | 5 | 6 | 6 |
+| warmup answers of 2 s or more, of about 800,000 | 34,352 | 79,360 | 100,384 | 4,188 |
+| slowest warmup answer, s | 5.5 | 9.9 | **1,659 timeouts** | 3.4 |
+| gateway CPU for each query, µs | 280 (steady state) | 134 to 208 | 189 | 264 |
+
+In run 13 at least five gateway machines were at 100%, with under half a core for the gateway, and the slow answers came in bursts. Run 14 shows that most of that tail is saturation. It does not explain why the cold start on 2 cores is worse than in run 5.
+The changes over 10 s had a download on the destroyed machine.
+
+**Open: cold gateways.** With 4 cores, latency is normal after 5 s. On a saturated machine it takes 11 to over 20 s, and queries time out; `bench` does not count those, because they are sent in the warmup.
+Each gateway makes about 1,400 full handshakes for 960 workers. Connecting before `/readyz` was not tried.
 
 ## A changed test
 
