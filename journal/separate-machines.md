@@ -122,9 +122,13 @@ Its first version reported two false violations in run 8, and was corrected befo
 | | | short, 4402 | 1,003,637 | 5,726 | 0 | 75,852 | 3,777 |
 | 12 | 282b898 | default, 4501 | 1,005,662 | 1,243 | **1** | 75,651 | 8,855 |
 | | | short, 4502 | 1,004,216 | 5,350 | 0 | 75,802 | 3,707 |
+| 15, partial | 81ad5c1 | default, 4501 | 496,275 | 33 | 0 | 34,331 | 3,485 |
+| | | short, 4502 | 493,906 | 28 | 0 | 34,258 | 2,962 |
+
+For lack of time, run 15 has only the first 264 s: the power losses of the leader, workers and schedulers, the leader's pause and partitions, and both isolations of half the workers. Its five leader failures cost 0.99 to 2.13 s at the last gateway.
 
 No run had a violation, a wrong answer or an unfinished change in either checker. The short cluster's disks reached their capacity and never exceeded it.
-About 1,200 failures of each cluster went to the gateway that was off, and about 4,000 of the short cluster to the one that was cut off for longer than its grace window.
+In a complete run, about 1,200 failures of each cluster went to the gateway that was off, and about 4,000 of the short cluster to the one that was cut off for longer than its grace window.
 
 Seconds from the leader's last answer, at default settings, over 14 failures a run. The last column is the longest pause at a gateway when the leader loses only its peers. No query failed in any of these.
 
@@ -145,6 +149,7 @@ Seconds from the leader's last answer, at default settings, over 14 failures a r
 4. **Run 12 failed by one query**, in the second isolation. Its chunk was listed after 9.2 s, and its gateway served that snapshot 0.77 s before the timeout. About 4,400 waiting queries were released in those two seconds,
    and the median of all reads at that gateway rose from 5 to 345 ms. So the likely cause is a backlog that drains in no order; the read itself was not traced. The most read chunks are now restored first (81ad5c1).
    The phase's other 21 timeouts were unavoidable: 18 reads of a replaced version's URL, and 3 scans that had sent bytes.
+   Run 15 had no avoidable timeout, but neither had run 11 without that change, and its slowest answer took 9.86 s. So the gain is not shown, and the test remains marginal.
 
 The checker judges a timeout by the gateway's snapshot at its end, so a replica listed less than a round trip before it counts as usable. No system can always meet that. A margin of one heartbeat interval could be met,
 but would have hidden finding 1, so the rule is unchanged. A repair that takes about as long as the client's timeout will fail it again.
@@ -152,7 +157,7 @@ but would have hidden finding 1, so the rule is unchanged. A repair that takes a
 Smaller observations, not fixed:
 
 - After a power loss of all schedulers, gateways resume up to 3 s after the first new snapshot, because of their reconnect backoff.
-- After a 4 s power loss of all workers, the backlog takes up to 9 s to clear on gateway machines whose 2 cores are 70 to 90% busy; the gateways themselves use 0.3 core. In runs 8 and 9, 13 queries timed out in it, all of chunks that were corrected meanwhile. The restart probably moves them to the end of a queue.
+- After a 4 s power loss of all workers, the backlog takes up to 9 s to clear on gateway machines whose 2 cores are 70 to 90% busy; the gateways themselves use 0.3 core. In runs 8 and 9, 13 queries timed out in it, all of chunks that were corrected meanwhile. The restart probably moves them to the end of a queue. Run 15 had 40 such timeouts, whose chunks were not examined.
 - Each restart of all schedulers restarts the retention. After two, the short cluster's disks were full, and it published nothing for 16 s in runs 9 and 11, as designed.
 - One `leader transfer` at 80 ms with 1% loss timed out, and succeeded when repeated.
 
