@@ -26,4 +26,4 @@ In small.yaml two workers join and one leaves a fleet of 16, so the joiners are 
 
 ## Later
 
-One run of fleet-1000.yaml at a405642, on the same kind of machine, took 14,297 CPU seconds: correction p99 4.18 s, repair p99 19.0 s, query p50 1.3 ms and p99 29 ms. These are single runs, not the three alternations that a comparison needs.
+One run of fleet-1000.yaml at a405642, on the same kind of machine, took 14,297 CPU seconds: correction p99 4.18 s, repair p99 19.0 s, query p50 1.3 ms and p99 29 ms. Those were single runs. [docs/performance.md](../docs/performance.md) has three alternations at d3d0e46. chaos.yaml was not compared.

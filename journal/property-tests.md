@@ -82,3 +82,7 @@ The review was independent of these changes. Each experiment ran seeds 1 to 800,
 | A change need not fit in the space that repairs need; the deadline restarts | Right. It restarts only at a new minimum of pending changes, so a livelock still fails, and all work must finish once the spare workers join. |
 | `bench`: a URL that is read after its retention is excused (1e6f8d9, [chaos.md](chaos.md)) | Right. It counts from the latest possible time of the replacement, and both sides of the boundary are tested. |
 | `bench`: niceness, concurrent injection, a scaled scrub, other datasets of an external cluster | No check or limit changed. Concurrent injection is harsher. The faster scrub shortens the time for which a copy stays damaged, as the scenario's other times are shortened. |
+
+## Open: four seeds fail the strict check
+
+Seeds 600,000 to 629,999 at 81ad5c1 had no violation of a promise. Four fail the check for satisfiable query limits: 611563, 611659, 612174 and 628808. In each, a paced scan reaches `max_query_duration` (3.4 to 6.8 s) with an explicit error, 7 to 85 ms after a later read of it began. The check judges only that read. Why the earlier reads used up the time is not traced, so it is unknown whether the gateway or the check is at fault. The test is unchanged.
