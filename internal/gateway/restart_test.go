@@ -19,13 +19,7 @@ import (
 // correctDuringQuery injects the fault into every read of one version, runs the
 // query, and replaces the keys [0, 20) once each replica has been asked for it.
 func correctDuringQuery(t *testing.T, version uint64, fault fakecluster.Fault, send func(*testGateway) answer) (answer, *fakecluster.Cluster) {
-	// The read must outlast the delivery of the correction: refused attempts are
-	// retried for 3 heartbeat intervals, and hung ones last for 15.
-	heartbeatInterval := "10s"
-	if fault.Delay > 0 {
-		heartbeatInterval = "2s"
-	}
-	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": heartbeatInterval})
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "1s"})
 	cluster.PutChunks(0, 10, 20)
 	g := startGateway(t, cluster)
 	var askedWorkers sync.Map
