@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -133,7 +133,7 @@ func TestWorkerReportsOnlyForItselfAndAtALimitedRate(t *testing.T) {
 	connection := httpserver.NewConnectClient(&http.Client{Transport: transport}, getAddress(dev.getNode(w.getStatus().Leader)))
 	stream, err := chunkschedv1connect.NewNodeServiceClient(connection).StreamWorker(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Hello{Hello: &pb.Hello{ProtocolVersion: assignment.ProtocolVersion}}}))
+	require.NoError(t, stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Hello{Hello: &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion}}}))
 	report := &pb.WorkerReport{
 		Name: "worker-1", Operator: "worker-1", Session: 1,
 		Spec: &pb.WorkerSpec{Address: getAddress(dev.getNode("worker-1")), Capacity: 1 << 30, DownloadBudget: 1e6},

@@ -19,8 +19,8 @@ It searched the rest with `deadcode`, the import graph, and comparisons of lines
 | first | Metaphors: ladder, rung, census, misfit, obstacle, narrate | tier, replica summary, backoff, blocker, print progress. Older journal entries keep the old words |
 | second | Eleven more handwritten sleeps, six ticker loops and three polling loops | `ctxtime.Sleep`, `Tick`, `Poll` |
 | second | "No deadline" was declared in five packages, and the simulator relied on their being equal | `timeline.Never` |
-| second | The order of downloads was compared in five places, and their categories were listed in the forecast and in the report | `assignment.Precedes`, `ComparePriority`, `GetCategory` |
-| both | The epoch of a number was computed in three packages | `assignment.GetEpoch` |
+| second | The order of downloads was compared in five places, and their categories were listed in the forecast and in the report | `nodeprotocol.Precedes`, `ComparePriority`, `GetCategory` |
+| both | The epoch of a number was computed in three packages | `nodeprotocol.GetEpoch` |
 | second | Three definitions of a worker whose replicas stay | `state.Worker.IsMember` |
 | second | The CLI, the dashboard, the scheduler, the worker and `bench` each shortened enum names | `internal/enumname` |
 | second | `controlstream/client.go` also made the unary calls, one of which had a file of its own; `bench/restarts.go` held methods of two types | `calls.go`; the methods are with their types |

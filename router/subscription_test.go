@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/controlstream"
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -22,7 +22,7 @@ func TestReportedSnapshotIsAlreadyServed(t *testing.T) {
 	// With seed zero, the first report has sequence 1.
 	r.core = gatewaycore.New(gatewaycore.Config{}, (*subscription)(r), 0)
 	r.core.StreamOpened(0)
-	welcome := &pb.Welcome{ProtocolVersion: assignment.ProtocolVersion, ClusterId: "cluster", Settings: settings.Default().ToProto()}
+	welcome := &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: "cluster", Settings: settings.Default().ToProto()}
 	r.core.Receive(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}}, 0)
 	full, err := snapshot.Empty().Advance(&pb.SnapshotDelta{Number: 7, Full: true, Settings: welcome.Settings})
 	require.NoError(t, err)

@@ -20,8 +20,8 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"github.com/fathom-archive/chunksched/internal/addresslist"
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -67,7 +67,7 @@ func NewClient(credentials *pki.Credentials, logger *slog.Logger, options ...con
 	}
 	client.transport.Protocols.SetHTTP2(true)
 	if client.role == pki.RoleWorker {
-		client.transport.TLSClientConfig.NextProtos = []string{assignment.WorkerALPN}
+		client.transport.TLSClientConfig.NextProtos = []string{nodeprotocol.WorkerALPN}
 	}
 	client.heartbeatInterval.Store(int64(settings.Default().HeartbeatInterval))
 	return client, nil

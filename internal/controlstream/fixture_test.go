@@ -15,8 +15,8 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -30,7 +30,7 @@ const shortInterval, longInterval = 50 * time.Millisecond, 15 * time.Second
 
 func newWelcome(heartbeatInterval time.Duration) *pb.Welcome {
 	return &pb.Welcome{
-		ProtocolVersion: assignment.ProtocolVersion,
+		ProtocolVersion: nodeprotocol.ProtocolVersion,
 		Settings:        &pb.Settings{Values: map[string]string{"heartbeat_interval": heartbeatInterval.String()}},
 	}
 }

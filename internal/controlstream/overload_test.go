@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
 )
@@ -81,5 +81,5 @@ func TestRefusedHandshakeCountsAsOverload(t *testing.T) {
 	require.Error(t, err)
 	assert.True(t, isOverloaded(err), "%v", err)
 	assert.False(t, isOverloaded(errHandshakeTimeout))
-	assert.Contains(t, receiveValue(t, protocols), assignment.WorkerALPN)
+	assert.Contains(t, receiveValue(t, protocols), nodeprotocol.WorkerALPN)
 }

@@ -12,8 +12,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -238,8 +238,8 @@ func checkWelcome(welcome *pb.Welcome) error {
 	if welcome == nil {
 		return errors.New("the first update is not a Welcome")
 	}
-	if welcome.ProtocolVersion < assignment.MinProtocolVersion {
-		return fmt.Errorf("%w: the scheduler's protocol version %d is below this node's minimum %d", ErrRefused, welcome.ProtocolVersion, assignment.MinProtocolVersion)
+	if welcome.ProtocolVersion < nodeprotocol.MinProtocolVersion {
+		return fmt.Errorf("%w: the scheduler's protocol version %d is below this node's minimum %d", ErrRefused, welcome.ProtocolVersion, nodeprotocol.MinProtocolVersion)
 	}
 	return nil
 }

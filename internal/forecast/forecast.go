@@ -8,7 +8,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 )
 
@@ -44,7 +44,7 @@ type Result struct {
 	Paused              []string `json:"paused"`
 
 	BytesToMove int64 `json:"bytes_to_move"`
-	// BytesByReason has a key for each of assignment.Categories.
+	// BytesByReason has a key for each of nodeprotocol.Categories.
 	BytesByReason map[string]int64 `json:"bytes_by_reason"`
 	// Seconds is the time until the last download ends.
 	Seconds float64 `json:"seconds"`
@@ -77,7 +77,7 @@ func Run(ctx context.Context, current *state.State, request Request) (*Result, e
 		return nil, errors.New("a restore is in progress, so the replica records are incomplete")
 	}
 	result := &Result{Snapshot: current.Number(), BytesByReason: map[string]int64{}}
-	for _, name := range assignment.Categories {
+	for _, name := range nodeprotocol.Categories {
 		result.BytesByReason[name] = 0
 	}
 	drained, err := applyRequest(current, request, result)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -41,7 +41,7 @@ func (w *idealWorker) observeEntry(version *state.Version, isOnDisk bool) {
 			w.downloads[index].received = version.Size
 		}
 		slices.SortStableFunc(w.downloads, func(a, b download) int {
-			return assignment.ComparePriority(a.reason, b.reason)
+			return nodeprotocol.ComparePriority(a.reason, b.reason)
 		})
 		return
 	case replica != nil && (replica.State == state.Cancelling || replica.State == state.Dropping):
@@ -60,7 +60,7 @@ func (w *idealWorker) transfer(interval time.Duration, result *Result) {
 		if size := int64(min(budget, float64(entry.version.Size-entry.received))); size > 0 {
 			entry.received, budget = entry.received+size, budget-float64(size)
 			result.BytesToMove += size
-			result.BytesByReason[assignment.GetCategory(entry.reason)] += size
+			result.BytesByReason[nodeprotocol.GetCategory(entry.reason)] += size
 		}
 	}
 	if w.spareBytes = 0; budget < 1 {

@@ -19,7 +19,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 	"github.com/fathom-archive/chunksched/internal/timeline"
@@ -130,7 +130,7 @@ func (c *Core) StreamOpened(now time.Duration) {
 	c.StreamClosed()
 	c.connected, c.contactAt, c.acknowledgedAt = true, now, now
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{
-		ProtocolVersion: assignment.ProtocolVersion, ClusterId: c.clusterID, Applied: c.head.Number(), AcceptsColumns: true,
+		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: c.clusterID, Applied: c.head.Number(), AcceptsColumns: true,
 	}}})
 	c.sendReport(now)
 }
@@ -181,8 +181,8 @@ func (c *Core) AdoptSnapshot(full *snapshot.Snapshot, now time.Duration) {
 }
 
 func (c *Core) receiveWelcome(welcome *pb.Welcome) error {
-	if version := welcome.GetProtocolVersion(); version < assignment.MinProtocolVersion {
-		return fmt.Errorf("scheduler has protocol version %d, expected at least %d", version, assignment.MinProtocolVersion)
+	if version := welcome.GetProtocolVersion(); version < nodeprotocol.MinProtocolVersion {
+		return fmt.Errorf("scheduler has protocol version %d, expected at least %d", version, nodeprotocol.MinProtocolVersion)
 	}
 	if c.clusterID != "" && welcome.ClusterId != c.clusterID {
 		return fmt.Errorf("scheduler belongs to cluster %q, expected %q", welcome.ClusterId, c.clusterID)
@@ -203,7 +203,7 @@ func (c *Core) checkSource(number uint64) error {
 	if !c.welcomed {
 		return errors.New("scheduler sent an update before Welcome")
 	}
-	if epoch, expected := assignment.GetEpoch(number), assignment.GetEpoch(c.current.Number()); epoch < expected {
+	if epoch, expected := nodeprotocol.GetEpoch(number), nodeprotocol.GetEpoch(c.current.Number()); epoch < expected {
 		return fmt.Errorf("scheduler is in restore epoch %d, expected at least %d", epoch, expected)
 	}
 	return nil

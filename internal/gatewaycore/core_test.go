@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -58,7 +58,7 @@ func newServingHarness(served *snapshot.Snapshot) *coreHarness {
 
 func (h *coreHarness) connect(clusterID string) {
 	h.StreamOpened(h.now)
-	h.Receive(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{ProtocolVersion: assignment.ProtocolVersion, ClusterId: clusterID}}}, h.now)
+	h.Receive(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID}}}, h.now)
 }
 
 func (h *coreHarness) getLastReport() *pb.GatewayReport { return h.reports[len(h.reports)-1] }

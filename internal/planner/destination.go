@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -174,7 +174,7 @@ func (p *Planner) searchTier(r *request, current tier, avoidedPeers []*state.Wor
 	}
 	indexes := f.byBacklog[:]
 	switch {
-	case assignment.Precedes(repair, r.reason) && r.reason != hot:
+	case nodeprotocol.Precedes(repair, r.reason) && r.reason != hot:
 		indexes = []nodeIndex{f.available}
 	case current.isIdle:
 		indexes = indexes[:1]
@@ -219,7 +219,7 @@ func (p *Planner) canStart(r *request, current tier, candidate *node, deadline f
 		return false
 	}
 	waitsFor := r.reason
-	if !current.preempts && assignment.Precedes(waitsFor, repair) {
+	if !current.preempts && nodeprotocol.Precedes(waitsFor, repair) {
 		waitsFor = repair
 	}
 	backlog := candidate.getBacklog(waitsFor)

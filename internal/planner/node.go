@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -115,7 +115,7 @@ func (n *node) getRate() float64 {
 func (n *node) getBacklog(reason pb.Reason) float64 {
 	var remainingBytes int64
 	for i := range n.downloads {
-		if entry := &n.downloads[i]; !assignment.Precedes(reason, entry.reason) {
+		if entry := &n.downloads[i]; !nodeprotocol.Precedes(reason, entry.reason) {
 			remainingBytes += max(entry.size-entry.received, 1)
 		}
 	}

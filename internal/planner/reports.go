@@ -3,7 +3,7 @@ package planner
 import (
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -155,7 +155,7 @@ func (p *Planner) isTooSlow(current *node, entry *download) bool {
 		return false
 	}
 	isStalled := current.throughput.rate < current.worker.Spec.GetDownloadBudget()*stalledShare
-	if assignment.Precedes(repair, entry.reason) || isStalled {
+	if nodeprotocol.Precedes(repair, entry.reason) || isStalled {
 		return isStalled
 	}
 	return current.getBacklog(entry.reason) > 2*p.fleet.getTransferTime(entry.version.Size)+p.settings.SilenceTimeout().Seconds()

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 )
 
@@ -208,12 +208,12 @@ func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 		}
 	}
 	slices.SortStableFunc(downloads, func(a, b *state.Replica) int {
-		return assignment.ComparePriority(a.Reason, b.Reason)
+		return nodeprotocol.ComparePriority(a.Reason, b.Reason)
 	})
 	// Each download meets the most urgent need that those before it leave.
 	counted := slices.Clone(task.planned)
 	for _, replica := range downloads {
-		if urgency := p.getDeficit(task, c, counted); urgency != noReason && assignment.Precedes(urgency, replica.Reason) {
+		if urgency := p.getDeficit(task, c, counted); urgency != noReason && nodeprotocol.Precedes(urgency, replica.Reason) {
 			p.emit(task, state.OpAssign, replica.Worker, urgency)
 		}
 		counted = append(counted, replica.Worker)

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 )
 
@@ -48,7 +48,7 @@ func NewRecorder(s *scenario.Scenario, checkedPromises []string) *Recorder {
 	for _, promise := range checkedPromises {
 		r.report.Violations[promise] = new(int)
 	}
-	for _, reason := range assignment.Categories {
+	for _, reason := range nodeprotocol.Categories {
 		r.report.BytesMovedByReason[reason] = 0
 	}
 	return r
@@ -113,7 +113,7 @@ func (r *Recorder) finishChange(change *scenario.Change, now time.Duration) {
 	}
 }
 
-// AddBytesMoved counts bytes that a worker received, for one of assignment.Categories.
+// AddBytesMoved counts bytes that a worker received, for one of nodeprotocol.Categories.
 func (r *Recorder) AddBytesMoved(reason string, byteCount int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/units"
 )
 
@@ -140,7 +140,7 @@ func (r *Report) formatRows() []row {
 			violations = append(violations, promise+" not checked")
 		}
 	}
-	for _, reason := range assignment.Categories {
+	for _, reason := range nodeprotocol.Categories {
 		reasons = append(reasons, reason+" "+units.FormatSize(r.BytesMovedByReason[reason]))
 	}
 	amplification := "undefined"

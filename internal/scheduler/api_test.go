@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -258,7 +258,7 @@ func TestBackupAndRestoreThroughFollower(t *testing.T) {
 	for expectedEpoch := uint64(1); expectedEpoch <= 2; expectedEpoch++ {
 		number, err := c.restoreBackup(follower, backup.Bytes())
 		require.NoError(t, err)
-		assert.Equal(t, expectedEpoch, assignment.GetEpoch(number))
+		assert.Equal(t, expectedEpoch, nodeprotocol.GetEpoch(number))
 	}
 
 	// Replaying the log gives the same state.
@@ -267,7 +267,7 @@ func TestBackupAndRestoreThroughFollower(t *testing.T) {
 	assertDatasetCount(1)
 	status, err := follower.admin.GetStatus(ctx, &pb.GetStatusRequest{})
 	require.NoError(t, err)
-	assert.EqualValues(t, 2, assignment.GetEpoch(status.Snapshot))
+	assert.EqualValues(t, 2, nodeprotocol.GetEpoch(status.Snapshot))
 	assert.Equal(t, []string{"deletions"}, status.Paused)
 	restored, err := follower.admin.GetChange(ctx, &pb.GetChangeRequest{Id: submitted.Id})
 	require.NoError(t, err)

@@ -22,8 +22,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
 	"github.com/fathom-archive/chunksched/internal/scheduler"
@@ -259,7 +259,7 @@ func (c *cluster) sendHTTP(client *http.Client, m *member, path, body string) (i
 	return response.StatusCode, string(answer)
 }
 
-func newHello() *pb.Hello { return &pb.Hello{ProtocolVersion: assignment.ProtocolVersion} }
+func newHello() *pb.Hello { return &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion} }
 
 func (c *cluster) newStreamContext() context.Context {
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)

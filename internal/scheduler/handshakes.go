@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/settings"
 )
@@ -36,7 +36,7 @@ func (s *server) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error)
 	if strings.EqualFold(hello.ServerName, s.name+"."+string(pki.RoleScheduler)) {
 		return nil, nil
 	}
-	if !slices.Contains(hello.SupportedProtos, assignment.WorkerALPN) {
+	if !slices.Contains(hello.SupportedProtos, nodeprotocol.WorkerALPN) {
 		return nil, s.acquireHandshakeSlot(hello.Context(), s.handshakeSlots, s.clientGate)
 	}
 	if connection, ok := hello.Conn.(*throttledConn); ok {

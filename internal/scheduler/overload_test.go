@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/consensus"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/pki"
 )
 
@@ -111,11 +111,11 @@ func TestOnlyWorkersWaitForWorkersHandshakes(t *testing.T) {
 		err = tls.Server(accepted, serverTLS).HandshakeContext(context.WithoutCancel(t.Context()))
 		return accepted.throttle.Load() != nil, err
 	}
-	isThrottled, err := runHandshake(assignment.WorkerALPN, "h2")
+	isThrottled, err := runHandshake(nodeprotocol.WorkerALPN, "h2")
 	require.ErrorContains(t, err, "no TLS handshake slot")
 	assert.True(t, isThrottled)
 	assert.True(t, s.hasRefusedWorker.Load())
-	_, err = runHandshake(assignment.WorkerALPN, "h2")
+	_, err = runHandshake(nodeprotocol.WorkerALPN, "h2")
 	require.ErrorContains(t, err, "without a leader")
 	isThrottled, err = runHandshake("h2")
 	require.NoError(t, err)

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -72,8 +72,8 @@ func (s nodeService) FindVersions(ctx context.Context, request *pb.FindVersionsR
 }
 
 func findVersionsByID(current *state.State, ids []uint64) (*pb.FindVersionsResponse, error) {
-	if len(ids) > assignment.MaxReportEntries {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, expected at most %d", len(ids), assignment.MaxReportEntries)
+	if len(ids) > nodeprotocol.MaxReportEntries {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, expected at most %d", len(ids), nodeprotocol.MaxReportEntries)
 	}
 	response := &pb.FindVersionsResponse{LastVersion: current.LastVersion()}
 	for _, id := range ids {
@@ -105,8 +105,8 @@ func (d *driver) listVersionIDs() []uint64 {
 }
 
 func parseHashes(texts []string) (map[[sha256.Size]byte]bool, error) {
-	if len(texts) > assignment.MaxReportEntries {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d hashes, expected at most %d", len(texts), assignment.MaxReportEntries)
+	if len(texts) > nodeprotocol.MaxReportEntries {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d hashes, expected at most %d", len(texts), nodeprotocol.MaxReportEntries)
 	}
 	hashes := make(map[[sha256.Size]byte]bool, len(texts))
 	for _, text := range texts {

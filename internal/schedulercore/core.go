@@ -14,7 +14,7 @@ package schedulercore
 import (
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/planner"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
@@ -221,14 +221,14 @@ func (c *Core) acceptHello(name string, hello *pb.Hello) (*pb.Welcome, error) {
 	switch {
 	case clusterID == "":
 		return nil, state.Errorf(state.Unavailable, "the cluster is not yet initialized")
-	case hello.GetProtocolVersion() < assignment.MinProtocolVersion:
+	case hello.GetProtocolVersion() < nodeprotocol.MinProtocolVersion:
 		return nil, state.Errorf(state.Conflict, "node %q is too old: it speaks protocol version %d, and the scheduler needs at least %d",
-			name, hello.GetProtocolVersion(), assignment.MinProtocolVersion)
+			name, hello.GetProtocolVersion(), nodeprotocol.MinProtocolVersion)
 	case hello.GetClusterId() != "" && hello.GetClusterId() != clusterID:
 		return nil, state.Errorf(state.Conflict, "node %q belongs to cluster %.100q, and this is cluster %q", name, hello.GetClusterId(), clusterID)
 	}
 	if err := c.checkRevocation(name); err != nil {
 		return nil, err
 	}
-	return &pb.Welcome{ProtocolVersion: assignment.ProtocolVersion, ClusterId: clusterID, Settings: c.state.Settings().ToProto()}, nil
+	return &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID, Settings: c.state.Settings().ToProto()}, nil
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -47,7 +47,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 		l.extraBarrierAt = min(l.extraBarrierAt, now+getBatchDelay(l.settings)/4)
 	}
 	// A restore reassigns the IDs of the workers that joined after the backup.
-	if assignment.GetEpoch(report.GetApplied()) == assignment.GetEpoch(l.state.Number()) {
+	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
 		l.recordGatewayFailures(report.GetName(), report.GetUnreachableWorkers(), now)
 	}
 	l.planner.ObserveReads(report, now)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 	"github.com/fathom-archive/chunksched/internal/state"
@@ -59,7 +59,7 @@ func newHarness(t *testing.T, workerCount int) *harness {
 }
 
 func newHello(applied uint64) *pb.Hello {
-	return &pb.Hello{ProtocolVersion: assignment.ProtocolVersion, Applied: applied}
+	return &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion, Applied: applied}
 }
 
 func (h *harness) openWorkerStream(index int) {

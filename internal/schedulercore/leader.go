@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/planner"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/state"
@@ -249,8 +249,8 @@ func (l *leader) observeNumber(number uint64) {
 // Until the worker has registered, this restore cannot be where it saw that epoch.
 func (l *leader) observeStoredEpoch(registration *pb.WorkerReport) {
 	worker := l.state.WorkerByName(registration.GetName())
-	if (worker == nil || worker.Session == 0) && assignment.GetEpoch(registration.GetApplied()) == assignment.GetEpoch(l.state.Number()) {
-		l.observeNumber(state.GetLastNumber(assignment.GetEpoch(l.state.Number())))
+	if (worker == nil || worker.Session == 0) && nodeprotocol.GetEpoch(registration.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
+		l.observeNumber(state.GetLastNumber(nodeprotocol.GetEpoch(l.state.Number())))
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -170,7 +170,7 @@ func TestCopyOfAnotherObjectUnderAKnownIDIsNeverRecorded(t *testing.T) {
 	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events"}}})
 	h.apply(state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
 	for i, sha256 := range []string{strings.Repeat("b", 64), chunk.GetSha256()} {
-		unknown := []*pb.UnknownCopy{{Version: 1, Size: 2000, Fingerprint: assignment.ComputeFingerprint(sha256)}}
+		unknown := []*pb.UnknownCopy{{Version: 1, Size: 2000, Fingerprint: nodeprotocol.ComputeFingerprint(sha256)}}
 		h.workers[i] = &scriptedWorker{name: h.workers[i].name, session: 2, unknown: unknown}
 	}
 	h.runFor(10 * time.Second)

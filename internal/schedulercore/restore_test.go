@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/state"
 )
@@ -39,7 +39,7 @@ func TestRestoreExceedsTheEpochOfARestartedWorker(t *testing.T) {
 		h.restoreOnEmptySchedulers()
 		h.restartInEpoch(0, epoch)
 		h.runFor(20 * time.Second)
-		assert.Equal(t, epoch+1, assignment.GetEpoch(h.machine.State().Number()))
+		assert.Equal(t, epoch+1, nodeprotocol.GetEpoch(h.machine.State().Number()))
 		assert.False(t, h.machine.State().IsRestoring(), "epoch %d", epoch)
 	}
 }
@@ -52,6 +52,6 @@ func TestRestartDuringARestoreKeepsTheEpoch(t *testing.T) {
 	require.True(t, h.machine.State().IsRestoring())
 	h.restartInEpoch(0, 1)
 	h.runFor(20 * time.Second)
-	assert.EqualValues(t, 1, assignment.GetEpoch(h.machine.State().Number()))
+	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(h.machine.State().Number()))
 	assert.False(t, h.machine.State().IsRestoring())
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/planner"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -184,5 +184,5 @@ func getDrainOperation(worker *state.Worker, report *pb.WorkerReport) pb.Operati
 // unreconciled: the copy is neither served as this version nor deleted.
 func (l *leader) isOtherObject(unknown *pb.UnknownCopy) bool {
 	version := l.state.Version(unknown.GetVersion())
-	return version != nil && version.Dataset != nil && assignment.ComputeFingerprint(version.ToSpec().GetSha256()) != unknown.GetFingerprint()
+	return version != nil && version.Dataset != nil && nodeprotocol.ComputeFingerprint(version.ToSpec().GetSha256()) != unknown.GetFingerprint()
 }

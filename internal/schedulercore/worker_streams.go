@@ -3,7 +3,7 @@ package schedulercore
 import (
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -59,8 +59,8 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 func validateWorkerReport(report *pb.WorkerReport) error {
 	longest := max(len(report.GetComplete()), len(report.GetAbsent()), len(report.GetUnknown()), len(report.GetFailures()), len(report.GetProgress()))
 	switch {
-	case longest > assignment.MaxReportEntries:
-		return state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, assignment.MaxReportEntries)
+	case longest > nodeprotocol.MaxReportEntries:
+		return state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, nodeprotocol.MaxReportEntries)
 	case report.GetSession() == 0:
 		return state.Errorf(state.Invalid, "the report has no session")
 	case report.GetIncarnation() == 0:

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 	"github.com/fathom-archive/chunksched/internal/state"
@@ -63,7 +63,7 @@ func (t *changeTracker) getVersion(id uint64) submittedVersion {
 }
 
 func splitVersionID(id uint64) (epoch, index int) {
-	return int(assignment.GetEpoch(id)), int(uint32(id))
+	return int(nodeprotocol.GetEpoch(id)), int(uint32(id))
 }
 
 func extendSlice[T any](items []T, length int) []T {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/report"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
@@ -321,7 +321,7 @@ events:
 	require.NoError(t, c.runFor(retention))
 	assert.Zero(t, *dropCount)
 	for _, gateway := range c.gateways {
-		assert.Greater(t, assignment.GetEpoch(gateway.servedNumber), assignment.GetEpoch(formerNumber))
+		assert.Greater(t, nodeprotocol.GetEpoch(gateway.servedNumber), nodeprotocol.GetEpoch(formerNumber))
 	}
 	require.NoError(t, c.finish())
 	assert.Positive(t, *dropCount)

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -37,7 +37,7 @@ func (p *schedulerProcess) applyEntry(entry *logEntry) *schedulercore.Commit {
 // the retention of every copy starts now at the earliest.
 func (c *checker) observeRestore(restored replica) {
 	previous := c.newest
-	if number := restored.state.Number(); assignment.GetEpoch(number) <= assignment.GetEpoch(previous.Number()) {
+	if number := restored.state.Number(); nodeprotocol.GetEpoch(number) <= nodeprotocol.GetEpoch(previous.Number()) {
 		c.addViolation("P2", "a restore took number %d after number %d", number, previous.Number())
 	}
 	c.addPublication(nil, restored.machine.Snapshot())

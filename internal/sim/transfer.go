@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/workercore"
 )
 
@@ -115,7 +115,7 @@ func (t *transfer) receiveBytes(object uint32, byteCount int64) {
 		return
 	}
 	p.s.checker.checkWireBytes(p.host, byteCount)
-	p.s.recorder.AddBytesMoved(assignment.GetCategory(t.request.Order.Reason), byteCount)
+	p.s.recorder.AddBytesMoved(nodeprotocol.GetCategory(t.request.Order.Reason), byteCount)
 	if p.isPaused() {
 		p.runAfter(0, func() { t.writeBytes(object, byteCount) })
 		return

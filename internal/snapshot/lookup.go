@@ -4,7 +4,7 @@ import (
 	"iter"
 	"math"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 )
 
 // Lookup returns the visible chunk of the dataset that contains key, or nil.
@@ -31,7 +31,7 @@ func (s *Snapshot) Chunks(dataset string, from, to int64) iter.Seq[*Chunk] {
 // `number`, with their current replicas. ok is false unless number is in
 // [HistoryStart, Number] and in the same epoch, because a restore loses history.
 func (s *Snapshot) ChunksAsOf(number uint64, dataset string, from, to int64) (chunks iter.Seq[*Chunk], ok bool) {
-	if number < s.historyStart || number > s.number || assignment.GetEpoch(number) != assignment.GetEpoch(s.number) {
+	if number < s.historyStart || number > s.number || nodeprotocol.GetEpoch(number) != nodeprotocol.GetEpoch(s.number) {
 		return nil, false
 	}
 	index := s.Dataset(dataset)

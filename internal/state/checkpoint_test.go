@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 	"github.com/fathom-archive/chunksched/internal/state/statetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -45,7 +45,7 @@ func TestRestoreTakesAHigherEpochAndPausesDeletions(t *testing.T) {
 	restored, err := state.DecodeBackup(bytes.NewReader(backup), state.New())
 	require.NoError(t, err)
 	require.NoError(t, restored.CheckInvariants())
-	assert.EqualValues(t, 1, assignment.GetEpoch(restored.Number()))
+	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(restored.Number()))
 	assert.True(t, restored.IsRestoring())
 	assert.True(t, restored.Settings().PauseDeletions)
 	assert.Zero(t, restored.Totals().UsedBytes)
@@ -54,10 +54,10 @@ func TestRestoreTakesAHigherEpochAndPausesDeletions(t *testing.T) {
 
 	f.State, err = state.DecodeBackup(bytes.NewReader(backup), restored)
 	require.NoError(t, err)
-	assert.EqualValues(t, 2, assignment.GetEpoch(f.Number()))
+	assert.EqualValues(t, 2, nodeprotocol.GetEpoch(f.Number()))
 	f.RunCycle(&pb.Operation{Kind: state.OpRaiseEpoch, Applied: 5<<40 + 9})
 	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
-	assert.EqualValues(t, 6, assignment.GetEpoch(f.Put(f.NewChunk(10, 20, 1)).Adds[0].ID))
+	assert.EqualValues(t, 6, nodeprotocol.GetEpoch(f.Put(f.NewChunk(10, 20, 1)).Adds[0].ID))
 }
 
 func TestDamagedBackupIsRefused(t *testing.T) {

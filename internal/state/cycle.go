@@ -3,7 +3,7 @@ package state
 import (
 	"math"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -84,8 +84,8 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 	case kind == OpEndRetentionHold && s.heldSince != 0 && s.heldSince <= expiredNumber:
 		s.heldRetention, s.heldSince = 0, 0
 	case kind == OpRaiseEpoch && s.restoring:
-		epoch := assignment.GetEpoch(operation.GetApplied()) + 1
-		if epoch <= assignment.GetEpoch(s.transaction.number) || epoch > maxEpoch {
+		epoch := nodeprotocol.GetEpoch(operation.GetApplied()) + 1
+		if epoch <= nodeprotocol.GetEpoch(s.transaction.number) || epoch > maxEpoch {
 			return false
 		}
 		s.transaction.number = s.enterEpoch(epoch)

@@ -11,7 +11,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -32,7 +32,7 @@ func DecodeBackup(reader io.Reader, current *State) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	epoch := assignment.GetEpoch(max(s.number, current.number)) + 1
+	epoch := nodeprotocol.GetEpoch(max(s.number, current.number)) + 1
 	if epoch > maxEpoch {
 		return nil, Errorf(Conflict, "the limit of %d restores is reached", maxEpoch)
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 	"github.com/fathom-archive/chunksched/internal/state"
 	"github.com/fathom-archive/chunksched/internal/state/statetest"
@@ -35,7 +35,7 @@ func (s *subscriber) apply(t *rapid.T, result *state.Result) {
 			s.entryHashes[delta.Worker.ID] = map[uint64]uint64{}
 		}
 		for _, entry := range delta.Assignment.GetEntries() {
-			s.entryHashes[delta.Worker.ID][entry.GetVersion()] = assignment.HashEntry(entry.GetVersion(), entry.GetState(), entry.GetReplaced())
+			s.entryHashes[delta.Worker.ID][entry.GetVersion()] = nodeprotocol.HashEntry(entry.GetVersion(), entry.GetState(), entry.GetReplaced())
 		}
 	}
 }

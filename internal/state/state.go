@@ -13,13 +13,13 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
-	epochShift = assignment.EpochShift
+	epochShift = nodeprotocol.EpochShift
 	// maxEpoch keeps numbers below 2^53.
 	maxEpoch = 1<<(53-epochShift) - 1
 )

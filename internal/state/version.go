@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -127,7 +127,7 @@ func (v *Version) ToDownloadOrder(reason pb.Reason, number uint64) *pb.DownloadO
 }
 
 func (v *Version) hashEntry(replicaState pb.ReplicaState) uint64 {
-	return assignment.HashEntry(v.ID, replicaState, !v.IsLive())
+	return nodeprotocol.HashEntry(v.ID, replicaState, !v.IsLive())
 }
 
 // addRecord, updateRecord and removeRecord keep the indexes, the usage and the
@@ -201,7 +201,7 @@ func (s *State) endVersion(version *Version, phase Phase) {
 	s.releaseReplicas(version)
 	for _, replica := range version.Replicas {
 		s.touchEntry(version, replica.Worker)
-		replica.Worker.checksum += assignment.HashEntry(version.ID, replica.State, true) - version.hashEntry(replica.State)
+		replica.Worker.checksum += nodeprotocol.HashEntry(version.ID, replica.State, true) - version.hashEntry(replica.State)
 	}
 	version.Phase, version.Change = phase, nil
 }

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -74,7 +74,7 @@ func (w *worker) offerHashes(unoffered map[string]bool) (offeredBelow uint64, ca
 		return 0, false
 	}
 	offeredBelow = math.MaxUint64
-	for hashes := range slices.Chunk(slices.Sorted(maps.Keys(unoffered)), assignment.MaxReportEntries) {
+	for hashes := range slices.Chunk(slices.Sorted(maps.Keys(unoffered)), nodeprotocol.MaxReportEntries) {
 		response, err := w.schedulers.FindVersionsByHash(w.ctx, hashes)
 		if err != nil {
 			w.logger.Warn("cannot look up the files of the adopt directory; retrying", "error", err)

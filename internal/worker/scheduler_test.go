@@ -12,8 +12,8 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
 	"github.com/fathom-archive/chunksched/internal/settings"
@@ -126,7 +126,7 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 	case s.unavailable:
 		return nil
 	case report == nil:
-		welcome := &pb.Welcome{ProtocolVersion: assignment.ProtocolVersion, ClusterId: s.clusterID, Settings: s.settings.ToProto()}
+		welcome := &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: s.clusterID, Settings: s.settings.ToProto()}
 		return []*pb.WorkerUpdate{{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}}}
 	case report.Session != record.session:
 		s.number++
@@ -146,7 +146,7 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 		Status: &pb.WorkerStatus{Reconciled: true, Reachable: s.probeError == "", ProbeError: s.probeError, Draining: report.Leaving},
 	}
 	for _, entry := range full.Entries {
-		full.Checksum += assignment.HashEntry(entry.Version, entry.State, entry.Replaced)
+		full.Checksum += nodeprotocol.HashEntry(entry.Version, entry.State, entry.Replaced)
 	}
 	return []*pb.WorkerUpdate{{Update: &pb.WorkerUpdate_Assignment{Assignment: full}}, heartbeat}
 }

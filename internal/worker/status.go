@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/controlstream"
 	"github.com/fathom-archive/chunksched/internal/enumname"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -93,7 +93,7 @@ func (w *worker) getStatus(listReplicas bool) *Status {
 // addKeyRanges asks a scheduler for each replica's dataset and range, which the
 // worker does not keep after a download.
 func (w *worker) addKeyRanges(ctx context.Context, replicas []Replica) {
-	for batch := range slices.Chunk(replicas, assignment.MaxReportEntries) {
+	for batch := range slices.Chunk(replicas, nodeprotocol.MaxReportEntries) {
 		byVersion := map[uint64]*Replica{}
 		for index := range batch {
 			byVersion[batch[index].Version] = &batch[index]

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -110,10 +110,10 @@ func (c *Core) checkEntries(entries []*pb.AssignmentEntry, message *pb.Assignmen
 		if entry.State == stateAssigned && entry.Download.GetChunk() == nil {
 			return fmt.Errorf("%w: version %d is ASSIGNED without a download order", ErrInvalidUpdate, entry.Version)
 		}
-		checksum += assignment.HashEntry(entry.Version, entry.State, entry.Replaced)
+		checksum += nodeprotocol.HashEntry(entry.Version, entry.State, entry.Replaced)
 		if !message.Full {
 			old := c.replicas[entry.Version]
-			checksum -= assignment.HashEntry(entry.Version, old.state, old.replaced)
+			checksum -= nodeprotocol.HashEntry(entry.Version, old.state, old.replaced)
 		}
 	}
 	if checksum != message.Checksum {

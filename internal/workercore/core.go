@@ -13,7 +13,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -122,7 +122,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		leaving:       config.Leaving,
 		settings:      settings.Default(),
 		clusterID:     config.ClusterID,
-		highestNumber: config.Epoch << assignment.EpochShift,
+		highestNumber: config.Epoch << nodeprotocol.EpochShift,
 		replicas:      make(map[uint64]replica, len(config.Copies)),
 		downloads:     map[uint64]*download{},
 		budget:        budget{startedAt: now},
@@ -134,7 +134,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		c.downloads[partial.Version] = &download{version: partial.Version, received: partial.Received, untrusted: true}
 	}
 	for _, held := range config.Copies {
-		c.replicas[held.Version] = replica{file: fileComplete, charge: held.Size, fingerprint: assignment.ComputeFingerprint(held.SHA256)}
+		c.replicas[held.Version] = replica{file: fileComplete, charge: held.Size, fingerprint: nodeprotocol.ComputeFingerprint(held.SHA256)}
 		delete(c.downloads, held.Version)
 	}
 	for _, held := range c.replicas {

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -250,7 +250,7 @@ func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now t
 	held := c.replicas[version]
 	switch {
 	case fault == FaultNone:
-		held.file, held.fingerprint = fileComplete, assignment.ComputeFingerprint(d.order.Chunk.Sha256)
+		held.file, held.fingerprint = fileComplete, nodeprotocol.ComputeFingerprint(d.order.Chunk.Sha256)
 	case d.verifyingLocal:
 		// The download starts, or the reservation is released.
 	case fault == FaultDisk:

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -147,7 +147,7 @@ func (h *harness) sendUnregistered() {
 func (h *harness) openStream(clusterID string) {
 	h.core.StreamOpened(h.now)
 	h.core.Receive(&pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: &pb.Welcome{
-		ProtocolVersion: assignment.ProtocolVersion, ClusterId: clusterID, Settings: h.settings.ToProto(),
+		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID, Settings: h.settings.ToProto(),
 	}}}, h.now)
 }
 
@@ -181,7 +181,7 @@ func (h *harness) buildAssignment(entries ...*pb.AssignmentEntry) *pb.Assignment
 		Status: &pb.WorkerStatus{Reconciled: h.reconciled},
 	}
 	for _, entry := range h.entries {
-		message.Checksum += assignment.HashEntry(entry.Version, entry.State, entry.Replaced)
+		message.Checksum += nodeprotocol.HashEntry(entry.Version, entry.State, entry.Replaced)
 	}
 	return message
 }

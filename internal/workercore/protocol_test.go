@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -53,10 +53,10 @@ func TestOtherClusterIsRefusedAfterRestart(t *testing.T) {
 
 func TestLowerEpochIsRefusedAfterRestart(t *testing.T) {
 	h := startWithListedCopy(t)
-	h.sendHeartbeat(&pb.Heartbeat{Number: 1<<assignment.EpochShift + 5})
+	h.sendHeartbeat(&pb.Heartbeat{Number: 1<<nodeprotocol.EpochShift + 5})
 	h.entries[1] = &pb.AssignmentEntry{Version: 1, State: stateDropping}
 	h.startWorker()
-	assert.EqualValues(t, 1<<assignment.EpochShift, h.hello.Applied)
+	assert.EqualValues(t, 1<<nodeprotocol.EpochShift, h.hello.Applied)
 	require.Len(t, h.reconnects, 1)
 	assert.ErrorIs(t, h.reconnects[0], ErrLowerEpoch)
 	assert.Empty(t, h.deletes)
@@ -119,16 +119,16 @@ func TestIncarnationChangeDuringDelete(t *testing.T) {
 
 func TestLargeInventoryIsTruncated(t *testing.T) {
 	h := newHarness(t, 1<<20, 100)
-	for version := range uint64(assignment.MaxReportEntries + 1) {
+	for version := range uint64(nodeprotocol.MaxReportEntries + 1) {
 		h.addCopy(version+1, 1)
 	}
 	h.startWorker()
 	assert.True(t, h.report.Truncated)
-	assert.Len(t, h.report.Unknown, assignment.MaxReportEntries)
+	assert.Len(t, h.report.Unknown, nodeprotocol.MaxReportEntries)
 	h.setState(1, stateRetired)
 	h.advanceTime(h.settings.HeartbeatInterval)
 	assert.False(t, h.report.Truncated)
-	assert.EqualValues(t, assignment.MaxReportEntries+1, h.report.Unknown[assignment.MaxReportEntries-1].Version)
+	assert.EqualValues(t, nodeprotocol.MaxReportEntries+1, h.report.Unknown[nodeprotocol.MaxReportEntries-1].Version)
 }
 
 func TestIdleWorkerReportsOncePerHeartbeat(t *testing.T) {

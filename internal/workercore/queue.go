@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -22,7 +22,7 @@ const (
 
 func compareDownloads(a, b *download) int {
 	return cmp.Or(
-		assignment.ComparePriority(a.order.Reason, b.order.Reason),
+		nodeprotocol.ComparePriority(a.order.Reason, b.order.Reason),
 		cmp.Compare(a.order.Number, b.order.Number),
 		cmp.Compare(a.version, b.version))
 }

@@ -3,7 +3,7 @@ package workercore
 import (
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -33,7 +33,7 @@ type replica struct {
 }
 
 func (r replica) matches(chunk *pb.ChunkSpec) bool {
-	return r.charge == chunk.Size && r.fingerprint == assignment.ComputeFingerprint(chunk.Sha256)
+	return r.charge == chunk.Size && r.fingerprint == nodeprotocol.ComputeFingerprint(chunk.Sha256)
 }
 
 func (c *Core) setCharge(held *replica, charge int64) {

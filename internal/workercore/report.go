@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -137,13 +137,13 @@ func (c *Core) addDifferences(report *pb.WorkerReport) {
 		report.Failures = append(report.Failures, c.downloads[version].failure)
 	}
 	for _, d := range c.queue {
-		if received := d.getReceived(); (received > 0 || d.lastError != "") && len(report.Progress) < assignment.MaxReportEntries {
+		if received := d.getReceived(); (received > 0 || d.lastError != "") && len(report.Progress) < nodeprotocol.MaxReportEntries {
 			report.Progress = append(report.Progress, &pb.DownloadProgress{Version: d.version, Received: received, Error: d.lastError})
 		}
 	}
 	// A long verification must not look like a download that never started.
 	for _, d := range c.verifying {
-		if c.replicas[d.version].state == stateAssigned && len(report.Progress) < assignment.MaxReportEntries {
+		if c.replicas[d.version].state == stateAssigned && len(report.Progress) < nodeprotocol.MaxReportEntries {
 			report.Progress = append(report.Progress, &pb.DownloadProgress{Version: d.version, Received: d.order.Chunk.Size})
 		}
 	}
@@ -154,8 +154,8 @@ func listVersions(set *btree.Set[uint64], report *pb.WorkerReport) []uint64 {
 	if set.Len() == 0 {
 		return nil
 	}
-	report.Truncated = report.Truncated || set.Len() > assignment.MaxReportEntries
-	versions := make([]uint64, 0, min(set.Len(), assignment.MaxReportEntries))
+	report.Truncated = report.Truncated || set.Len() > nodeprotocol.MaxReportEntries
+	versions := make([]uint64, 0, min(set.Len(), nodeprotocol.MaxReportEntries))
 	set.Scan(func(version uint64) bool {
 		versions = append(versions, version)
 		return len(versions) < cap(versions)

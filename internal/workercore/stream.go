@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -41,7 +41,7 @@ func (c *Core) StreamOpened(now time.Duration) {
 	c.StreamClosed()
 	c.stream.open = true
 	c.extendContact(now)
-	c.output.SendHello(&pb.Hello{ProtocolVersion: assignment.ProtocolVersion, ClusterId: c.clusterID, Applied: c.highestNumber})
+	c.output.SendHello(&pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: c.clusterID, Applied: c.highestNumber})
 	c.sendReport(now)
 }
 
@@ -75,13 +75,13 @@ func (c *Core) Receive(update *pb.WorkerUpdate, now time.Duration) {
 
 func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 	switch {
-	case welcome.ProtocolVersion < assignment.MinProtocolVersion:
-		return fmt.Errorf("%w: the scheduler has version %d, expected at least %d", ErrProtocolVersion, welcome.ProtocolVersion, assignment.MinProtocolVersion)
+	case welcome.ProtocolVersion < nodeprotocol.MinProtocolVersion:
+		return fmt.Errorf("%w: the scheduler has version %d, expected at least %d", ErrProtocolVersion, welcome.ProtocolVersion, nodeprotocol.MinProtocolVersion)
 	case welcome.ClusterId == "":
 		return fmt.Errorf("%w: the Welcome has no cluster_id", ErrInvalidUpdate)
 	case c.clusterID == "":
 		c.clusterID = welcome.ClusterId
-		c.output.SaveCluster(c.clusterID, assignment.GetEpoch(c.highestNumber))
+		c.output.SaveCluster(c.clusterID, nodeprotocol.GetEpoch(c.highestNumber))
 	case c.clusterID != welcome.ClusterId:
 		return fmt.Errorf("%w: its cluster ID is %s, and the data directory has %s", ErrOtherCluster, welcome.ClusterId, c.clusterID)
 	}
@@ -124,15 +124,15 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 }
 
 func (c *Core) checkEpoch(number uint64) error {
-	if epoch, known := assignment.GetEpoch(number), assignment.GetEpoch(c.highestNumber); epoch < known {
+	if epoch, known := nodeprotocol.GetEpoch(number), nodeprotocol.GetEpoch(c.highestNumber); epoch < known {
 		return fmt.Errorf("%w: it has epoch %d, and this worker has seen epoch %d", ErrLowerEpoch, epoch, known)
 	}
 	return nil
 }
 
 func (c *Core) setApplied(number uint64, now time.Duration) {
-	if assignment.GetEpoch(number) > assignment.GetEpoch(c.highestNumber) {
-		c.output.SaveCluster(c.clusterID, assignment.GetEpoch(number))
+	if nodeprotocol.GetEpoch(number) > nodeprotocol.GetEpoch(c.highestNumber) {
+		c.output.SaveCluster(c.clusterID, nodeprotocol.GetEpoch(number))
 	}
 	c.session.applied, c.highestNumber = number, number
 	c.sampleApplied(now)

@@ -11,10 +11,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/checker"
 	"github.com/fathom-archive/chunksched/internal/controlstream"
 	"github.com/fathom-archive/chunksched/internal/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -112,7 +112,7 @@ func (s *subscription) Connected() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.table, s.lastReceived = table{}, time.Now()
-	s.stream.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{ProtocolVersion: assignment.ProtocolVersion}}})
+	s.stream.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion}}})
 	s.sendReport()
 }
 

@@ -7,8 +7,8 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -33,7 +33,7 @@ func (s scheduler) StreamGateway(ctx context.Context, stream chunkschedv1connect
 	updates := make(chan *pb.GatewayUpdate, streamCapacity)
 	s.mutex.Lock()
 	updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{
-		ProtocolVersion: assignment.ProtocolVersion, ClusterId: "fake", Settings: s.Snapshot().Settings().ToProto(),
+		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: "fake", Settings: s.Snapshot().Settings().ToProto(),
 	}}}
 	for page := range s.Snapshot().Pages() {
 		updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/planner"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -155,7 +155,7 @@ func (p *Planner) hasQueueSpace(current *node, reason pb.Reason) bool {
 	count := 0
 	for _, entries := range [][]download{current.downloads, current.proposals} {
 		for _, entry := range entries {
-			if !assignment.Precedes(reason, entry.reason) {
+			if !nodeprotocol.Precedes(reason, entry.reason) {
 				count++
 			}
 		}

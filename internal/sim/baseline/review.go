@@ -3,7 +3,7 @@ package baseline
 import (
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -198,7 +198,7 @@ func (p *Planner) reviewDownload(c *coverage, replica state.Replica, isHolder bo
 	switch reason := p.addDownload(c, worker); {
 	case reason == balance && !isHolder:
 		p.emitOperation(state.OpCancel, c.version, worker, noReason)
-	case assignment.Precedes(reason, replica.Reason) && worker.IsConnected():
+	case nodeprotocol.Precedes(reason, replica.Reason) && worker.IsConnected():
 		p.emitOperation(state.OpAssign, c.version, worker, reason)
 	}
 }

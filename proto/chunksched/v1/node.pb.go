@@ -583,7 +583,7 @@ type Assignment struct {
 	Full      bool               `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
 	MorePages bool               `protobuf:"varint,5,opt,name=more_pages,json=morePages,proto3" json:"more_pages,omitempty"`
 	Entries   []*AssignmentEntry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Sum of assignment.HashEntry over all entries after this message. On a
+	// Sum of nodeprotocol.HashEntry over all entries after this message. On a
 	// mismatch the worker reconnects, which yields a full assignment.
 	Checksum uint64        `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Status   *WorkerStatus `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
@@ -770,7 +770,7 @@ type DownloadOrder struct {
 	Dataset  string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	KeyField string                 `protobuf:"bytes,2,opt,name=key_field,json=keyField,proto3" json:"key_field,omitempty"`
 	Chunk    *ChunkSpec             `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	// Downloads run in the order of (assignment.GetPriority(reason), number, version).
+	// Downloads run in the order of (nodeprotocol.GetPriority(reason), number, version).
 	Reason Reason `protobuf:"varint,4,opt,name=reason,proto3,enum=chunksched.v1.Reason" json:"reason,omitempty"`
 	// The commit that assigned the replica.
 	Number        uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
@@ -868,7 +868,7 @@ type WorkerReport struct {
 	Absent []uint64 `protobuf:"varint,9,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	// Complete copies without an entry.
 	Unknown []*UnknownCopy `protobuf:"bytes,10,rep,name=unknown,proto3" json:"unknown,omitempty"`
-	// A list was cut at assignment.MaxReportEntries.
+	// A list was cut at nodeprotocol.MaxReportEntries.
 	Truncated bool `protobuf:"varint,11,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// ASSIGNED entries that the worker has given up.
 	Failures []*DownloadFailure `protobuf:"bytes,12,rep,name=failures,proto3" json:"failures,omitempty"`
@@ -1040,7 +1040,7 @@ type UnknownCopy struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Size    int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	// assignment.ComputeFingerprint of the copy's SHA-256.
+	// nodeprotocol.ComputeFingerprint of the copy's SHA-256.
 	Fingerprint   uint64 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1318,7 +1318,7 @@ func (x *GetChunkSourcesResponse) GetPeers() []*RoutingWorker {
 
 type FindVersionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Lower-case hexadecimal; at most assignment.MaxReportEntries.
+	// Lower-case hexadecimal; at most nodeprotocol.MaxReportEntries.
 	Sha256 []string `protobuf:"bytes,1,rep,name=sha256,proto3" json:"sha256,omitempty"`
 	// Also selects these versions, replaced ones included; the same limit applies.
 	Ids           []uint64 `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`

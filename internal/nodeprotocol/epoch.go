@@ -1,4 +1,4 @@
-package assignment
+package nodeprotocol
 
 // EpochShift is the bit position of the restore epoch in commit numbers and IDs.
 const EpochShift = 40

@@ -1,4 +1,4 @@
-package assignment
+package nodeprotocol
 
 import (
 	"cmp"

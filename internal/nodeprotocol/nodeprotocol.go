@@ -1,6 +1,6 @@
-// Package assignment holds the rules of the node protocol that schedulers and nodes
+// Package nodeprotocol holds the rules of the node protocol that schedulers and nodes
 // must compute identically: its versions, checksums, download priorities and epochs.
-package assignment
+package nodeprotocol
 
 import (
 	"strings"

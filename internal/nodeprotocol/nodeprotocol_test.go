@@ -1,4 +1,4 @@
-package assignment_test
+package nodeprotocol_test
 
 import (
 	"testing"
@@ -6,15 +6,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/assignment"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // Nodes of different releases compare checksums, so these values are part of the protocol.
 func TestHashEntryIsStable(t *testing.T) {
-	assert.Zero(t, assignment.HashEntry(7, pb.ReplicaState_REPLICA_STATE_UNSPECIFIED, true))
-	assert.Equal(t, uint64(0xa7914009ec98240a), assignment.HashEntry(1, pb.ReplicaState_REPLICA_STATE_ASSIGNED, false))
-	assert.Equal(t, uint64(0x54777debc73a9d7e), assignment.HashEntry(1<<53-1, pb.ReplicaState_REPLICA_STATE_DROPPING, true))
+	assert.Zero(t, nodeprotocol.HashEntry(7, pb.ReplicaState_REPLICA_STATE_UNSPECIFIED, true))
+	assert.Equal(t, uint64(0xa7914009ec98240a), nodeprotocol.HashEntry(1, pb.ReplicaState_REPLICA_STATE_ASSIGNED, false))
+	assert.Equal(t, uint64(0x54777debc73a9d7e), nodeprotocol.HashEntry(1<<53-1, pb.ReplicaState_REPLICA_STATE_DROPPING, true))
 }
 
 func TestChecksumDetectsChangedAndSwappedStates(t *testing.T) {
@@ -22,15 +22,15 @@ func TestChecksumDetectsChangedAndSwappedStates(t *testing.T) {
 	for version := range uint64(1000) {
 		for state := pb.ReplicaState_REPLICA_STATE_ASSIGNED; state <= pb.ReplicaState_REPLICA_STATE_DROPPING; state++ {
 			for _, replaced := range []bool{false, true} {
-				hash := assignment.HashEntry(version, state, replaced)
+				hash := nodeprotocol.HashEntry(version, state, replaced)
 				require.False(t, seen[hash], "version %d, state %s, replaced %t", version, state, replaced)
 				seen[hash] = true
 			}
 		}
 		const listed, retired = pb.ReplicaState_REPLICA_STATE_LISTED, pb.ReplicaState_REPLICA_STATE_RETIRED
 		require.NotEqual(t,
-			assignment.HashEntry(version, listed, false)+assignment.HashEntry(version+1, retired, false),
-			assignment.HashEntry(version, retired, false)+assignment.HashEntry(version+1, listed, false))
+			nodeprotocol.HashEntry(version, listed, false)+nodeprotocol.HashEntry(version+1, retired, false),
+			nodeprotocol.HashEntry(version, retired, false)+nodeprotocol.HashEntry(version+1, listed, false))
 	}
 }
 
@@ -40,7 +40,7 @@ func TestPriorityOrder(t *testing.T) {
 		pb.Reason_REASON_UNAVAILABLE, pb.Reason_REASON_LAST_COPY, pb.Reason_REASON_CHANGE, pb.Reason_REASON_REPAIR, pb.Reason_REASON_LARGE_CHANGE,
 		pb.Reason_REASON_DRAIN, pb.Reason_REASON_HOT, pb.Reason_REASON_BULK_CHANGE, pb.Reason_REASON_BALANCE,
 	} {
-		ranks = append(ranks, assignment.GetPriority(reason))
+		ranks = append(ranks, nodeprotocol.GetPriority(reason))
 	}
 	assert.IsIncreasing(t, ranks)
 }
