@@ -6,14 +6,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
-	mathrand "math/rand/v2"
 	"os"
-	"slices"
 
-	"github.com/hashicorp/raft"
-
+	"github.com/fathom-archive/chunksched/internal/consensus"
 	"github.com/fathom-archive/chunksched/internal/localcluster"
+	"github.com/fathom-archive/chunksched/internal/rows"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	"github.com/fathom-archive/chunksched/internal/state"
 	"github.com/fathom-archive/chunksched/internal/workercore"
@@ -26,14 +23,8 @@ import (
 const (
 	// chunksPerCommit is the number of preloaded chunks that became visible together.
 	chunksPerCommit = 256
-	// placementChoices is the number of random workers of which the emptiest gets a
-	// replica. maxDrawsPerWorker bounds the search in a full fleet.
-	placementChoices  = 4
-	maxDrawsPerWorker = 50
 	// preloadIncarnation is the commit that registered every preloaded worker.
 	preloadIncarnation = 1
-	// snapshotHeader is the line that package consensus writes before a checkpoint.
-	snapshotHeader = "chunksched-consensus 1 preload\n"
 )
 
 // heldCopy is a replica that a worker starts with.
@@ -45,49 +36,33 @@ type heldCopy struct {
 // preloader generates the checkpoint, and with it each worker's copies.
 type preloader struct {
 	*run
-	random    *mathrand.Rand
-	usedBytes []int64
+	placer *scenario.Placer
 }
 
 // preloadSchedulers replaces the schedulers' data directories, and leaves the schedulers stopped.
 func (r *run) preloadSchedulers(context.Context) error {
-	p := &preloader{run: r, random: r.scenario.NewRandom("preload"), usedBytes: make([]int64, len(r.fleet.Workers))}
-	var configuration raft.Configuration
+	p := &preloader{run: r, placer: r.fleet.NewPlacer()}
+	var members []string
 	schedulers := r.cluster.ListNodes(localcluster.RoleScheduler)
 	for _, scheduler := range schedulers {
 		scheduler.Kill()
-		configuration.Servers = append(configuration.Servers, raft.Server{ID: raft.ServerID(scheduler.Name), Address: raft.ServerAddress(scheduler.Name)})
+		members = append(members, scheduler.Name)
 	}
-	content := bytes.NewBufferString(snapshotHeader)
+	var content bytes.Buffer
 	var placementErr error
-	encodingErr := state.EncodeRecords(content, func(yield func(*pb.CheckpointRecord) bool) { placementErr = p.generateRecords(yield) })
+	encodingErr := state.EncodeRecords(&content, func(yield func(*pb.CheckpointRecord) bool) { placementErr = p.generateRecords(yield) })
 	if err := errors.Join(placementErr, encodingErr); err != nil {
 		return err
 	}
 	for _, scheduler := range schedulers {
-		if err := writeSnapshot(scheduler.DataDirectory, configuration, content.Bytes()); err != nil {
+		if err := os.RemoveAll(scheduler.DataDirectory); err != nil {
+			return err
+		}
+		if err := consensus.PreloadDirectory(scheduler.DataDirectory, members, content.Bytes()); err != nil {
 			return fmt.Errorf("write the snapshot of %s: %w", scheduler.Name, err)
 		}
 	}
 	return nil
-}
-
-func writeSnapshot(directory string, configuration raft.Configuration, content []byte) error {
-	if err := os.RemoveAll(directory); err != nil {
-		return err
-	}
-	store, err := raft.NewFileSnapshotStore(directory, 1, io.Discard)
-	if err != nil {
-		return err
-	}
-	const index, term = 1, 1
-	_, addressEncoder := raft.NewInmemTransport("")
-	sink, err := store.Create(raft.SnapshotVersionMax, index, term, configuration, index, addressEncoder)
-	if err != nil {
-		return err
-	}
-	_, err = sink.Write(content)
-	return errors.Join(err, sink.Close())
 }
 
 func getCommitNumber(version uint64) uint64 { return preloadIncarnation + 1 + version/chunksPerCommit }
@@ -99,7 +74,7 @@ func (p *preloader) generateRecords(yield func(*pb.CheckpointRecord) bool) error
 		LastWorker: uint32(len(p.fleet.Workers)), Settings: p.scenario.Settings.ToProto(),
 	}
 	for _, dataset := range p.scenario.Datasets {
-		header.Datasets = append(header.Datasets, &pb.Dataset{Name: dataset.Name, Replicas: uint32(dataset.Replicas), KeyField: "key"})
+		header.Datasets = append(header.Datasets, &pb.Dataset{Name: dataset.Name, Replicas: uint32(dataset.Replicas), KeyField: rows.DefaultKeyField})
 	}
 	if !yield(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Header{Header: header}}) {
 		return nil
@@ -142,30 +117,12 @@ func (p *preloader) buildVersionRecord(version uint64, chunk scenario.Chunk) (*p
 		Id: version, Dataset: dataset.Name, Start: chunk.Start, End: chunk.End, Size: chunk.Size, Url: spec.Url, Sha256: hash[:],
 		Format: spec.Format, Phase: uint32(state.Visible), VisibleFrom: getCommitNumber(version),
 	}
-	operators := make([]string, 0, dataset.Replicas)
-	for range dataset.Replicas {
-		holder := p.selectHolder(chunk.Size, operators)
-		if holder == nil {
-			return nil, fmt.Errorf("fewer than %d operators have space for chunk %d:%d of dataset %q", dataset.Replicas, chunk.Start, chunk.End, dataset.Name)
-		}
-		operators = append(operators, holder.Operator)
-		p.usedBytes[holder.Index] += chunk.Size
-		p.fleet.copies[holder.Index] = append(p.fleet.copies[holder.Index], heldCopy{Version: version, Object: chunk.Object, Size: chunk.Size})
+	holders := p.placer.PlaceChunk(chunk)
+	for _, holder := range holders {
+		p.fleet.copies[holder] = append(p.fleet.copies[holder], heldCopy{Version: version, Object: chunk.Object, Size: chunk.Size})
 		record.Replicas = append(record.Replicas, &pb.ReplicaRecord{
-			Worker: uint32(holder.Index + 1), State: state.Listed, Reason: pb.Reason_REASON_BULK_CHANGE, Since: record.VisibleFrom,
+			Worker: uint32(holder + 1), State: state.Listed, Reason: pb.Reason_REASON_BULK_CHANGE, Since: record.VisibleFrom,
 		})
 	}
-	return record, nil
-}
-
-// selectHolder returns nil if it finds no worker of another operator with enough space.
-func (p *preloader) selectHolder(size int64, excludedOperators []string) (selected *scenario.Worker) {
-	workers, lowestFill := p.fleet.Workers, 1.0
-	for draw := 0; draw < maxDrawsPerWorker*len(workers) && (draw < placementChoices || selected == nil); draw++ {
-		candidate := &workers[p.random.IntN(len(workers))]
-		if fill := float64(p.usedBytes[candidate.Index]+size) / float64(candidate.Class.Capacity); fill <= lowestFill && !slices.Contains(excludedOperators, candidate.Operator) {
-			selected, lowestFill = candidate, fill
-		}
-	}
-	return selected
+	return record, p.scenario.CheckHolders(chunk, holders)
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/scenario"
@@ -11,24 +10,15 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const (
-	// preloadBatchSize is the number of chunks in one preloaded change.
-	preloadBatchSize = 2000
-	// placementChoices is the number of random workers of which the emptiest gets a
-	// replica. It balances the fill to about one chunk and keeps replica sets random.
-	placementChoices = 4
-	// slotsPerWorker is the resolution with which workers are drawn by capacity.
-	slotsPerWorker = 16
-)
+// preloadBatchSize is the number of chunks in one preloaded change.
+const preloadBatchSize = 2000
 
 // preloader brings a cluster to the state after its initial load. It writes the
 // files, and applies the commands that a leader would have proposed for them.
 type preloader struct {
-	s      *simulation
-	random *rand.Rand
-	state  *state.State
-	// slots holds each worker a number of times that is proportional to its capacity.
-	slots     []*workerHost
+	s         *simulation
+	placer    *scenario.Placer
+	state     *state.State
 	workerIDs []uint32
 	batches   []preloadBatch
 	// ideal replaces the balanced placement if the planner is a baseline.
@@ -36,23 +26,21 @@ type preloader struct {
 }
 
 type preloadBatch struct {
-	change  *pb.Change
-	dataset scenario.Dataset
-	chunks  []scenario.Chunk
+	change *pb.Change
+	chunks []scenario.Chunk
 	// holders has the workers of each added chunk, one floor after another.
 	holders []*workerHost
 }
 
 func (s *simulation) preloadCluster() error {
 	adviseHugePages(estimateHeapBytes(s.catalog.CountChunks()))
-	p := &preloader{s: s, random: s.scenario.NewRandom("preload"), state: state.New()}
+	p := &preloader{s: s, placer: s.fleet.NewPlacer(), state: state.New()}
 	initialize := &pb.Command{Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
 	for _, command := range append([]*pb.Command{initialize}, s.buildDatasetCommands()...) {
 		if err := p.state.Apply(0, command).Err; err != nil {
 			return err
 		}
 	}
-	p.buildSlots()
 	for index, dataset := range s.scenario.Datasets {
 		for chunks := range slices.Chunk(s.catalog.ListChunks(index), preloadBatchSize) {
 			if err := p.submitBatch(dataset, chunks); err != nil {
@@ -93,17 +81,6 @@ func (s *simulation) preloadCluster() error {
 // estimateHeapBytes is about the peak heap of a run with chunkCount chunks.
 func estimateHeapBytes(chunkCount int) int { return 256<<20 + 2500*chunkCount }
 
-func (p *preloader) buildSlots() {
-	var totalCapacity float64
-	for _, host := range p.s.workers {
-		totalCapacity += float64(host.Class.Capacity)
-	}
-	for _, host := range p.s.workers {
-		share := float64(host.Class.Capacity) / totalCapacity
-		p.slots = append(p.slots, slices.Repeat([]*workerHost{host}, max(1, int(share*float64(slotsPerWorker*len(p.s.workers))+0.5)))...)
-	}
-}
-
 func (p *preloader) submitBatch(dataset scenario.Dataset, chunks []scenario.Chunk) error {
 	request := (&scenario.Change{Dataset: dataset.Name, Add: chunks}).BuildRequest(describeObject)
 	submit := &pb.SubmitChanges{Requests: []*pb.ChangeRequest{request}}
@@ -112,7 +89,7 @@ func (p *preloader) submitBatch(dataset scenario.Dataset, chunks []scenario.Chun
 		return submission.Err
 	}
 	p.s.checker.addVersions(submission.Change.FirstVersion, chunks)
-	p.batches = append(p.batches, preloadBatch{change: submission.Change, dataset: dataset, chunks: chunks})
+	p.batches = append(p.batches, preloadBatch{change: submission.Change, chunks: chunks})
 	return nil
 }
 
@@ -132,49 +109,27 @@ func (p *preloader) computeIdeal() {
 
 // placeBatch chooses the holders, and writes their files.
 func (p *preloader) placeBatch(batch *preloadBatch) error {
-	dataset := batch.dataset
-	holders := make([]*workerHost, 0, len(batch.chunks)*dataset.Replicas)
 	for index, chunk := range batch.chunks {
 		version := batch.change.FirstVersion + uint64(index)
-		for replicaIndex := range dataset.Replicas {
-			var host *workerHost
-			if p.ideal == nil {
-				host = p.chooseWorker(chunk.Size, holders[index*dataset.Replicas:])
-			} else if indexes := p.ideal.FindHolders(p.state.Version(version)); replicaIndex < len(indexes) {
-				host = p.s.workers[indexes[replicaIndex]]
-			}
-			if host == nil {
-				return fmt.Errorf("the initial chunks do not fit: fewer than %d operators have space for chunk %d:%d of dataset %q",
-					dataset.Replicas, chunk.Start, chunk.End, dataset.Name)
-			}
+		holders := p.findHolders(version, chunk)
+		if err := p.s.scenario.CheckHolders(chunk, holders); err != nil {
+			return err
+		}
+		for _, holder := range holders {
+			host := p.s.workers[holder]
 			host.disk.files[version] = file{size: chunk.Size, object: uint32(chunk.Object), state: fileComplete}
 			host.disk.usedBytes += chunk.Size
-			holders = append(holders, host)
+			batch.holders = append(batch.holders, host)
 		}
 	}
-	batch.holders = holders
 	return nil
 }
 
-// chooseWorker returns a worker with space and with another operator than holders, or nil.
-func (p *preloader) chooseWorker(size int64, holders []*workerHost) (chosen *workerHost) {
-	chosenFill := 0.0
-	considerWorker := func(host *workerHost) {
-		fill := float64(host.disk.usedBytes+size/2) / float64(host.Class.Capacity)
-		if (chosen == nil || fill < chosenFill) && host.disk.usedBytes+size <= host.Class.Capacity &&
-			!slices.ContainsFunc(holders, func(holder *workerHost) bool { return holder.Operator == host.Operator }) {
-			chosen, chosenFill = host, fill
-		}
+func (p *preloader) findHolders(version uint64, chunk scenario.Chunk) []int {
+	if p.ideal != nil {
+		return p.ideal.FindHolders(p.state.Version(version))
 	}
-	for range placementChoices {
-		considerWorker(p.slots[p.random.IntN(len(p.slots))])
-	}
-	if chosen == nil {
-		for _, host := range p.s.workers {
-			considerWorker(host)
-		}
-	}
-	return chosen
+	return p.placer.PlaceChunk(chunk)
 }
 
 func (p *preloader) applyCycle(operations []*pb.Operation) error {

@@ -1,0 +1,37 @@
+package consensus
+
+import (
+	"io"
+
+	"github.com/hashicorp/raft"
+)
+
+// preloadHistoryID is shared by the members of a preloaded cluster, which accept no other history.
+const preloadHistoryID = "preload"
+
+// PreloadDirectory makes a node that opens the empty directory start from content, which
+// is in the format of Snapshot.Persist. Every member needs the same content. A benchmark
+// uses it for a state that is too large to send through the log.
+func PreloadDirectory(directory string, members []string, content []byte) error {
+	snapshots, err := raft.NewFileSnapshotStore(directory, retainedSnapshotCount, io.Discard)
+	if err != nil {
+		return err
+	}
+	first := buildMembershipEntry(members)
+	_, addressEncoder := raft.NewInmemTransport("")
+	sink, err := snapshots.Create(raft.SnapshotVersionMax, first.Index, first.Term, raft.DecodeConfiguration(first.Data), first.Index, addressEncoder)
+	if err != nil {
+		return err
+	}
+	return framedSnapshot{Snapshot: encodedSnapshot(content), historyID: preloadHistoryID}.Persist(sink)
+}
+
+// encodedSnapshot is a Snapshot that is already in its stored format.
+type encodedSnapshot []byte
+
+func (s encodedSnapshot) Persist(writer io.Writer) error {
+	_, err := writer.Write(s)
+	return err
+}
+
+func (encodedSnapshot) Release() {}
