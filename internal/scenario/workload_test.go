@@ -167,3 +167,23 @@ func TestJoinersDrawTheirClassByCount(t *testing.T) {
 	assert.InEpsilon(t, 1000, operatorCounts["operator-3"], 0.1)
 	assert.InEpsilon(t, 1000, len(operatorCounts)-3, 0.1, "each large worker is its own operator")
 }
+
+func TestPlacerKeepsOperatorsDistinctUntilTheFleetIsFull(t *testing.T) {
+	s := mustParse(t, `
+duration: 1m
+workers: [{count: 6, capacity: 10MB, download_budget: 1MB/s, operators: 3}]
+datasets: [{name: history, chunks: 21, chunk_size: 1MB}]`)
+	fleet, chunks := s.NewFleet(), s.NewCatalog().ListChunks(0)
+	placer, replicaCounts := fleet.NewPlacer(), make([]int, 6)
+	for _, chunk := range chunks[:20] {
+		holders, operators := placer.PlaceChunk(chunk), map[string]bool{}
+		require.NoError(t, s.CheckHolders(chunk, holders))
+		for _, holder := range holders {
+			operators[fleet.Workers[holder].Operator] = true
+			replicaCounts[holder]++
+		}
+		require.Len(t, operators, 3)
+	}
+	assert.Equal(t, slices.Repeat([]int{10}, 6), replicaCounts)
+	assert.ErrorContains(t, s.CheckHolders(chunks[20], placer.PlaceChunk(chunks[20])), "fewer than 3 operators have space")
+}
