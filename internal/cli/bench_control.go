@@ -50,14 +50,10 @@ the scenario's queries, events and network latency.`,
 		}
 		options.HostCommand, options.Progress = []string{executable, command.Name(), "--" + hostWorkersFlag}, command.ErrOrStderr()
 		result, err := controlbench.Run(command.Context(), spec, options)
-		switch {
-		case result == nil:
+		if result == nil {
 			return err
-		case *asJSON:
-			return errors.Join(err, writeJSON(command.OutOrStdout(), result))
-		default:
-			return errors.Join(err, result.WriteText(command.OutOrStdout()))
 		}
+		return errors.Join(err, writeTextOrJSON(command.OutOrStdout(), *asJSON, result))
 	}
 	return command
 }

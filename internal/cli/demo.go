@@ -31,7 +31,7 @@ checks every answer and the promises, prints the result and removes the cluster.
 		}
 		figures, output := result.Report, command.OutOrStdout()
 		if *asJSON {
-			return errors.Join(figures.WriteJSON(output), result.CheckFlawless())
+			return errors.Join(writeJSON(output, figures), result.CheckFlawless())
 		}
 		fmt.Fprintln(output)
 		if err := errors.Join(figures.WriteText(output), result.CheckFlawless()); err != nil {

@@ -32,6 +32,14 @@ func writeJSON(output io.Writer, value any) error {
 	return encoder.Encode(value)
 }
 
+// writeTextOrJSON prints a result that has its own text form.
+func writeTextOrJSON(output io.Writer, asJSON bool, result interface{ WriteText(io.Writer) error }) error {
+	if asJSON {
+		return writeJSON(output, result)
+	}
+	return result.WriteText(output)
+}
+
 // convertMessage returns the JSON form of a message for scripts. Unlike protojson,
 // it has 64-bit integers as numbers (IDs are below 2^53) and short enum names, and
 // the fields of a singular submessage appear among those of its parent.
@@ -96,6 +104,11 @@ func newTable(output io.Writer) table { return table{tabwriter.NewWriter(output,
 
 // addLine adds a line without columns.
 func (t table) addLine(format string, arguments ...any) { t.addRow(fmt.Sprintf(format, arguments...)) }
+
+// addField adds a row of a name and a formatted value.
+func (t table) addField(name, format string, arguments ...any) {
+	t.addRow(name, fmt.Sprintf(format, arguments...))
+}
 
 func (t table) addRow(cells ...any) {
 	texts := make([]string, len(cells))

@@ -72,39 +72,38 @@ func runForecast(call invocation, request forecast.Request) (*forecast.Result, e
 }
 
 func writeForecast(output table, request forecast.Request, result *forecast.Result) {
-	addField := func(name, format string, arguments ...any) { output.addRow(name, fmt.Sprintf(format, arguments...)) }
-	addField("snapshot", "%d", result.Snapshot)
-	addField("workers", "%d added, %d removed", result.AddedWorkers, result.RemovedWorkers)
+	output.addField("snapshot", "%d", result.Snapshot)
+	output.addField("workers", "%d added, %d removed", result.AddedWorkers, result.RemovedWorkers)
 	moved := []string{units.FormatSize(result.BytesToMove)}
 	for _, reason := range slices.Sorted(maps.Keys(result.BytesByReason)) {
 		if size := result.BytesByReason[reason]; size > 0 {
 			moved = append(moved, reason+" "+units.FormatSize(size))
 		}
 	}
-	addField("bytes to move", "%s", strings.Join(moved, "; "))
-	addField("time", "%s until the last download ends", formatSeconds(result.Seconds))
+	output.addField("bytes to move", "%s", strings.Join(moved, "; "))
+	output.addField("time", "%s until the last download ends", formatSeconds(result.Seconds))
 	if result.RemovalSeconds != nil {
-		addField("removal", "%s until the drained workers can be switched off", formatSeconds(*result.RemovalSeconds))
+		output.addField("removal", "%s until the drained workers can be switched off", formatSeconds(*result.RemovalSeconds))
 	} else if result.RemovedWorkers > 0 && !request.IsAbrupt {
-		addField("removal", "the drain does not finish")
+		output.addField("removal", "the drain does not finish")
 	}
-	addField("peak fill", "%.1f%% on the fullest worker", 100*result.PeakFill)
-	addField("final fill", "%.1f%% mean, %.1f%% on the fullest worker", 100*result.FinalMeanFill, 100*result.FinalMaxFill)
+	output.addField("peak fill", "%.1f%% on the fullest worker", 100*result.PeakFill)
+	output.addField("final fill", "%.1f%% mean, %.1f%% on the fullest worker", 100*result.FinalMeanFill, 100*result.FinalMaxFill)
 	if result.FloorsMet {
-		addField("floors", "met")
+		output.addField("floors", "met")
 	} else {
-		addField("floors", "NOT met: %s with too few replicas, %d with too few operators", formatCount(result.ChunksBelowFloor, "chunk"), result.ChunksSharingOperator)
+		output.addField("floors", "NOT met: %s with too few replicas, %d with too few operators", formatCount(result.ChunksBelowFloor, "chunk"), result.ChunksSharingOperator)
 	}
 	if result.UnavailableChunks > 0 {
-		addField("warning", "%s unavailable until downloaded from the origin", formatCount(result.UnavailableChunks, "chunk"))
+		output.addField("warning", "%s unavailable until downloaded from the origin", formatCount(result.UnavailableChunks, "chunk"))
 	}
 	if result.BlockedChanges > 0 {
-		addField("warning", "%s would stay pending", formatCount(result.BlockedChanges, "change"))
+		output.addField("warning", "%s would stay pending", formatCount(result.BlockedChanges, "change"))
 	}
 	if result.DisconnectedWorkers > 0 {
-		addField("assumed lost", "%s, now silent or unreachable", formatCount(result.DisconnectedWorkers, "worker"))
+		output.addField("assumed lost", "%s, now silent or unreachable", formatCount(result.DisconnectedWorkers, "worker"))
 	}
 	if len(result.Paused) > 0 {
-		addField("assumed paused", "%s", strings.Join(result.Paused, ", "))
+		output.addField("assumed paused", "%s", strings.Join(result.Paused, ", "))
 	}
 }

@@ -44,11 +44,7 @@ func (f scenarioFlags) loadScenario(path string) (*scenario.Scenario, error) {
 
 // writeReport prints the report, and returns an error if it has a violation.
 func (f scenarioFlags) writeReport(result *report.Report) error {
-	write := result.WriteText
-	if *f.asJSON {
-		write = result.WriteJSON
-	}
-	err := write(f.command.OutOrStdout())
+	err := writeTextOrJSON(f.command.OutOrStdout(), *f.asJSON, result)
 	if *f.htmlPath != "" {
 		var page bytes.Buffer
 		err = errors.Join(err, result.WriteHTML(&page), os.WriteFile(*f.htmlPath, page.Bytes(), 0o644))

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"strings"
 	"time"
 
@@ -29,36 +28,35 @@ func newStatusCommand() *cobra.Command {
 }
 
 func writeStatus(output table, status *pb.GetStatusResponse) {
-	addField := func(name, format string, arguments ...any) { output.addRow(name, fmt.Sprintf(format, arguments...)) }
 	paused := "nothing"
 	if len(status.Paused) > 0 {
 		paused = strings.Join(status.Paused, ", ")
 	}
-	addField("cluster", "%s", status.ClusterId)
-	addField("leader", "%s", status.Leader)
-	addField("snapshot", "%d", status.Snapshot)
-	addField("watermark", "%d, %s behind", status.Watermark, formatSeconds(status.WatermarkAgeSeconds))
-	addField("workers", "%d alive, %d suspect, %d dead; %d lagging, %d draining",
+	output.addField("cluster", "%s", status.ClusterId)
+	output.addField("leader", "%s", status.Leader)
+	output.addField("snapshot", "%d", status.Snapshot)
+	output.addField("watermark", "%d, %s behind", status.Watermark, formatSeconds(status.WatermarkAgeSeconds))
+	output.addField("workers", "%d alive, %d suspect, %d dead; %d lagging, %d draining",
 		status.AliveWorkers, status.SuspectWorkers, status.DeadWorkers, status.LaggingWorkers, status.DrainingWorkers)
-	addField("gateways", "%d; %d lagging", status.Gateways, status.LaggingGateways)
-	addField("chunks", "%d visible; %d below their floor, %d unavailable", status.VisibleChunks, status.ChunksBelowFloor, status.UnavailableChunks)
+	output.addField("gateways", "%d; %d lagging", status.Gateways, status.LaggingGateways)
+	output.addField("chunks", "%d visible; %d below their floor, %d unavailable", status.VisibleChunks, status.ChunksBelowFloor, status.UnavailableChunks)
 	if status.PendingChanges > 0 {
-		addField("changes", "%d pending, the oldest for %s", status.PendingChanges, formatSeconds(status.OldestChangeSeconds))
+		output.addField("changes", "%d pending, the oldest for %s", status.PendingChanges, formatSeconds(status.OldestChangeSeconds))
 	} else {
-		addField("changes", "0 pending")
+		output.addField("changes", "0 pending")
 	}
-	addField("disk", "%s of %s used; %s listed, %s retired", units.FormatSize(status.UsedBytes), units.FormatSize(status.CapacityBytes),
+	output.addField("disk", "%s of %s used; %s listed, %s retired", units.FormatSize(status.UsedBytes), units.FormatSize(status.CapacityBytes),
 		units.FormatSize(status.ListedBytes), units.FormatSize(status.RetiredBytes))
-	addField("downloads", "%d", status.Downloads)
-	addField("paused", "%s", paused)
+	output.addField("downloads", "%d", status.Downloads)
+	output.addField("paused", "%s", paused)
 	if status.Migration != nil {
-		addField("migration", "%s", describeMigration(status.Migration))
+		output.addField("migration", "%s", describeMigration(status.Migration))
 	}
 	if status.MassFailure {
-		addField("warning", "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")
+		output.addField("warning", "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")
 	}
 	if status.Restoring {
-		addField("warning", "a restore is waiting for the workers' inventories")
+		output.addField("warning", "a restore is waiting for the workers' inventories")
 	}
 	output.addLine("")
 	writeSchedulers(output, status.Schedulers)

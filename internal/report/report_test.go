@@ -154,10 +154,11 @@ func TestOutputFormats(t *testing.T) {
 	assert.Equal(t, 1, report.CountViolations())
 	assert.Equal(t, Queries{Total: 2, Failed: 1, FailedOverload: 1, LatencySeconds: Distribution{1, 1, 1, 1, 1}}, report.Queries)
 
-	var encoded, text, page bytes.Buffer
-	require.NoError(t, report.WriteJSON(&encoded))
+	var text, page bytes.Buffer
+	encoded, err := json.Marshal(report)
+	require.NoError(t, err)
 	var object map[string]json.RawMessage
-	require.NoError(t, json.Unmarshal(encoded.Bytes(), &object))
+	require.NoError(t, json.Unmarshal(encoded, &object))
 	assert.JSONEq(t, `{"P1":1,"P2":null,"P3":null,"P4":null,"P5":null,"P6":null,"P7":null,"P8":null,"P9":null}`, string(object["violations"]))
 	assert.JSONEq(t, `{"count":0,"p50":0,"p99":0,"p999":0,"max":0}`, string(object["correction_seconds"]))
 	assert.JSONEq(t, `null`, string(object["move_amplification"]))
