@@ -2,7 +2,11 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
+	"slices"
+
+	"connectrpc.com/connect/v2"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -23,6 +27,19 @@ func (c *Client) UpdateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Da
 func (c *Client) ListDatasets(ctx context.Context) ([]*pb.DatasetInfo, error) {
 	response, err := callScheduler(ctx, c, schedulerService.ListDatasets, &pb.ListDatasetsRequest{})
 	return response.GetDatasets(), err
+}
+
+// GetDataset returns the definition of a dataset.
+func (c *Client) GetDataset(ctx context.Context, name string) (*pb.Dataset, error) {
+	datasets, err := c.ListDatasets(ctx)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(datasets, func(info *pb.DatasetInfo) bool { return info.Dataset.GetName() == name })
+	if index < 0 {
+		return nil, &RefusalError{Code: connect.CodeNotFound, Message: fmt.Sprintf("dataset %q does not exist, or these credentials do not cover it", name)}
+	}
+	return datasets[index].Dataset, nil
 }
 
 // ListChunks yields the visible chunks that overlap keys, in key order; nil selects

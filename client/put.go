@@ -6,9 +6,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
-	"slices"
-
-	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/rows"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -64,19 +61,6 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 		}
 	}
 	return c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions)
-}
-
-// GetDataset returns the definition of a dataset.
-func (c *Client) GetDataset(ctx context.Context, name string) (*pb.Dataset, error) {
-	datasets, err := c.ListDatasets(ctx)
-	if err != nil {
-		return nil, err
-	}
-	index := slices.IndexFunc(datasets, func(info *pb.DatasetInfo) bool { return info.Dataset.GetName() == name })
-	if index < 0 {
-		return nil, &RefusalError{Code: connect.CodeNotFound, Message: fmt.Sprintf("dataset %q does not exist, or these credentials do not cover it", name)}
-	}
-	return datasets[index].Dataset, nil
 }
 
 // inspectObject validates and hashes the content in one pass.

@@ -70,12 +70,3 @@ func loadClientConfig(command *cobra.Command) (client.Config, error) {
 	}
 	return client.LoadConfig(path)
 }
-
-// markRequired makes a command refuse to run unless each flag has a value from some source.
-func markRequired(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		if err := command.MarkFlagRequired(name); err != nil {
-			panic(err)
-		}
-	}
-}

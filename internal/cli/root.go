@@ -125,6 +125,15 @@ func requireArguments(names ...string) cobra.PositionalArgs {
 	}
 }
 
+// markRequired makes a command refuse to run unless each flag has a value from some source.
+func markRequired(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
+
 func addUsageHint(command *cobra.Command, err error) error {
 	return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 }

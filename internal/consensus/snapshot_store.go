@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
@@ -86,4 +88,16 @@ func (s *snapshotSink) Close() error {
 		return fmt.Errorf("snapshot at index %d is superseded by the one at index %d", s.position.Index, newest.Index)
 	}
 	return s.store.adoptSnapshot(s.position, s.size)
+}
+
+// removePartialSnapshots deletes what a crash left behind, which the library never does.
+func removePartialSnapshots(directory string) error {
+	snapshotDirectory := filepath.Join(directory, "snapshots")
+	entries, err := os.ReadDir(snapshotDirectory)
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".tmp" {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(snapshotDirectory, entry.Name())))
+		}
+	}
+	return err
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -197,16 +196,4 @@ func (s *store) saveJSON(key string, value any) error {
 		return err
 	}
 	return s.Set([]byte(key), content)
-}
-
-// removePartialSnapshots deletes what a crash left behind, which the library never does.
-func removePartialSnapshots(directory string) error {
-	snapshotDirectory := filepath.Join(directory, "snapshots")
-	entries, err := os.ReadDir(snapshotDirectory)
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == ".tmp" {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(snapshotDirectory, entry.Name())))
-		}
-	}
-	return err
 }
