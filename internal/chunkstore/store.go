@@ -31,7 +31,6 @@ import (
 	"syscall"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
 	"github.com/fathom-archive/chunksched/internal/fsync"
 )
@@ -156,10 +155,7 @@ func (s *Store) writeManifest(clusterID string) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(s.directory, manifestName), data, fileMode, renameio.WithTempDir(s.directory)); err != nil {
-		return err
-	}
-	return fsync.SyncPath(s.directory)
+	return fsync.WriteFile(filepath.Join(s.directory, manifestName), data, fileMode)
 }
 
 // ClusterID returns the stored cluster ID, which is empty in a new directory.

@@ -9,8 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/fathom-archive/chunksched/internal/fsync"
 )
 
 const (
@@ -69,5 +70,5 @@ func Write(path string, file File) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text, 0o600)
+	return fsync.WriteFile(path, text, 0o600)
 }

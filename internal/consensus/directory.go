@@ -10,7 +10,8 @@ import (
 	"slices"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
+
+	"github.com/fathom-archive/chunksched/internal/fsync"
 )
 
 const (
@@ -54,7 +55,7 @@ func checkManifest(path string, expected manifest) error {
 		if content, err = json.Marshal(expected); err != nil {
 			return err
 		}
-		return renameio.WriteFile(path, append(content, '\n'), 0o600)
+		return fsync.WriteFile(path, append(content, '\n'), 0o600)
 	}
 	if err != nil {
 		return err

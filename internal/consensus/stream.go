@@ -114,7 +114,12 @@ func (s *streamLayer) serveUpgrade(writer http.ResponseWriter, request *http.Req
 		return
 	}
 	connection := sender.connections.add(hijacked, "")
-	if _, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", upgradeProtocol, processIDHeader, s.node.processID); err != nil {
+	response := http.Response{
+		StatusCode: http.StatusSwitchingProtocols, ProtoMajor: 1, ProtoMinor: 1,
+		Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}, processIDHeader: {s.node.processID}},
+	}
+	output := bufio.NewWriter(connection)
+	if response.Write(output) != nil || output.Flush() != nil {
 		connection.Close()
 		return
 	}

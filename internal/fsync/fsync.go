@@ -4,6 +4,9 @@ package fsync
 import (
 	"errors"
 	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
 )
 
 // SyncPath makes a file's contents durable, or the names in a directory.
@@ -13,4 +16,13 @@ func SyncPath(path string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// WriteFile replaces a file atomically and durably. Package renameio does not flush the rename.
+func WriteFile(path string, content []byte, mode os.FileMode) error {
+	directory := filepath.Dir(path)
+	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return SyncPath(directory)
 }

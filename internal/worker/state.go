@@ -10,8 +10,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/fathom-archive/chunksched/internal/fsync"
 )
 
@@ -89,11 +87,7 @@ func (f *stateFile) updateState(change func(state *storedState)) error {
 	if err := errors.Join(previousErr, err); err != nil || slices.Equal(data, previousData) {
 		return err
 	}
-	directory := filepath.Dir(f.path)
-	if err = renameio.WriteFile(f.path, data, 0o644, renameio.WithTempDir(directory)); err == nil {
-		err = fsync.SyncPath(directory)
-	}
-	if err != nil {
+	if err := fsync.WriteFile(f.path, data, 0o644); err != nil {
 		return fmt.Errorf("write %s: %w", f.path, err)
 	}
 	f.state = next
