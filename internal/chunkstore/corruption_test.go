@@ -34,9 +34,6 @@ func TestDamagedCopyReturnsNoBadByte(t *testing.T) {
 			store := openStore(t, t.TempDir())
 			putCopy(t, store, 1, data)
 			requireCopy(t, store, 1, data)
-			deleted, err := store.DeleteCorrupt(t.Context(), 1)
-			require.NoError(t, err)
-			require.False(t, deleted)
 
 			damage(store.getPath(chunksDirectory, 1))
 			prefix, err := readCopy(store, 1)
@@ -46,9 +43,7 @@ func TestDamagedCopyReturnsNoBadByte(t *testing.T) {
 			_, err = store.Pin(1)
 			assert.ErrorIs(t, err, ErrCorrupt)
 
-			deleted, err = store.DeleteCorrupt(t.Context(), 1)
-			require.NoError(t, err)
-			assert.True(t, deleted)
+			require.NoError(t, store.Delete(t.Context(), 1))
 			putCopy(t, store, 1, data)
 			requireCopy(t, store, 1, data)
 		})

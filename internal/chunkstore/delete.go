@@ -7,25 +7,14 @@ import "context"
 // copy stays unreadable, and Delete can be called again. Of an adopted file it
 // deletes only the link.
 func (s *Store) Delete(ctx context.Context, version uint64) error {
-	_, err := s.deleteCopy(ctx, version, false)
-	return err
-}
-
-// DeleteCorrupt is Delete for a copy that a read or the scrub has found corrupt.
-// It reports whether there was one, so a late call spares a new, good copy.
-func (s *Store) DeleteCorrupt(ctx context.Context, version uint64) (bool, error) {
-	return s.deleteCopy(ctx, version, true)
-}
-
-func (s *Store) deleteCopy(ctx context.Context, version uint64, onlyIfCorrupt bool) (bool, error) {
-	entry := s.beginDelete(version, onlyIfCorrupt)
+	entry := s.beginDelete(version)
 	if entry == nil {
-		return false, nil
+		return nil
 	}
 	select {
 	case <-entry.unpinned:
 	case <-ctx.Done():
-		return false, ctx.Err()
+		return ctx.Err()
 	}
 	entry.fileMutex.Lock()
 	defer entry.fileMutex.Unlock()
@@ -34,22 +23,22 @@ func (s *Store) deleteCopy(ctx context.Context, version uint64, onlyIfCorrupt bo
 	s.mutex.Unlock()
 	if !isCurrent {
 		// A concurrent call has finished, and the paths may hold a newer copy.
-		return true, nil
+		return nil
 	}
 	if err := s.removeFiles(version); err != nil {
-		return false, err
+		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.entries, version)
-	return true, nil
+	return nil
 }
 
-func (s *Store) beginDelete(version uint64, onlyIfCorrupt bool) *entry {
+func (s *Store) beginDelete(version uint64) *entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entry := s.entries[version]
-	if entry == nil || onlyIfCorrupt && entry.corruption == nil {
+	if entry == nil {
 		return nil
 	}
 	if entry.unpinned == nil {

@@ -22,7 +22,7 @@ func newWorkerCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for chunks and credentials")
 	addJoinFlags(flags, &config.JoinToken, &config.Schedulers)
-	addListenFlags(flags, &config.Listen, &config.MetricsListen, ":7401")
+	addListenFlags(flags, &config.ListenAddress, &config.MetricsAddress, ":7401")
 	addProfilingFlag(flags, &config.Profiling)
 	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`HOST[:PORT]` at which other nodes reach this one (default: --listen, if it names a host)")
 	addParsedFlag(flags, &config.Capacity, parsePositiveSize, "capacity", "", capacityUsage)

@@ -37,8 +37,6 @@ const CodeRequestTimeout = "RequestTimeout"
 // Error is a failed request to an origin. It never contains a URL's signature.
 type Error struct {
 	Kind Kind
-	// StatusCode is zero unless the server answered with an error status.
-	StatusCode int
 	// RetryAfter is the delay that the server asked for, if any, up to five minutes.
 	RetryAfter time.Duration
 	// Rejected means that certainly no byte of the object was transferred.
@@ -71,7 +69,7 @@ func isTransientStatus(status int) bool {
 func classifyResponse(response *http.Response) *Error {
 	status := response.StatusCode
 	code, detail := ReadErrorBody(response)
-	result := &Error{Kind: KindObject, StatusCode: status, Rejected: true}
+	result := &Error{Kind: KindObject, Rejected: true}
 	switch {
 	case isTransientStatus(status), code == CodeRequestTimeout:
 		result.Kind, result.RetryAfter = KindTransient, parseRetryAfter(response.Header)

@@ -24,7 +24,7 @@ func (c *cluster) startWorker(m *member, name string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	config := worker.Config{
 		DataDirectory: c.t.TempDir(), JoinToken: c.pki.CreateToken(pki.RoleWorker, name, m.address),
-		Listen: "127.0.0.1:0", Capacity: 1 << 30, DownloadBudget: 1e8, Logger: newLogger(c.t),
+		ListenAddress: "127.0.0.1:0", Capacity: 1 << 30, DownloadBudget: 1e8, Logger: newLogger(c.t),
 	}
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(c.t, worker.Run(ctx, config)) })

@@ -157,7 +157,7 @@ func (p *workerProcess) Verify(request workercore.VerifyRequest) {
 		case p.s.now < host.diskFullUntil:
 			fault, message = workercore.FaultDisk, diskFullMessage
 		case content.state != filePartial || content.isCorrupt || content.size != chunk.Size || formatDigest(content.object) != chunk.Sha256:
-			fault, message = workercore.FaultHash, "the file has another SHA-256 than the order"
+			fault, message = workercore.FaultObject, "the file has another SHA-256 than the order"
 		default:
 			content.state = fileComplete
 			host.writeFile(request.Version, content)

@@ -107,7 +107,7 @@ func (f *fixture) createWorker(name string) *testWorker {
 	directory := filepath.Join(f.t.TempDir(), fmt.Sprintf("%0100d", 0))
 	return &testWorker{fixture: f, name: name, control: NewControlClient(directory), config: Config{
 		DataDirectory: directory, JoinToken: f.cluster.CreateToken(pki.RoleWorker, name, f.scheduler.address),
-		Listen: "127.0.0.1:0", Capacity: 10 << 20, DownloadBudget: 2 << 20, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+		ListenAddress: "127.0.0.1:0", Capacity: 10 << 20, DownloadBudget: 2 << 20, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	}}
 }
 

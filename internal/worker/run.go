@@ -34,13 +34,13 @@ type Config struct {
 	JoinToken string
 	// Schedulers, if not empty, replaces the addresses of the token.
 	Schedulers []string
-	// Listen is the host:port of the query server.
-	Listen string
+	// ListenAddress is the host:port of the query server.
+	ListenAddress string
 	// AdvertiseAddress is the host:port that other nodes dial. A host alone takes
 	// the listener's port. The default is the listener's address, if it has one host.
 	AdvertiseAddress string
-	// MetricsListen is the host:port of /healthz, /readyz and /metrics, or empty.
-	MetricsListen string
+	// MetricsAddress is the host:port of /healthz, /readyz and /metrics, or empty.
+	MetricsAddress string
 	// Profiling adds /debug/pprof/ to those endpoints.
 	Profiling bool
 
@@ -73,7 +73,7 @@ func (c Config) validate() error {
 	switch {
 	case c.DataDirectory == "":
 		return errors.New("a data directory is required")
-	case c.Listen == "":
+	case c.ListenAddress == "":
 		return errors.New("a listen address is required")
 	case !(c.QueryCapacity >= 0) || math.IsInf(c.QueryCapacity, 0):
 		return fmt.Errorf("invalid query capacity %g: expected a rate such as 400/s, or 0 for no limit", c.QueryCapacity)
@@ -131,7 +131,7 @@ func openAndRun(ctx context.Context, config Config) error {
 	for _, err := range store.ListDiscarded() {
 		config.Logger.Error("discarded a corrupt copy", "error", err)
 	}
-	listener, err := net.Listen("tcp", config.Listen)
+	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return err
 	}
@@ -169,7 +169,7 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 	})
 	group.Go(func() error {
 		monitoring := httpserver.Monitoring{Registry: w.newRegistry(), CheckReady: w.checkReady, Profiling: config.Profiling}
-		return monitoring.ListenAndServe(ctx, config.MetricsListen)
+		return monitoring.ListenAndServe(ctx, config.MetricsAddress)
 	})
 	if control, err := listenControl(config.DataDirectory); err != nil {
 		// A full disk must not keep the worker from serving its copies.

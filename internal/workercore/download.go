@@ -238,8 +238,7 @@ func (c *Core) beginVerify(d *download, local bool) {
 	c.output.Verify(VerifyRequest{Version: d.version, Order: d.order, Local: local})
 }
 
-// VerifyFinished answers Output.Verify. The fault is FaultNone, FaultHash,
-// FaultObject or FaultDisk.
+// VerifyFinished answers Output.Verify. The fault is FaultNone, FaultObject or FaultDisk.
 func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now time.Duration) {
 	d := c.downloads[version]
 	if d == nil || !d.verifying {

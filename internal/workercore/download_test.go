@@ -144,7 +144,7 @@ func TestFailureIsReportedUntilEntryLeavesAssigned(t *testing.T) {
 func TestWrongHashIsRetriedOnceAfterResume(t *testing.T) {
 	for resumed, expectedOffsets := range map[int64][]int64{0: {0}, 40: {40, 0}} {
 		h := newHarness(t, 1000, testRate)
-		h.getVerifyFault = func(VerifyRequest) Fault { return FaultHash }
+		h.getVerifyFault = func(VerifyRequest) Fault { return FaultObject }
 		h.startWorker().assignVersion(1, 100, reasonChange)
 		if resumed > 0 {
 			h.files[1] = &testFile{length: resumed}

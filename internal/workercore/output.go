@@ -77,11 +77,9 @@ const (
 	FaultTransient
 	// FaultNoPeer means that no other worker holds the version.
 	FaultNoPeer
-	// FaultObject means that the object is missing or forbidden, has another size,
-	// or has invalid rows.
+	// FaultObject means that the object is missing or forbidden, has another size
+	// or SHA-256 than the order, or has invalid rows.
 	FaultObject
-	// FaultHash means that the file has another SHA-256 than the order.
-	FaultHash
 	// FaultDisk means that the local disk is full or failing.
 	FaultDisk
 )

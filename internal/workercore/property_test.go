@@ -40,7 +40,7 @@ func TestRandomHistories(t *testing.T) {
 			}
 			return drawFault(FaultTransient, FaultObject, FaultDisk, faultHang)
 		}
-		h.getVerifyFault = func(VerifyRequest) Fault { return drawFault(FaultHash, FaultObject, FaultDisk) }
+		h.getVerifyFault = func(VerifyRequest) Fault { return drawFault(FaultObject, FaultDisk) }
 		h.config.HasLocalFile = func(chunk *pb.ChunkSpec) bool { return chunk.Size == getTestSize(3) }
 		h.startWorker()
 

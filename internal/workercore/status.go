@@ -22,9 +22,8 @@ type Status struct {
 	// InContact means that the stream delivers heartbeats and has delivered the assignment.
 	InContact bool
 	Leaving   bool
-	// EntryCount is the size of the assignment, and UnknownCount the number of
-	// complete copies that it lacks.
-	EntryCount, UnknownCount int
+	// EntryCount is the size of the assignment.
+	EntryCount int
 	// DownloadCount counts the queued downloads and the verifications.
 	DownloadCount, FailureCount int
 	UsedBytes                   int64
@@ -42,7 +41,6 @@ func (c *Core) GetStatus() Status {
 		InContact:     c.stream.inContact && c.stream.synchronized,
 		Leaving:       c.leaving,
 		EntryCount:    c.session.entryCount,
-		UnknownCount:  c.reporter.versions[differenceUnknown].Len(),
 		DownloadCount: len(c.queue) + len(c.verifying),
 		FailureCount:  c.reporter.failed.Len(),
 		UsedBytes:     c.usedBytes,
@@ -67,8 +65,8 @@ func (c *Core) GetRevokedNodes() (names []string, known bool) {
 type ReplicaStatus struct {
 	Version uint64
 	// State is unspecified for a file without an entry.
-	State                        pb.ReplicaState
-	Replaced, Complete, Deleting bool
+	State              pb.ReplicaState
+	Replaced, Complete bool
 	// Charge is the version's share of the capacity.
 	Charge int64
 	// Order, Received and Error describe the download of an ASSIGNED entry.
@@ -84,7 +82,7 @@ func (c *Core) ListReplicas() []ReplicaStatus {
 		held := c.replicas[version]
 		status := ReplicaStatus{
 			Version: version, State: held.state, Replaced: held.replaced, Charge: held.charge,
-			Complete: held.file == fileComplete, Deleting: held.file == fileDeleting,
+			Complete: held.file == fileComplete,
 		}
 		if held.state == stateAssigned {
 			d := c.downloads[version]
