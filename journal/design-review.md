@@ -1,8 +1,11 @@
 # Design review
 
-Two reviews of the layout, duplication, dead code and names, each made independently of the implementation. Neither changed behaviour.
+Three reviews of the layout, duplication, dead code and names, each made independently of the implementation. None changed the product's behaviour.
 The first read samples and the output of analysers. The second read every change to the Go code, outside tests, from 37033e3 to ca69c31, and the README and the guides in `docs/`.
 It searched the rest with `deadcode`, the import graph, and comparisons of lines and of function bodies.
+The third, at d512632, read nearly all code outside tests of the scenario drivers, the CLI, the client, `consensus`, the scheduler's and the worker's shells, `chunkstore`, `origin` and `pki`.
+It searched the cores and the data path only with tools: `deadcode`, a comparison of lines, and a type-checked list of the methods and fields that the product never uses.
+It also ran the commands of the README and of the guides to the command line, publishing, the APIs, operations and migration, on `dev` and on a cluster made with `init`. It did not run systemd or a container.
 
 ## What holds
 
@@ -28,6 +31,16 @@ It searched the rest with `deadcode`, the import graph, and comparisons of lines
 | both | No caller in the product: `Core.CycleCount`, `Inspector.MeasuredFrom`, `Snapshot.WorkerCount`, `Node.Ready`. `deadcode` keeps exported methods that reflection can reach | removed |
 | second | Names: laggard, complaint, strike, room, `isAble`, `DescribeVersions` | lagging node, gateway failure, failed attempt, space, `canOffer`, `FindVersionsByID` |
 | second | The docs said that a gateway needs a restart for a renewed certificate, gave the old snapshot's size and GC behaviour, omitted two packages, and used "floor" and "barrier" without defining them | corrected |
+| second | `internal/assignment` held more than its name said | `nodeprotocol` |
+| third | `controlbench` had its own copy of the snapshot header, the directory layout and the membership of `consensus` | `consensus.PreloadDirectory` |
+| third | `sim` and `controlbench` each placed the initial replicas | `scenario.Placer`, with the simulator's algorithm. Four reports of `sim` are identical before and after, apart from wall times: `f1-join`, `chaos`, and mixed capacities under two planners. `bench-control` starts from another random placement than before; its figures were not measured again |
+| third | `report` and the CLI each encoded indented JSON | only the CLI does. A report's JSON no longer escapes `<`, `>` and `&` |
+| third | Four packages each replaced a file with `renameio`, and only two flushed the rename at once | `fsync.WriteFile` |
+| third | `consensus` formatted the status line and header of its 101 response | `http.Response.Write`. An old and two new schedulers formed a cluster, and both builds led it |
+| third | Only the simulator reported `workercore.FaultHash`. The real worker reports `FaultObject`, and the core treated both alike | removed |
+| third | No use in the product: `Store.DeleteCorrupt`, `Status.UnknownCount`, `ReplicaStatus.Deleting`, `origin.Error.StatusCode` | removed |
+| third | Files with two jobs: `cli/identity.go`, `config.go` and `node.go`; `worker/state.go`. `controlbench/load.go` generated no load. The worker named its addresses unlike the other roles | split and renamed |
+| third | The docs omitted that SIGHUP stops a node, what a restore waits for, and a refusal of `migration finish`. They said that every timeout derives from two settings, showed the API's curl call three times, and used "chunk" and "origin" in the README without defining them | corrected |
 
 ## Right as it is
 
@@ -41,9 +54,15 @@ It searched the rest with `deadcode`, the import graph, and comparisons of lines
 | Three copies of the SplitMix64 finalizer | Two define checksums of the protocol, and the third the benchmark's data. None may change with another |
 | `Planner.CheckSettled` has only tests as callers | It is a read-only check of private bookkeeping, like `State.CheckInvariants` |
 | The dashboard's heading says "Laggards" | The scenario `f2-laggards` uses that word too |
+| `sim` preloads by commands, and `controlbench` by checkpoint records | The first needs the state in its own process, and the second only a file |
+| The scheduler, the worker and `controlbench` each arm a timer from a core's deadline | About five lines each, inside different locking and shutdown rules |
+| `omit=Date` was dropped from `TestResponsesEqualThoseOfNetHTTP` | fasthttp omits `Date` only for a whole server, and discards a handler's value. No handler sets or omits it, and the package comment states the difference. Every script still requires a valid `Date` on both servers |
 
 ## Left
 
-- `internal/assignment` holds more than its name says. `nodeprotocol` would fit.
-- `controlbench/preload.go` repeats the header and the directory layout of a snapshot of `internal/consensus`, and places replicas with other code than `sim/preload.go`. A change of that format must be made in both.
-- `internal/report` and the CLI each encode indented JSON, and only the first escapes HTML.
+- `pki.Init` encodes `client.yaml` without `clientfile`, and `init` then overwrites that file. `pki` and `localcluster` do not use `fsync.WriteFile`.
+- The rule for a dataset's name is in `state` and in `pki`, and `scenario` has a stricter one.
+- `bench` ignores `class` and `select` of `corrupt_replicas`, which `sim` applies.
+- `backup` flushes its file, but not the rename.
+- The fast path sends a `Content-Length` that a handler has set to nil, unlike `net/http`. No handler does that.
+- `httpserver.Config.Configure`, `Core.IsLeader`, `Snapshot.HistoryStart`, `Snapshot.LastVersion` and `Credentials.Authority` have no caller outside tests.
