@@ -65,4 +65,4 @@ It also ran the commands of the README and of the guides to the command line, pu
 - `bench` ignores `class` and `select` of `corrupt_replicas`, which `sim` applies.
 - `backup` flushes its file, but not the rename.
 - The fast path sends a `Content-Length` that a handler has set to nil, unlike `net/http`. No handler does that.
-- `httpserver.Config.Configure`, `Core.IsLeader`, `Snapshot.HistoryStart`, `Snapshot.LastVersion` and `Credentials.Authority` have no caller outside tests.
+- `schedulercore.Core.IsLeader` has no caller. Only tests use `httpserver.Config.Configure` and `Credentials.Authority`.
