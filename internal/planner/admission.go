@@ -60,7 +60,7 @@ func (p *Planner) startChanges() {
 		}
 	}
 	for i, reason := range []pb.Reason{smallChange, largeChange, bulkChange} {
-		versionsLeft := maxReviewsPerStep/2 - len(p.queues[reason].tasks)
+		versionsLeft := maxReviewsPerStep/2 - len(p.queues[reason].demands)
 		// The queue does not drain while downloads are paused, but adoption must go on.
 		adoptsOnly := versionsLeft <= 0 && p.settings.PauseDownloads
 		if p.settings.PauseDownloads {

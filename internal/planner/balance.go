@@ -50,7 +50,7 @@ func (p *Planner) balanceFill() {
 	if p.now-b.inflowAt >= p.settings.SilenceTimeout() {
 		p.evaluateInflow()
 	}
-	isRepairing := len(p.queues[unavailable].tasks)+len(p.queues[lastCopy].tasks)+len(p.queues[repair].tasks) > 0
+	isRepairing := len(p.queues[unavailable].demands)+len(p.queues[lastCopy].demands)+len(p.queues[repair].demands) > 0
 	if p.settings.IsRebalancePaused() || p.step.MassFailure || isRepairing || p.now < b.idleUntil {
 		return
 	}

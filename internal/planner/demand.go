@@ -1,9 +1,9 @@
 package planner
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/state"
@@ -21,12 +21,25 @@ const (
 // servingOrder is the order in which the queues get the free download slots.
 var servingOrder = []pb.Reason{unavailable, lastCopy, smallChange, repair, largeChange, drain, hot, bulkChange, balance}
 
-// demandQueue holds the versions that wait for a destination, oldest first. An
-// element is obsolete unless its task's queuedAs names this queue.
+// demandQueue holds the versions that wait for a destination: the most read
+// first, because the most queries depend on them, and then the oldest.
 type demandQueue struct {
-	tasks []*task
+	demands []demand
 	// servedAt is when a demand last got a destination, or the queue was last empty.
 	servedAt time.Duration
+}
+
+// demand is obsolete unless its task's queuedAs names its queue.
+type demand struct {
+	task *task
+	// readRate is the version's reported reads per second when it was queued.
+	readRate float64
+}
+
+// insert appends in most cases, because gateways report only their most read versions.
+func (q *demandQueue) insert(added demand) {
+	index := sort.Search(len(q.demands), func(i int) bool { return q.demands[i].readRate < added.readRate })
+	q.demands = slices.Insert(q.demands, index, added)
 }
 
 func (p *Planner) enqueue(task *task, reason pb.Reason) {
@@ -36,12 +49,11 @@ func (p *Planner) enqueue(task *task, reason pb.Reason) {
 	task.queuedAs = noReason
 	if p.now >= task.retryAt {
 		task.queuedAs, task.queuedAt = reason, p.now
-		p.queues[reason].tasks = append(p.queues[reason].tasks, task)
+		p.queues[reason].insert(demand{task, p.hotspots.rates[task.version.ID]})
 	}
 }
 
 func (p *Planner) serveDemands() {
-	p.serveMostReadUnavailable()
 	for _, reason := range servingOrder {
 		isDeferred := p.step.MassFailure && (reason == repair || reason == drain || reason == hot || reason == balance)
 		if !isDeferred && (reason != balance || !p.settings.IsRebalancePaused()) {
@@ -50,44 +62,20 @@ func (p *Planner) serveDemands() {
 	}
 }
 
-// serveMostReadUnavailable takes the unavailable versions that gateways report as
-// their most read out of queue order, because the most queries wait for them.
-func (p *Planner) serveMostReadUnavailable() {
-	if len(p.queues[unavailable].tasks) == 0 {
-		return
-	}
-	rates := p.hotspots.rates
-	var tasks []*task
-	for id := range rates {
-		if task := p.tasks[p.state.Version(id)]; task != nil && task.queuedAs == unavailable {
-			tasks = append(tasks, task)
-		}
-	}
-	slices.SortFunc(tasks, func(a, b *task) int {
-		return cmp.Or(cmp.Compare(rates[b.version.ID], rates[a.version.ID]), cmp.Compare(a.version.ID, b.version.ID))
-	})
-	for _, task := range tasks {
-		if p.visitsLeft <= 0 || p.step.IsFull() || p.serveDemand(task, unavailable) != demandEnded {
-			return
-		}
-		task.queuedAs = noReason
-	}
-}
-
 func (p *Planner) serveQueue(reason pb.Reason) {
 	queue := &p.queues[reason]
-	var blocked []*task
+	var blocked []demand
 	index, blockedVisits := 0, 0
-	for index < len(queue.tasks) && len(blocked) < maxBlockedDemands && blockedVisits < maxBlockedVisits && p.visitsLeft > 0 && !p.step.IsFull() {
-		task := queue.tasks[index]
+	for index < len(queue.demands) && len(blocked) < maxBlockedDemands && blockedVisits < maxBlockedVisits && p.visitsLeft > 0 && !p.step.IsFull() {
+		task := queue.demands[index].task
 		if task.queuedAs == reason {
 			switch visitsBefore := p.visitsLeft; p.serveDemand(task, reason) {
 			case demandEnded:
 				task.queuedAs = noReason
 			case demandBlocked:
-				blocked, blockedVisits = append(blocked, task), blockedVisits+visitsBefore-p.visitsLeft
+				blocked, blockedVisits = append(blocked, queue.demands[index]), blockedVisits+visitsBefore-p.visitsLeft
 			case demandContinues:
-				p.interleaveTask(queue.tasks[index:])
+				p.interleaveDemand(queue.demands[index:])
 				continue
 			}
 		}
@@ -97,9 +85,9 @@ func (p *Planner) serveQueue(reason pb.Reason) {
 		queue.servedAt = p.now
 	}
 	index -= len(blocked)
-	copy(queue.tasks[index:], blocked)
-	clear(queue.tasks[:index])
-	queue.tasks = queue.tasks[index:]
+	copy(queue.demands[index:], blocked)
+	clear(queue.demands[:index])
+	queue.demands = queue.demands[index:]
 }
 
 // demandOutcome says whether a task stays in its queue, and why.

@@ -19,20 +19,21 @@ const (
 	maxCohortSkips = 64
 )
 
-// interleaveTask moves tasks[0], which has just got a replica and needs more, to a
+// interleaveDemand moves demands[0], which has just got a replica and needs more, to a
 // pseudorandom index. The window is half the number of parallel downloads, which
 // spreads its next replica over about one transfer time of the fleet's assignments.
-func (p *Planner) interleaveTask(tasks []*task) {
+// The queue stays ordered, because no pending version has reads.
+func (p *Planner) interleaveDemand(demands []demand) {
 	parallelCount := float64(p.fleet.usable.Len())
 	if budget := p.settings.OriginBudget; budget > 0 {
 		parallelCount = min(parallelCount, budget/p.fleet.referenceRate)
 	}
-	current := tasks[0]
-	window := min(int(parallelCount/2)+1, len(tasks), maxInterleavingWindow)
+	moved, current := demands[0], demands[0].task
+	window := min(int(parallelCount/2)+1, len(demands), maxInterleavingWindow)
 	seed := getRank(uint32(current.version.ID)) + current.planned[len(current.planned)-1].ID
 	index := getRank(seed) % uint32(window)
-	copy(tasks, tasks[1:index+1])
-	tasks[index] = current
+	copy(demands, demands[1:index+1])
+	demands[index] = moved
 }
 
 // isInCohort reports whether worker registered at about the same time as one of others.
