@@ -22,7 +22,7 @@ const (
 )
 
 // tier is one attempt to find a destination. A search takes the emptiest worker
-// of the first tier that has any.
+// of the first tier that has any; for an emergency, the one that finishes soonest.
 type tier struct {
 	fill fillClass
 	// deadline limits the expected finish time, in multiples of the chunk's
@@ -39,7 +39,10 @@ type tier struct {
 // unlimited as a deadline accepts a worker of any speed, if it is about to idle.
 var unlimited = math.Inf(1)
 
+// emergencyTiers start with idle workers, because the download preempts even a
+// correction that is about to finish.
 var emergencyTiers = []tier{
+	{fill: anyFill, deadline: 1, isIdle: true},
 	{fill: anyFill, deadline: 1}, {fill: anyFill, deadline: 1, preempts: true}, {fill: anyFill, deadline: 2, preempts: true},
 	{fill: anyFill, deadline: unlimited, preempts: true},
 }
@@ -73,6 +76,8 @@ const (
 	maxDrainWait  = 10
 	maxQueueStall = 1
 	maxRepairWait = 3
+	// emergencyCandidateCount is the number of workers whose finish times an emergency compares.
+	emergencyCandidateCount = 16
 )
 
 // request describes one replica to place.
@@ -87,7 +92,7 @@ type request struct {
 	isExtra bool
 	// isHot avoids workers that already serve hot chunks, while there is an alternative.
 	isHot bool
-	// isReplacement means that a slow download is under way.
+	// isReplacement means that a slow or racing download is under way.
 	isReplacement bool
 	hasWaited     bool
 	// peers have the other replicas of a small change's version.
@@ -96,7 +101,8 @@ type request struct {
 
 func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) request {
 	version := task.version
-	r := request{version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn, isHot: p.isHot(task), isReplacement: c.hasSlowDownload}
+	r := request{version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn, isHot: p.isHot(task)}
+	r.isReplacement = c.hasSlowDownload || len(c.racing) > 0
 	if operators := listOperators(c.holders, c.incoming); len(operators) < version.Floor() || isEmergency(reason) {
 		r.excludedOperators = operators
 	} else {
@@ -165,7 +171,7 @@ func (p *Planner) selectDestination(r *request) *node {
 	return nil
 }
 
-// searchTier returns the tier's emptiest worker outside the cohorts of avoidedPeers, or nil.
+// searchTier returns the tier's best worker outside the cohorts of avoidedPeers, or nil.
 func (p *Planner) searchTier(r *request, current tier, avoidedPeers []*state.Worker) *node {
 	f := &p.fleet
 	deadline := unlimited
@@ -190,10 +196,10 @@ func (p *Planner) searchTier(r *request, current tier, avoidedPeers []*state.Wor
 	meanFill := f.getMeanFill()
 	fillLimit := [...]float64{underfilled: meanFill * underfilledRatio, inBand: meanFill * placementRatio, anyFill: unlimited}[current.fill]
 	var best *node
-	skipCount := 0
+	skipCount, candidateCount, comparesFinishTimes := 0, 0, isEmergency(r.reason) && !current.isIdle
 	for _, index := range indexes {
 		index.Scan(func(item indexItem) bool {
-			if item.key > fillLimit || (best != nil && item.key >= best.entry.fill) {
+			if item.key > fillLimit || candidateCount == emergencyCandidateCount || (!comparesFinishTimes && best != nil && item.key >= best.entry.fill) {
 				return false
 			}
 			if isInCohort(item.node.worker, avoidedPeers) {
@@ -202,11 +208,14 @@ func (p *Planner) searchTier(r *request, current tier, avoidedPeers []*state.Wor
 			}
 			// A worker at or below the mean is in the band even if one chunk is a large part of its disk.
 			leavesBand := current.fill == inBand && item.key > meanFill && item.key+item.node.getShare(r.version.Size) > fillLimit
-			if p.canHold(r, item.node) && !leavesBand && p.canStart(r, current, item.node, deadline) {
-				best = item.node
-				return false
+			if !p.canHold(r, item.node) || leavesBand || !p.canStart(r, current, item.node, deadline) {
+				return true
 			}
-			return true
+			if best == nil || !comparesFinishTimes || r.getFinishTime(item.node, item.node.getBacklog(r.reason)) < r.getFinishTime(best, best.getBacklog(r.reason)) {
+				best = item.node
+			}
+			candidateCount++
+			return comparesFinishTimes
 		})
 	}
 	return best
@@ -230,7 +239,12 @@ func (p *Planner) canStart(r *request, current tier, candidate *node, deadline f
 	if current.preempts && r.reason == smallChange && p.hasOverdueRepair(candidate) {
 		return false
 	}
-	return max(backlog, candidate.delay.Seconds())+float64(r.version.Size)/candidate.getRate() <= deadline
+	return r.getFinishTime(candidate, max(backlog, candidate.delay.Seconds())) <= deadline
+}
+
+// getFinishTime returns the seconds until the candidate has the version, if it starts after waitSeconds.
+func (r *request) getFinishTime(candidate *node, waitSeconds float64) float64 {
+	return waitSeconds + float64(r.version.Size)/candidate.getRate()
 }
 
 func (p *Planner) hasOverdueRepair(candidate *node) bool {

@@ -19,6 +19,10 @@ func listDownloadReasons(version *state.Version) (reasons []pb.Reason) {
 	return reasons
 }
 
+func (h *harness) reportReads(reads ...*pb.VersionReads) {
+	h.planner.ObserveReads(&pb.GatewayReport{Name: "gateway", HotWindow: durationpb.New(time.Second), HotVersions: reads}, h.now)
+}
+
 func TestUnavailableChunksGetTheirFirstCopyBeforeAnySecondCopy(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(7, 40*chunkSize)
@@ -48,8 +52,7 @@ func TestMostReadUnavailableChunkIsRestoredFirst(t *testing.T) {
 	workers := h.AddWorkers(4, 40*chunkSize)
 	versions := h.addChunks(30, workers[:3])
 	h.SetSetting("pause_rebalance", "true")
-	reads := []*pb.VersionReads{{Version: versions[10].ID, ReadCount: 1}, {Version: versions[20].ID, ReadCount: 2}}
-	h.planner.ObserveReads(&pb.GatewayReport{Name: "gateway", HotWindow: durationpb.New(time.Second), HotVersions: reads}, h.now)
+	h.reportReads(&pb.VersionReads{Version: versions[10].ID, ReadCount: 1}, &pb.VersionReads{Version: versions[20].ID, ReadCount: 2})
 	h.runCycles(2)
 	for _, worker := range workers[:3] {
 		h.SetLiveness(worker, state.Suspect)
@@ -89,6 +92,46 @@ func TestRepairDoesNotWaitForTheSweepOfOtherWorkers(t *testing.T) {
 		}
 	}
 	h.SetLiveness(workers[3], state.Dead)
+	h.runCycles(1)
+	assert.Equal(t, []pb.Reason{pb.Reason_REASON_REPAIR}, listDownloadReasons(version))
+}
+
+func TestLastCopyPreemptsNoChangeWhileAWorkerIsIdle(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(9, 10*chunkSize)
+	version := h.AddVisible(0, 1, chunkSize, workers[:3]...)
+	h.AddVisible(1, 2, 5*chunkSize, workers[3:6]...)
+	h.Put(h.NewChunk(2, 3, chunkSize))
+	h.runCycles(9)
+	h.SetLiveness(workers[0], state.Suspect)
+	h.SetLiveness(workers[1], state.Suspect)
+	h.runCycles(1)
+	destinations := listWorkers(version, state.Assigned)
+	require.Len(t, destinations, 1)
+	assert.Contains(t, []uint32{workers[3].ID, workers[4].ID, workers[5].ID}, destinations[0].ID)
+}
+
+func TestFirstCopiesOfSmallChunksAreSpreadEvenly(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(9, 10*chunkSize)
+	h.AddVisible(-1, 0, chunkSize, workers[3:6]...)
+	for start := range int64(30) {
+		h.AddVisible(start, start+1, chunkSize/40, workers[:3]...)
+	}
+	h.setOverdue(true, workers[:3]...)
+	h.runCycles(1)
+	for _, worker := range workers[3:] {
+		assert.EqualValues(t, 5, worker.Usage.Count[state.Assigned], worker.Name)
+	}
+}
+
+func TestMostReadChunkIsRepairedFirst(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(4, 40*chunkSize)
+	version := h.addChunks(30, workers[:3])[20]
+	h.reportReads(&pb.VersionReads{Version: version.ID, ReadCount: 1})
+	h.runCycles(2)
+	h.SetLiveness(workers[0], state.Dead)
 	h.runCycles(1)
 	assert.Equal(t, []pb.Reason{pb.Reason_REASON_REPAIR}, listDownloadReasons(version))
 }

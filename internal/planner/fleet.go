@@ -21,13 +21,15 @@ type fleet struct {
 	nodes map[*state.Worker]*node
 	// stale holds the nodes whose index entries may be out of date.
 	stale []*node
+	// overdue holds the workers that have missed a report, until their next one.
+	overdue map[*state.Worker]bool
 
 	// members holds the workers that are neither dead nor draining, by fill, and
 	// budgets holds them by download budget.
 	members, budgets nodeIndex
 	// usable holds the members that can take a download now or soon, by free bytes.
 	usable nodeIndex
-	// byBacklog holds the usable workers that have reported, by fill, in levels of
+	// byBacklog holds the usable workers that report on time, by fill, in levels of
 	// their backlog of repairs and more urgent downloads.
 	byBacklog [backlogLevels]nodeIndex
 	// available holds those of them that are about to run out of all but balance
@@ -96,7 +98,10 @@ func moveNode(current *node, from nodeIndex, wasIn bool, oldKey float64, to node
 }
 
 func newFleet() fleet {
-	f := fleet{nodes: map[*state.Worker]*node{}, members: newNodeIndex(), budgets: newNodeIndex(), usable: newNodeIndex(), available: newNodeIndex()}
+	f := fleet{
+		nodes: map[*state.Worker]*node{}, overdue: map[*state.Worker]bool{},
+		members: newNodeIndex(), budgets: newNodeIndex(), usable: newNodeIndex(), available: newNodeIndex(),
+	}
 	for level := range f.byBacklog {
 		f.byBacklog[level] = newNodeIndex()
 	}
@@ -147,6 +152,7 @@ func (p *Planner) refreshFleet() {
 		f.reindex(current)
 		if p.state.Worker(current.worker.ID) == nil {
 			delete(f.nodes, current.worker)
+			delete(f.overdue, current.worker)
 		}
 	}
 	clear(f.stale)
@@ -176,7 +182,7 @@ func (f *fleet) buildEntry(current *node) indexEntry {
 	}
 	entry.fill = current.getShare(entry.activeBytes)
 	entry.isUsable = entry.isMember && worker.IsConnected() && !current.isLagging && current.excludedUntil == 0
-	entry.isDestination = entry.isUsable && current.isHeard && len(current.downloads) < maxDownloads
+	entry.isDestination = entry.isUsable && current.isHeard && !f.overdue[worker] && len(current.downloads) < maxDownloads
 	entry.isAvailable = entry.isDestination && f.isAboutToIdle(current.getBacklog(bulkChange))
 	if backlog := current.getBacklog(repair); backlog > 0 {
 		entry.level = int(min(backlog/f.levelSeconds+1, backlogLevels-1))

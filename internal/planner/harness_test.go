@@ -29,7 +29,9 @@ type harness struct {
 	massFailure bool
 	// stalled workers receive no bytes, and lagging ones are reported as lagging.
 	stalled, lagging map[*state.Worker]bool
-	delays           map[*state.Worker]time.Duration
+	// overdue workers neither download nor report.
+	overdue map[*state.Worker]bool
+	delays  map[*state.Worker]time.Duration
 	// bytesPerCycle overrides a worker's rate, which is otherwise its budget.
 	bytesPerCycle map[*state.Worker]int64
 	// failure, if set, makes every download fail.
@@ -42,7 +44,7 @@ type harness struct {
 
 func newHarness(t *testing.T) *harness {
 	h := &harness{
-		t: t, now: time.Second, stalled: map[*state.Worker]bool{}, lagging: map[*state.Worker]bool{},
+		t: t, now: time.Second, stalled: map[*state.Worker]bool{}, lagging: map[*state.Worker]bool{}, overdue: map[*state.Worker]bool{},
 		reports: map[*state.Worker]*pb.WorkerReport{}, received: map[*state.Worker]map[uint64]int64{}, assignedCount: map[pb.Reason]int{},
 	}
 	h.Fixture = statetest.New(t, func(_ *pb.Command, result *state.Result) {
@@ -120,7 +122,7 @@ func (h *harness) planCycle() *planner.Step {
 	}
 	step := &planner.Step{Now: h.now, ExpiredNumber: h.ExpiredNumber, MassFailure: h.massFailure}
 	for worker := range h.Workers() {
-		if worker.Liveness == state.Alive {
+		if worker.Liveness == state.Alive && !h.overdue[worker] {
 			h.runWorker(worker, step)
 		}
 	}

@@ -26,6 +26,9 @@ const (
 // isEmergency reports whether the reason means that at most one copy is reachable.
 func isEmergency(reason pb.Reason) bool { return reason == unavailable || reason == lastCopy }
 
+// isUrgent reports whether a download of this reason preempts repairs.
+func isUrgent(reason pb.Reason) bool { return nodeprotocol.Precedes(reason, repair) }
+
 // node is the planner's bookkeeping for one worker.
 type node struct {
 	worker    *state.Worker

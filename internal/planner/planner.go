@@ -51,6 +51,8 @@ type Planner struct {
 	sweep  sweepQueue
 	timers timerQueue[*task]
 	queues [len(tiersByReason)]demandQueue
+	// overdueChanges holds the workers that have become overdue, or have ceased to be.
+	overdueChanges []*state.Worker
 	// confirming holds the replicas that the current step confirms.
 	confirming map[replicaKey]bool
 
@@ -208,6 +210,7 @@ func (p *Planner) reviewVersions() {
 			p.markDirty(task)
 		}
 	}
+	p.markOverdueVersions()
 	// A review can mark its task again, for the next step.
 	reviewCount := 0
 	for limit := min(len(p.dirty), maxReviewsPerStep); reviewCount < limit && !p.step.IsFull(); reviewCount++ {

@@ -14,11 +14,13 @@ type replicaSummary struct {
 	// incoming are expected to finish a download. doubtful have a download too,
 	// but are silent, lagging or slow.
 	incoming, doubtful []*state.Worker
+	// racing are the doubtful whose urgent download may still finish before its replacement.
+	racing []*state.Worker
 	// hasSlowDownload means that a download is doubtful because of its rate.
 	hasSlowDownload bool
-	// aliveCount counts complete copies on workers that are not silent, and
-	// drainingCount those on draining workers that are not dead.
-	aliveCount, drainingCount int
+	// aliveCount counts complete copies on alive workers, responsiveCount those of them
+	// that are not overdue, and drainingCount those on draining workers that are not dead.
+	aliveCount, responsiveCount, drainingCount int
 }
 
 // getState returns the state of a replica once the current step's reports are recorded.
@@ -39,11 +41,13 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 		worker := version.Replicas[i].Worker
 		switch p.getState(version, &version.Replicas[i]) {
 		case state.Confirmed, state.Listed:
-			c.addCopy(version, worker)
+			c.addCopy(version, worker, p.fleet.isResponsive(worker))
 		case state.Assigned:
 			current := p.fleet.getNode(worker)
 			switch entry := current.findDownload(version); {
-			case !worker.IsMember() || entry == nil || entry.hasFailed:
+			case worker.Liveness == state.Dead || entry == nil || entry.hasFailed || worker.Draining && !isUrgent(entry.reason):
+			case worker.Liveness == state.Alive && isUrgent(entry.reason) && (p.fleet.overdue[worker] || current.isLagging && entry.received > 0):
+				c.doubtful, c.racing = append(c.doubtful, worker), append(c.racing, worker)
 			case worker.Liveness != state.Alive || current.isLagging:
 				c.doubtful = append(c.doubtful, worker)
 			case p.now >= task.replaceAfter && p.isTooSlow(current, entry):
@@ -56,14 +60,17 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 	return c
 }
 
-func (c *replicaSummary) addCopy(version *state.Version, worker *state.Worker) {
+func (c *replicaSummary) addCopy(version *state.Version, worker *state.Worker, isResponsive bool) {
 	if worker.Liveness == state.Alive {
 		c.aliveCount++
+	}
+	if isResponsive {
+		c.responsiveCount++
 	}
 	switch {
 	case version.Phase == state.Pending:
 		// Nothing waits for repair_delay before the change is visible.
-		if worker.Liveness == state.Alive {
+		if isResponsive {
 			c.holders = append(c.holders, worker)
 		}
 	case worker.IsMember():
@@ -99,10 +106,10 @@ func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []*state.Wo
 		}
 		return noReason
 	}
-	switch reachableCount := c.aliveCount + len(incoming); {
-	case reachableCount == 0:
+	switch {
+	case c.responsiveCount+len(incoming) == 0:
 		return unavailable
-	case reachableCount < min(2, floor):
+	case c.aliveCount+len(incoming) < min(2, floor):
 		return lastCopy
 	case count+c.drainingCount < floor:
 		return repair

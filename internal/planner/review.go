@@ -81,7 +81,7 @@ func (p *Planner) releaseUselessRecords(task *task) {
 		if worker.Liveness == state.Dead && replicaState != state.Listed {
 			p.emit(task, state.OpForget, worker, noReason)
 		} else if replicaState == state.Assigned {
-			if entry := p.fleet.getNode(worker).findDownload(version); worker.Draining || (entry != nil && entry.hasFailed) {
+			if entry := p.fleet.getNode(worker).findDownload(version); worker.Draining && !isUrgent(version.Replicas[i].Reason) || entry != nil && entry.hasFailed {
 				p.emit(task, state.OpCancel, worker, noReason)
 			}
 		}
@@ -119,7 +119,8 @@ func (p *Planner) updateListing(task *task, c *replicaSummary) {
 			isListing = true
 		}
 	}
-	if isListing {
+	// The surplus may be the replacement of an overdue holder.
+	if isListing || c.responsiveCount < c.aliveCount {
 		return
 	}
 	if surplus := p.selectSurplusReplica(task, c); surplus != nil {
@@ -167,7 +168,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 	version := task.version
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
-		if replica.State != state.Retired || !worker.IsConnected() {
+		if replica.State != state.Retired || !worker.IsConnected() || p.fleet.overdue[worker] {
 			continue
 		}
 		counted := task.planned
@@ -221,7 +222,8 @@ func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 }
 
 // cancelSurplusDownloads cancels each download without which there is no deficit.
-// A doubtful download thus runs on until its replacement is assigned.
+// A doubtful download thus runs on until its replacement is assigned, and a racing one
+// until its replacement is complete.
 func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 	version := task.version
 	if len(c.incoming)+len(c.doubtful) == 0 {
@@ -231,7 +233,9 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 		return
 	}
 	for _, worker := range c.doubtful {
-		p.emit(task, state.OpCancel, worker, noReason)
+		if len(c.incoming) == 0 || !slices.Contains(c.racing, worker) {
+			p.emit(task, state.OpCancel, worker, noReason)
+		}
 	}
 	if c.hasSlowDownload {
 		// When the origin is slow for everyone, a replacement gains nothing.

@@ -47,6 +47,7 @@ type Output interface {
 type Planner interface {
 	ObserveCommit(result *state.Result, now time.Duration)
 	ObserveReport(worker *state.Worker, report *pb.WorkerReport, lag planner.Lag, now time.Duration)
+	ObserveOverdue(worker *state.Worker, isOverdue bool)
 	ObserveReads(report *pb.GatewayReport, now time.Duration)
 	Plan(step *planner.Step)
 	IsIdle() bool

@@ -31,6 +31,9 @@ func getBatchDelay(current settings.Settings) time.Duration {
 	return min(current.Cycle, current.HeartbeatInterval) / 10
 }
 
+// getFlushInterval is the longest time between two batches.
+func getFlushInterval(current settings.Settings) time.Duration { return current.HeartbeatInterval / 2 }
+
 func (c *Core) queueWorkerReport(report *pb.WorkerReport, now time.Duration) {
 	c.forwarder.workers = append(c.forwarder.workers, report)
 	entryCount := len(report.GetComplete()) + len(report.GetAbsent()) + len(report.GetUnknown())
@@ -60,7 +63,7 @@ func (c *Core) flushReports(now time.Duration) {
 	*f = forwarder{
 		sequence: f.sequence + 1,
 		workers:  make([]*pb.WorkerReport, 0, len(f.workers)),
-		flushAt:  now + c.state.Settings().HeartbeatInterval/2,
+		flushAt:  now + getFlushInterval(c.state.Settings()),
 	}
 	if c.leader != nil {
 		c.leader.receiveBatch(batch, now)

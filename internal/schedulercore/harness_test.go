@@ -28,6 +28,9 @@ type harness struct {
 	probes        []*scriptedWorker
 	workers       []*scriptedWorker
 
+	// overdueNames has an element for each time that a worker became overdue.
+	overdueNames []string
+
 	gatewayUpdates []*pb.GatewayUpdate
 	fullSnapshots  []uint64
 	closed         map[schedulercore.StreamID]error
@@ -47,7 +50,7 @@ const gatewayStream = 1000
 
 func newHarness(t *testing.T, workerCount int) *harness {
 	h := &harness{t: t, machine: schedulercore.NewMachine(state.New()), closed: map[schedulercore.StreamID]error{}}
-	h.core = schedulercore.New(schedulercore.Config{Session: 1, ClusterID: "cluster"}, h.machine, h, 0)
+	h.core = schedulercore.New(schedulercore.Config{Session: 1, ClusterID: "cluster", NewPlanner: h.newPlanner}, h.machine, h, 0)
 	h.core.BecomeLeader(1, 0)
 	h.runFor(time.Second)
 	for i := range workerCount {

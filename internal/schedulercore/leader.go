@@ -39,6 +39,8 @@ type leader struct {
 	overloadedAt, overloadEndsAt time.Duration
 
 	nextCycleAt, nextBarrierAt time.Duration
+	// extraCycleAt is when a requested cycle is due, or never.
+	extraCycleAt, lastCycleAt time.Duration
 	// extraBarrierAt is when a requested barrier is due, or never.
 	extraBarrierAt time.Duration
 	barrierCount   uint64
@@ -50,6 +52,10 @@ type batchSource struct {
 	id         *pb.BatchID
 	receivedAt time.Duration
 	hasNodes   bool
+	// workerReportAt is the time of its latest batch with a worker's report.
+	workerReportAt time.Duration
+	// After a late or lost batch, its workers have until caughtUpAt to be heard again.
+	caughtUpAt time.Duration
 }
 
 func newLeader(core *Core, term uint64, now time.Duration) *leader {
@@ -58,7 +64,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 		core: core, state: current, settings: current.Settings(), term: term, startedAt: now,
 		planner: core.config.NewPlanner(current, now), collector: planner.NewCollector(current),
 		submittedAt: map[uint64]time.Duration{},
-		lastTickAt:  now, nextBarrierAt: now, extraBarrierAt: timeline.Never,
+		lastTickAt:  now, nextBarrierAt: now, extraBarrierAt: timeline.Never, extraCycleAt: timeline.Never,
 	}
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
@@ -94,7 +100,7 @@ func (l *leader) getDeadline() time.Duration {
 	case l.isCycleInFlight:
 		return min(l.nextBarrierAt, l.extraBarrierAt)
 	default:
-		return min(l.nextBarrierAt, l.extraBarrierAt, l.nextCycleAt)
+		return min(l.nextBarrierAt, l.extraBarrierAt, l.nextCycleAt, l.extraCycleAt)
 	}
 }
 
@@ -108,8 +114,11 @@ func (l *leader) tick(now time.Duration) {
 	}
 	l.lastTickAt = now
 	l.expireSources(now)
-	if now >= l.nextCycleAt && !l.isCycleInFlight {
-		l.nextCycleAt = advanceDeadline(l.nextCycleAt, l.settings.Cycle, now)
+	if now >= min(l.nextCycleAt, l.extraCycleAt) && !l.isCycleInFlight {
+		if now >= l.nextCycleAt {
+			l.nextCycleAt = advanceDeadline(l.nextCycleAt, l.settings.Cycle, now)
+		}
+		l.extraCycleAt, l.lastCycleAt = timeline.Never, now
 		l.runCycle(now)
 	}
 	if isPeriodic := now >= l.nextBarrierAt; isPeriodic || now >= l.extraBarrierAt {
@@ -123,6 +132,12 @@ func advanceDeadline(deadline, period, now time.Duration) time.Duration {
 		return deadline + period
 	}
 	return now + period
+}
+
+// requestCycle adds a cycle before the periodic one, for work on which queries may be waiting.
+func (l *leader) requestCycle(now time.Duration) {
+	const maxCyclesPerPeriod = 4
+	l.extraCycleAt = min(l.extraCycleAt, max(now, l.lastCycleAt+l.settings.Cycle/maxCyclesPerPeriod))
 }
 
 func (l *leader) runCycle(now time.Duration) {
@@ -218,8 +233,14 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 		index, l.sources = len(l.sources), append(l.sources, &batchSource{})
 	}
 	source := l.sources[index]
+	if batch.GetId().GetSequence() > source.id.GetSequence()+1 || now-source.receivedAt > getFlushInterval(l.settings)+getBatchDelay(l.settings) {
+		source.caughtUpAt = now + l.settings.OverdueTimeout()
+	}
 	if batch.GetId().GetSequence() >= source.id.GetSequence() {
 		source.id = batch.GetId()
+	}
+	if len(batch.GetWorkers()) > 0 {
+		source.workerReportAt = now
 	}
 	source.receivedAt, source.hasNodes = now, source.hasNodes || len(batch.GetWorkers())+len(batch.GetGateways()) > 0
 
@@ -231,12 +252,13 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
 	for _, report := range batch.GetWorkers() {
 		l.observeNumber(report.GetApplied())
-		l.receiveWorkerReport(report, expectedNumber, now)
+		l.receiveWorkerReport(report, source, expectedNumber, now)
 	}
 	for _, report := range batch.GetGateways() {
 		l.observeNumber(report.GetApplied())
 		l.receiveGatewayReport(report, now)
 	}
+	l.markOverdueWorkers(now)
 }
 
 func (l *leader) observeNumber(number uint64) {

@@ -39,6 +39,11 @@ type workerTracker struct {
 	liveness pb.Liveness
 	element  *list.Element
 	heardAt  time.Duration
+	// source forwarded the report of heardAt. It is nil before the first of this term.
+	source *batchSource
+	// jitter is a decaying maximum of how late its reports have been.
+	jitter    time.Duration
+	isOverdue bool
 	// isRemovable means that it has been dead for removalDelays.
 	isRemovable bool
 

@@ -13,7 +13,7 @@ import (
 // This file turns workers' reports into operations of the next cycle.
 
 // receiveWorkerReport marks the worker as lagging if it has not applied expectedNumber.
-func (l *leader) receiveWorkerReport(report *pb.WorkerReport, expectedNumber uint64, now time.Duration) {
+func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSource, expectedNumber uint64, now time.Duration) {
 	t := &l.workers
 	tracker := t.byName[report.GetName()]
 	if tracker == nil || tracker.session != report.GetSession() {
@@ -30,7 +30,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, expectedNumber uin
 	tracker.sequence = report.GetSequence()
 	l.probeWorker(tracker, now)
 	if !l.isUnreachable(tracker, now) {
-		tracker.heardAt = now
+		l.recordArrival(tracker, source, now)
 		t.setVerdict(tracker, state.Alive)
 	}
 	if report.GetIncarnation() != worker.Incarnation {
@@ -53,6 +53,18 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, expectedNumber uin
 		tracker.report = report
 		t.markChanged(tracker)
 	}
+	for _, id := range report.GetComplete() {
+		if replica := l.findReplica(worker, id); replica != nil && replica.State == state.Assigned && replica.Reason == pb.Reason_REASON_UNAVAILABLE {
+			l.requestCycle(now)
+		}
+	}
+}
+
+func (l *leader) findReplica(worker *state.Worker, versionID uint64) *state.Replica {
+	if version := l.state.Version(versionID); version != nil {
+		return version.FindReplica(worker)
+	}
+	return nil
 }
 
 // addWorkerOperations leaves half of the step to the planner.
@@ -132,12 +144,6 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	add := func(kind pb.OperationKind, version uint64, amount int64) {
 		step.Add(&pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: report.GetIncarnation(), Applied: applied, Version: version, Amount: amount})
 	}
-	findReplica := func(id uint64) *state.Replica {
-		if version := l.state.Version(id); version != nil {
-			return version.FindReplica(worker)
-		}
-		return nil
-	}
 	// A worker that reports and is unreachable stays dead, and the planner would
 	// forget each of its copies as soon as it was recorded.
 	isDead := l.workers.byName[worker.Name].liveness == state.Dead
@@ -145,17 +151,17 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	for _, unknown := range report.GetUnknown() {
 		if id := unknown.GetVersion(); id > l.state.LastVersion() && l.state.IsRestoring() {
 			l.foreignNumber = max(l.foreignNumber, id)
-		} else if !isDead && id != 0 && id <= l.state.LastVersion() && applied >= worker.LastRemoval && findReplica(id) == nil && !l.isOtherObject(unknown) {
+		} else if !isDead && id != 0 && id <= l.state.LastVersion() && applied >= worker.LastRemoval && l.findReplica(worker, id) == nil && !l.isOtherObject(unknown) {
 			add(state.OpRecordUnknown, id, unknown.GetSize())
 		}
 	}
 	for _, id := range report.GetComplete() {
-		if replica := findReplica(id); replica != nil && applied >= replica.Since {
+		if replica := l.findReplica(worker, id); replica != nil && applied >= replica.Since {
 			add(state.OpRecordComplete, id, 0)
 		}
 	}
 	for _, id := range report.GetAbsent() {
-		if replica := findReplica(id); replica != nil && applied >= replica.Since {
+		if replica := l.findReplica(worker, id); replica != nil && applied >= replica.Since {
 			add(state.OpRecordAbsent, id, 0)
 		}
 	}

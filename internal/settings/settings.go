@@ -49,6 +49,10 @@ func Default() Settings {
 // Retention is how long a retired copy stays on disk.
 func (s Settings) Retention() time.Duration { return s.GraceWindow + s.MaxQueryDuration }
 
+// OverdueTimeout is the time after which a silent worker is overdue, and its most
+// urgent work starts elsewhere.
+func (s Settings) OverdueTimeout() time.Duration { return s.HeartbeatInterval * 3 / 2 }
+
 // SilenceTimeout is the time after which a silent node is suspect, and a node
 // that has left a number unapplied is lagging.
 func (s Settings) SilenceTimeout() time.Duration { return 3 * s.HeartbeatInterval }

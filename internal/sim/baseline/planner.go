@@ -104,6 +104,9 @@ func (p *Planner) ObserveCommit(result *state.Result, _ time.Duration) {
 	p.isCatalogStale = p.isCatalogStale || len(result.Datasets) > 0
 }
 
+// ObserveOverdue does nothing, because the ideal depends only on committed liveness.
+func (p *Planner) ObserveOverdue(*state.Worker, bool) {}
+
 // ObserveReads does nothing, because the ideal does not depend on the query load.
 func (p *Planner) ObserveReads(*pb.GatewayReport, time.Duration) {}
 

@@ -1,0 +1,83 @@
+package schedulercore_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/planner"
+	"github.com/fathom-archive/chunksched/internal/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/state"
+)
+
+// recordingPlanner is the product's planner, and fills harness.overdueNames.
+type recordingPlanner struct {
+	*planner.Planner
+	harness *harness
+}
+
+func (h *harness) newPlanner(current *state.State, now time.Duration) schedulercore.Planner {
+	return recordingPlanner{planner.New(current, now), h}
+}
+
+func (p recordingPlanner) ObserveOverdue(worker *state.Worker, isOverdue bool) {
+	if isOverdue {
+		p.harness.overdueNames = append(p.harness.overdueNames, worker.Name)
+	}
+	p.Planner.ObserveOverdue(worker, isOverdue)
+}
+
+func (h *harness) silenceWorkers(duration time.Duration, workers ...*scriptedWorker) {
+	for _, worker := range workers {
+		worker.isSilent = true
+	}
+	h.runFor(duration)
+	for _, worker := range workers {
+		worker.isSilent = false
+	}
+}
+
+func TestWorkerIsOverdueAfterOneAndAHalfHeartbeats(t *testing.T) {
+	h := newHarness(t, 4)
+	h.silenceWorkers(2900*time.Millisecond, h.workers[0])
+	assert.Empty(t, h.overdueNames)
+	h.silenceWorkers(300*time.Millisecond, h.workers[0])
+	assert.Equal(t, []string{"worker-0"}, h.overdueNames)
+	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)
+}
+
+func TestLateReportsExtendTheOverdueTimeoutAndOutagesDoNot(t *testing.T) {
+	h := newHarness(t, 4)
+	for range 2 {
+		h.silenceWorkers(3500*time.Millisecond, h.workers[0])
+		h.silenceWorkers(10*time.Second, h.workers[1])
+		h.runFor(4500 * time.Millisecond)
+	}
+	assert.Equal(t, []string{"worker-0", "worker-1", "worker-1"}, h.overdueNames)
+}
+
+func TestSchedulerFaultMakesNoWorkerOverdue(t *testing.T) {
+	for name, injectFault := range map[string]func(*harness){
+		"it loses all its workers": func(h *harness) { h.silenceWorkers(5*time.Second, h.workers...) },
+		"it is paused, and then reads one report first": func(h *harness) {
+			h.now += 2950 * time.Millisecond
+			h.silenceWorkers(500*time.Millisecond, h.workers[1:]...)
+		},
+		"it is a new leader": func(h *harness) {
+			h.core.BecomeLeader(1, h.now)
+			h.silenceWorkers(5*time.Second, h.workers[1:]...)
+		},
+		"it refuses connections": func(h *harness) {
+			h.core.ObserveOverload()
+			h.silenceWorkers(5*time.Second, h.workers[1:]...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 4)
+			injectFault(h)
+			h.runFor(10 * time.Second)
+			assert.Empty(t, h.overdueNames)
+		})
+	}
+}
