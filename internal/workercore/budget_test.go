@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // advanceUntil steps by a millisecond, for at most ten minutes.
@@ -66,5 +68,29 @@ func TestLowerLimitEndsARangeAboveIt(t *testing.T) {
 			require.LessOrEqual(t, h.files[1].length-lengthAtChange, int64(newBudget))
 			h.advanceUntil(func() bool { return h.completedAt[1] != 0 })
 		})
+	}
+}
+
+func TestOnlyLongRepairsAndDrainsStartAtARandomPhase(t *testing.T) {
+	for _, test := range []struct {
+		reason             pb.Reason
+		size               int64
+		expectedPhaseCount int
+	}{
+		{pb.Reason_REASON_REPAIR, 50_000, 4}, {pb.Reason_REASON_DRAIN, 50_000, 4},
+		{pb.Reason_REASON_REPAIR, 1_000, 1}, {pb.Reason_REASON_LAST_COPY, 50_000, 1}, {reasonChange, 50_000, 1},
+	} {
+		startQuarters := map[time.Duration]bool{}
+		for seed := range uint64(50) {
+			h := newHarness(t, 1<<20, 10_000)
+			h.config.Seed = seed
+			h.startWorker().advanceTime(2 * h.settings.Cycle)
+			h.assignVersion(1, test.size, test.reason)
+			assignedAt := h.now
+			h.advanceUntil(func() bool { return len(h.requests) > 0 })
+			require.LessOrEqual(t, h.now-assignedAt, h.settings.Cycle)
+			startQuarters[4*(h.now-assignedAt)/(h.settings.Cycle+1)] = true
+		}
+		require.Len(t, startQuarters, test.expectedPhaseCount, "%s of %d bytes", test.reason, test.size)
 	}
 }

@@ -103,10 +103,21 @@ func (c *Core) prepareDownload(d *download, now time.Duration) bool {
 		c.beginVerify(d, false)
 	case d.received == 0 && !d.triedLocalFile && c.hasLocalFile != nil && c.hasLocalFile(d.order.Chunk):
 		c.beginVerify(d, true)
+	case c.needsStartJitter(d):
+		d.retryAt = now + 1 + time.Duration(c.random.Int64N(int64(c.settings.Cycle)))
 	default:
 		return true
 	}
 	return false
+}
+
+// needsStartJitter reports whether d must first wait for a random part of a cycle.
+// One commit starts the repairs of a departure on hundreds of idle workers. Each
+// requests its whole budget once a cycle, so they would all do so at the same
+// instant until they finish (journal/fleet-tail.md).
+func (c *Core) needsStartJitter(d *download) bool {
+	isDeparture := d.order.Reason == pb.Reason_REASON_REPAIR || d.order.Reason == pb.Reason_REASON_DRAIN
+	return isDeparture && !c.session.busy && d.order.Chunk.Size > c.getCycleBudget()
 }
 
 // reserveCapacity charges the full size of d before its first byte is written.
