@@ -9,7 +9,7 @@
 // A handler sees these differences:
 //   - its context ends up to watchInterval after a disconnect;
 //   - the Request and both header maps are reused once it has returned;
-//   - Date cannot be set or omitted;
+//   - Date cannot be set, and neither Date nor Content-Length can be omitted;
 //   - there are no 1xx responses, trailers or hijacking, and the context has no values.
 package fastpath
 
@@ -23,6 +23,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/fathom-archive/chunksched/internal/socket"
 )
 
 // watchInterval is the longest time for which a request runs without a reader
@@ -80,9 +82,14 @@ func NewListener(inner net.Listener, server *http.Server) *Listener {
 // acceptConnections leaves the backoff after an error to the http.Server.
 func (l *Listener) acceptConnections() {
 	for !l.isClosed() {
-		if accepted, err := l.Listener.Accept(); err != nil {
+		switch accepted, err := l.Listener.Accept(); {
+		case err != nil:
 			l.passToServer(acceptResult{err: err})
-		} else {
+		case l.tlsConfig != nil && socket.IsClosedByPeer(accepted):
+			// After a stall, the accept queue is full of dials that have timed out.
+			// None can finish its handshake, and each would cost a key exchange.
+			_ = accepted.Close()
+		default:
 			l.startConnection(newConnection(l, accepted))
 		}
 	}
