@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/rawio"
 )
 
 // segment is the result of one read. No data stands for the end of the stream.
@@ -32,7 +34,7 @@ type connection struct {
 func newConnection(proxy *Proxy, client net.Conn) *connection {
 	ctx, cancel := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { _ = client.Close() })
-	return &connection{proxy: proxy, client: client, opened: time.Now(), ctx: ctx, cancel: cancel}
+	return &connection{proxy: proxy, client: rawio.WrapConn(client), opened: time.Now(), ctx: ctx, cancel: cancel}
 }
 
 func (c *connection) run(address string) {
@@ -40,49 +42,68 @@ func (c *connection) run(address string) {
 	if !c.waitUntilDue(segment{}) {
 		return
 	}
-	target, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(c.ctx, "tcp", address)
+	dialed, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(c.ctx, "tcp", address)
 	if err != nil {
 		return
 	}
-	context.AfterFunc(c.ctx, func() { _ = target.Close() })
+	context.AfterFunc(c.ctx, func() { _ = dialed.Close() })
 	var group sync.WaitGroup
-	requests, responses := make(chan segment, 1), make(chan segment, queueLength)
-	group.Go(func() { c.readSegments(c.client, requests, false) })
-	group.Go(func() { c.readSegments(target, responses, true) })
-	group.Go(func() { c.writeSegments(target, requests) })
-	c.writeSegments(c.client, responses)
+	target := rawio.WrapConn(dialed)
+	group.Go(func() { c.forwardSegments(c.client, target, false) })
+	c.forwardSegments(target, c.client, true)
 	group.Wait()
 }
 
-func (c *connection) readSegments(source net.Conn, queue chan<- segment, isFromTarget bool) {
+// forwardSegments ends the whole connection when its direction ends. TLS and HTTP
+// clients do not use half-closed connections.
+func (c *connection) forwardSegments(source, destination net.Conn, isFromTarget bool) {
+	defer c.cancel()
 	buffer := make([]byte, bufferSize)
-	for {
-		count, _ := source.Read(buffer) // A TCP read returns data or an error, never both.
-		now := time.Now()
-		elapsed := now.Sub(c.opened)
-		responseTime := min(elapsed-time.Duration(c.lastActivity.Swap(int64(elapsed))), maxResponseTime)
-		select {
-		case queue <- segment{bytes.Clone(buffer[:count]), now, responseTime, isFromTarget}:
-		case <-c.ctx.Done():
+	// A link that was never slowed needs no queue, copy or second goroutine, which
+	// would take CPU time from the cluster under test.
+	next := c.readSegment(source, buffer, isFromTarget)
+	for ; !isFromTarget || !c.proxy.isSlowed(); next = c.readSegment(source, buffer, isFromTarget) {
+		if !c.writeSegment(destination, next) {
 			return
 		}
-		if count == 0 {
-			return
+	}
+	queue := make(chan segment, queueLength)
+	c.proxy.group.Go(func() { c.writeQueuedSegments(destination, queue) })
+	for ; c.ctx.Err() == nil; next = c.readSegment(source, buffer, isFromTarget) {
+		next.data = bytes.Clone(next.data)
+		select {
+		case queue <- next:
+		case <-c.ctx.Done():
+		}
+		if len(next.data) == 0 {
+			<-c.ctx.Done()
 		}
 	}
 }
 
-// writeSegments ends the whole connection when its direction ends. TLS and HTTP
-// clients do not use half-closed connections.
-func (c *connection) writeSegments(destination net.Conn, queue <-chan segment) {
+func (c *connection) readSegment(source net.Conn, buffer []byte, isFromTarget bool) segment {
+	count, _ := source.Read(buffer) // A TCP read returns data or an error, never both.
+	now := time.Now()
+	elapsed := now.Sub(c.opened)
+	responseTime := min(elapsed-time.Duration(c.lastActivity.Swap(int64(elapsed))), maxResponseTime)
+	return segment{buffer[:count], now, responseTime, isFromTarget}
+}
+
+// writeSegment returns false if the connection must end.
+func (c *connection) writeSegment(destination net.Conn, next segment) bool {
+	if !c.waitUntilDue(next) || len(next.data) == 0 {
+		return false
+	}
+	_, err := destination.Write(next.data)
+	return err == nil
+}
+
+func (c *connection) writeQueuedSegments(destination net.Conn, queue <-chan segment) {
 	defer c.cancel()
 	for {
 		select {
 		case next := <-queue:
-			if !c.waitUntilDue(next) || len(next.data) == 0 {
-				return
-			}
-			if _, err := destination.Write(next.data); err != nil {
+			if !c.writeSegment(destination, next) {
 				return
 			}
 		case <-c.ctx.Done():

@@ -116,3 +116,8 @@ func (p *Proxy) getConditions() (conditions Conditions, delayStart time.Time, ch
 	defer p.mutex.Unlock()
 	return p.conditions, p.delayStart, p.changed
 }
+
+func (p *Proxy) isSlowed() bool {
+	conditions, _, _ := p.getConditions()
+	return conditions.Delay > 0 || conditions.Slowdown > 1
+}
