@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -125,11 +126,11 @@ func (n *Node) TransferLeadership(ctx context.Context, target string) error {
 	case <-n.ctx.Done():
 		return ErrNotLeader
 	}
-	if err := <-request.result; err != nil {
-		return fmt.Errorf("transfer leadership to %q: %w", peer.name, err)
-	}
+	// Raft reports a failure after one election timeout, but its request can still
+	// arrive: a new connection or a retransmission takes that long between regions.
+	err = <-request.result
 	if !n.waitUntil(ctx, func() bool { name, _ := n.GetLeader(); return name == peer.name }) {
-		return fmt.Errorf("transfer leadership to %q: it did not win the election", peer.name)
+		return fmt.Errorf("transfer leadership to %q: %w", peer.name, cmp.Or(err, errors.New("it did not win the election")))
 	}
 	return nil
 }

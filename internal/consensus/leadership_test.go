@@ -192,6 +192,31 @@ func TestTransferLeadership(t *testing.T) {
 	})
 }
 
+func TestTransferSucceedsIfItsRequestOutlastsTheElectionTimeout(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.configure = func(config *Config) {
+			if config.Name == "a" {
+				config.HeartbeatInterval = time.Hour // Delayed heartbeats must not make the target campaign.
+			}
+		}
+		leader, _, _ := c.startAll()
+		require.NoError(t, leader.TransferLeadership(t.Context(), "b"))
+		leader = c.waitForLeader("b")
+		time.Sleep(settleTime)
+		c.network.setRoundTrip(80 * time.Millisecond)
+
+		result := make(chan error, 1)
+		go func() { result <- leader.TransferLeadership(t.Context(), "a") }()
+		c.waitUntil("the transfer starts", func() bool { return !c.getLeadership(leader).IsLeader })
+		c.network.cutLink("b", "a")
+		time.Sleep(leader.timeouts.election + 10*time.Millisecond)
+		c.network.healAll()
+		require.NoError(t, <-result)
+		c.commit(c.waitForLeader("a"), "first")
+		c.requireCommands("first")
+	})
+}
+
 func TestLeaderResumesAfterAFailedTransfer(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, target, _ := c.startAll()
