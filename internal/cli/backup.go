@@ -7,6 +7,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/internal/fsync"
 	"github.com/fathom-archive/chunksched/internal/units"
 )
 
@@ -32,6 +33,9 @@ func newBackupCommand() *cobra.Command {
 			return err
 		}
 		if err := file.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		if err := fsync.SyncPath(filepath.Dir(path)); err != nil {
 			return err
 		}
 		return call.print(map[string]any{"file": path, "size": info.Size()}, func(output table) {
