@@ -81,6 +81,29 @@ func (f *Fleet) orderCandidates(event Event, catalog *Catalog, observer FleetObs
 	return append(preferred, slices.DeleteFunc(candidates, func(worker int) bool { return !isRemaining[worker] })...)
 }
 
+// Replica is one version on the worker of an index.
+type Replica struct {
+	Worker  int
+	Version uint64
+}
+
+// SelectReplicas returns up to event.Count distinct targets of corrupt_replicas. It
+// takes one from each of workers in turn, among the versions that listVersions returns.
+func SelectReplicas(event Event, workers []int, listVersions func(worker int) []uint64) (replicas []Replica) {
+	random := event.NewRandom()
+	var rounds [][]Replica
+	for _, worker := range workers {
+		for round, version := range drawItems(random, listVersions(worker), event.Count) {
+			if round == len(rounds) {
+				rounds = append(rounds, nil)
+			}
+			rounds[round] = append(rounds[round], Replica{worker, version})
+		}
+	}
+	replicas = slices.Concat(rounds...)
+	return replicas[:min(event.Count, len(replicas))]
+}
+
 // SelectNodes returns up to event.Count random indexes below nodeCount for which
 // isEligible holds: the targets of a gateway action or of step_clocks.
 func SelectNodes(event Event, nodeCount int, isEligible func(index int) bool) []int {

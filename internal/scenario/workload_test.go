@@ -187,3 +187,13 @@ datasets: [{name: history, chunks: 21, chunk_size: 1MB}]`)
 	assert.Equal(t, slices.Repeat([]int{10}, 6), replicaCounts)
 	assert.ErrorContains(t, s.CheckHolders(chunks[20], placer.PlaceChunk(chunks[20])), "fewer than 3 operators have space")
 }
+
+func TestSelectReplicasTakesDistinctCopiesFromEachWorkerInTurn(t *testing.T) {
+	listVersions := func(worker int) []uint64 { return map[int][]uint64{4: {1}, 7: {1, 2, 3}, 9: {5}}[worker] }
+	replicas := SelectReplicas(Event{Count: 2}, []int{7, 2, 4}, listVersions)
+	require.Len(t, replicas, 2)
+	assert.Equal(t, []int{7, 4}, []int{replicas[0].Worker, replicas[1].Worker})
+	assert.ElementsMatch(t,
+		[]Replica{{Worker: 4, Version: 1}, {Worker: 7, Version: 1}, {Worker: 7, Version: 2}, {Worker: 7, Version: 3}},
+		SelectReplicas(Event{Count: 9}, []int{7, 2, 4}, listVersions))
+}

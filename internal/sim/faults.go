@@ -104,22 +104,17 @@ func (h *workerHost) injectCrash(event scenario.Event) {
 // corruptReplicas damages one listed copy on each target in turn, until it has
 // damaged event.Count or the targets have no more.
 func (s *simulation) corruptReplicas(event scenario.Event) {
-	random := event.NewRandom()
-	targets := s.fleet.SelectWorkers(event, s.catalog, fleetObserver{s})
-	for remaining := event.Count; remaining > 0 && len(targets) > 0; targets = targets[1:] {
-		host := s.workers[targets[0]]
-		versions := slices.DeleteFunc(s.recorder.ListVersions(host.Index), func(version uint64) bool { return !host.disk.files[version].isIntact() })
-		if len(versions) == 0 {
-			continue
-		}
-		version := versions[random.IntN(len(versions))]
+	listIntactVersions := func(worker int) []uint64 {
+		return slices.DeleteFunc(s.recorder.ListVersions(worker), func(version uint64) bool { return !s.workers[worker].disk.files[version].isIntact() })
+	}
+	for _, replica := range scenario.SelectReplicas(event, s.fleet.SelectWorkers(event, s.catalog, fleetObserver{s}), listIntactVersions) {
+		host, version := s.workers[replica.Worker], replica.Version
 		content := host.disk.files[version]
 		content.isCorrupt = true
 		host.writeFile(version, content)
 		s.checker.recordLostCopy(host, version, false)
 		s.checker.reportLostCopies(host)
 		host.process.scheduleScrub(version)
-		remaining, targets = remaining-1, append(targets, host.Index)
 	}
 }
 

@@ -39,21 +39,12 @@ func (i *Injector) buildScrubArguments(class *scenario.WorkerClass) []string {
 
 // corruptReplicas flips a byte in listed replicas of live workers.
 func (i *Injector) corruptReplicas(event scenario.Event) error {
-	type replica struct {
-		worker  *member
-		version uint64
-	}
-	var replicas []replica
-	for index, worker := range i.workers {
-		for _, version := range i.Recorder.ListVersions(index) {
-			if i.isEligible(worker) && i.Scanner.HasCopy(worker.Name, version) {
-				replicas = append(replicas, replica{worker, version})
-			}
-		}
+	listStoredVersions := func(worker int) []uint64 {
+		return slices.DeleteFunc(i.Recorder.ListVersions(worker), func(version uint64) bool { return !i.Scanner.HasCopy(i.workers[worker].Name, version) })
 	}
 	random := event.NewRandom()
-	for _, index := range scenario.SelectNodes(event, len(replicas), func(int) bool { return true }) {
-		worker, version := replicas[index].worker, replicas[index].version
+	for _, replica := range scenario.SelectReplicas(event, i.fleet.SelectWorkers(event, i.Catalog, fleetObserver{i}), listStoredVersions) {
+		worker, version := i.workers[replica.Worker], replica.Version
 		i.recordFault(event, worker.Name, checker.EffectCorruption, version)
 		if err := disk.FlipByte(worker.DataDirectory, version, random); err != nil {
 			return err
