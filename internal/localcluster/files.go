@@ -8,9 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/fathom-archive/chunksched/internal/clientfile"
+	"github.com/fathom-archive/chunksched/internal/fsync"
 	"github.com/fathom-archive/chunksched/internal/pki"
 )
 
@@ -113,5 +112,5 @@ func writeJSONFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(text, '\n'), 0o600)
+	return fsync.WriteFile(path, append(text, '\n'), 0o600)
 }

@@ -1,5 +1,5 @@
 // Package nodeprotocol holds the rules of the node protocol that schedulers and nodes
-// must compute identically: its versions, checksums, download priorities and epochs.
+// must compute identically: its versions, names, checksums, download priorities and epochs.
 package nodeprotocol
 
 import (

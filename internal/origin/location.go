@@ -11,7 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 )
 
 const (
@@ -102,7 +102,7 @@ const maxGeneration = 15
 // getUploadKey returns the content-addressed key of an upload, below an origin's
 // prefix: DATASET/SHA256, and DATASET/SHA256-GENERATION after a wrong object.
 func getUploadKey(dataset, digest string, generation uint32) (string, error) {
-	if err := pki.ValidateName("dataset", dataset); err != nil {
+	if err := nodeprotocol.ValidateDatasetName(dataset); err != nil {
 		return "", err
 	}
 	if decoded, err := hex.DecodeString(digest); err != nil || len(decoded) != sha256.Size {

@@ -10,8 +10,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/fathom-archive/chunksched/internal/fsync"
 )
 
@@ -175,8 +173,8 @@ func encodeCertificate(certificate *x509.Certificate) []byte {
 
 // writeFile replaces a file atomically and durably, readable by its owner only.
 func writeFile(path string, content []byte) error {
-	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+	if err := fsync.WriteFile(path, content, 0o600); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	return fsync.SyncPath(filepath.Dir(path))
+	return nil
 }

@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 )
 
 // Role is what a certificate's holder may do.
@@ -34,9 +36,7 @@ var allRoles = []Role{RoleScheduler, RoleWorker, RoleGateway, RoleOrigin, RolePu
 const AllDatasets = "*"
 
 const (
-	maxNameLength        = 64
-	maxDatasetNameLength = 128
-	maxDatasets          = 64
+	maxDatasets = 64
 	// datasetScheme is the scheme of the URI names that list a publisher's datasets.
 	datasetScheme = "chunksched-dataset"
 )
@@ -81,7 +81,7 @@ func (i Identity) Validate() error {
 	if _, err := ParseRole(string(i.Role)); err != nil {
 		return err
 	}
-	if err := ValidateName("node", i.Name); err != nil {
+	if err := nodeprotocol.ValidateName("node", i.Name); err != nil {
 		return err
 	}
 	switch {
@@ -94,10 +94,10 @@ func (i Identity) Validate() error {
 	case i.Role != RolePublisher && len(i.Datasets) > 0:
 		return fmt.Errorf("%s cannot have the datasets %q: only a publisher has them", i, i.Datasets)
 	case i.Role == RoleWorker:
-		return ValidateName("operator", i.Operator)
+		return nodeprotocol.ValidateName("operator", i.Operator)
 	}
 	for _, dataset := range i.Datasets {
-		if err := ValidateName("dataset", dataset); err != nil && dataset != AllDatasets {
+		if err := nodeprotocol.ValidateDatasetName(dataset); err != nil && dataset != AllDatasets {
 			return err
 		}
 	}
@@ -106,24 +106,6 @@ func (i Identity) Validate() error {
 
 func (i Identity) equal(other Identity) bool {
 	return i.Role == other.Role && i.Name == other.Name && i.Operator == other.Operator && slices.Equal(i.Datasets, other.Datasets)
-}
-
-// ValidateName checks the name of a node, operator or dataset; kind says which.
-// A valid name is safe as a path element, URL segment, header value or label.
-func ValidateName(kind, name string) error {
-	maxLength := maxNameLength
-	if kind == "dataset" {
-		maxLength = maxDatasetNameLength
-	}
-	valid := name != "" && len(name) <= maxLength
-	for index, character := range name {
-		alphanumeric := character >= 'a' && character <= 'z' || character >= 'A' && character <= 'Z' || character >= '0' && character <= '9'
-		valid = valid && (alphanumeric || index > 0 && strings.ContainsRune("-_.", character))
-	}
-	if !valid {
-		return fmt.Errorf(`invalid %s name %.80q: expected 1 to %d letters, digits, "-", "_" or ".", starting with a letter or digit`, kind, name, maxLength)
-	}
-	return nil
 }
 
 // readIdentity decodes a certificate that the caller has verified.

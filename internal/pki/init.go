@@ -8,7 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
+	"github.com/fathom-archive/chunksched/internal/clientfile"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 )
 
 // Entries of the directory that Init writes, beside the CA's files and one
@@ -59,7 +60,7 @@ func validateSchedulers(schedulers []SchedulerSpec) ([]string, error) {
 	// Names become directory names, and some file systems ignore letter case.
 	usedNames := []string{AdminName, ClientFile, CAFile, authorityFile, metadataFile}
 	for _, scheduler := range schedulers {
-		if err := ValidateName("scheduler", scheduler.Name); err != nil {
+		if err := nodeprotocol.ValidateName("scheduler", scheduler.Name); err != nil {
 			return nil, err
 		}
 		if slices.Contains(usedNames, strings.ToLower(scheduler.Name)) {
@@ -95,11 +96,7 @@ func (a *Authority) writeCluster(directory string, schedulers []SchedulerSpec) e
 			return err
 		}
 	}
-	clientConfig, err := yaml.Marshal(map[string]any{"version": 1, "schedulers": a.schedulers, "credentials": AdminName})
-	if err != nil {
-		return err
-	}
-	if err := writeFile(filepath.Join(directory, ClientFile), clientConfig); err != nil {
+	if err := clientfile.Write(filepath.Join(directory, ClientFile), clientfile.File{Schedulers: a.schedulers, Credentials: AdminName}); err != nil {
 		return err
 	}
 	if err := writeTrust(directory, a.certificate, a.schedulers); err != nil {

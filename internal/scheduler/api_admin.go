@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/consensus"
-	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -51,7 +51,7 @@ func (s apiService) MarkNodesDead(ctx context.Context, request *pb.MarkNodesDead
 // RevokeNode guards against the two revocations that would lock the cluster, since none can be undone.
 func (s apiService) RevokeNode(ctx context.Context, request *pb.RevokeNodeRequest) (*pb.RevokeNodeResponse, error) {
 	name := request.GetName()
-	if err := pki.ValidateName("node", name); err != nil {
+	if err := nodeprotocol.ValidateName("node", name); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	if slices.Contains(s.memberNames, name) {

@@ -161,9 +161,6 @@ func (c *Core) BecomeLeader(term uint64, now time.Duration) {
 // StepDown ends leadership, if any.
 func (c *Core) StepDown(time.Duration) { c.leader = nil }
 
-// IsLeader reports whether the core is between BecomeLeader and StepDown.
-func (c *Core) IsLeader() bool { return c.leader != nil }
-
 // Tick runs the timers that are due.
 func (c *Core) Tick(now time.Duration) {
 	if now >= c.forwarder.flushAt || (c.leader != nil && now >= c.leader.getDeadline()) {

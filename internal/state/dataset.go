@@ -3,10 +3,10 @@ package state
 import (
 	"cmp"
 	"iter"
-	"regexp"
 
 	"github.com/tidwall/btree"
 
+	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -16,9 +16,6 @@ const (
 	defaultKeyField   = "key"
 	maxKeyFieldLength = 128
 )
-
-// datasetNamePattern makes a name safe as a path segment of a URL or a file.
-var datasetNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
 // Dataset is a set of chunks with disjoint key ranges.
 type Dataset struct {
@@ -82,8 +79,8 @@ func (s *State) applyCreateDataset(definition *pb.Dataset) error {
 		KeyField: cmp.Or(definition.GetKeyField(), defaultKeyField),
 		Replicas: int(cmp.Or(definition.GetReplicas(), defaultReplicas)),
 	}
-	if !datasetNamePattern.MatchString(dataset.Name) {
-		return Errorf(Invalid, "invalid dataset name %.200q: expected 1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit", dataset.Name)
+	if err := nodeprotocol.ValidateDatasetName(dataset.Name); err != nil {
+		return Errorf(Invalid, "%v", err)
 	}
 	if len(dataset.KeyField) > maxKeyFieldLength {
 		return Errorf(Invalid, "the key field has %d bytes, expected at most %d", len(dataset.KeyField), maxKeyFieldLength)
