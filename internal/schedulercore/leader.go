@@ -54,7 +54,7 @@ type batchSource struct {
 	hasNodes   bool
 	// workerReportAt is the time of its latest batch with a worker's report.
 	workerReportAt time.Duration
-	// After a late or lost batch, its workers have until caughtUpAt to be heard again.
+	// After a gap between batches, its workers have until caughtUpAt to be heard again.
 	caughtUpAt time.Duration
 }
 
@@ -233,7 +233,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 		index, l.sources = len(l.sources), append(l.sources, &batchSource{})
 	}
 	source := l.sources[index]
-	if batch.GetId().GetSequence() > source.id.GetSequence()+1 || now-source.receivedAt > getFlushInterval(l.settings)+getBatchDelay(l.settings) {
+	if now-source.receivedAt > getFlushInterval(l.settings)+getBatchDelay(l.settings) {
 		source.caughtUpAt = now + l.settings.OverdueTimeout()
 	}
 	if batch.GetId().GetSequence() >= source.id.GetSequence() {

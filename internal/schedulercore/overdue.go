@@ -12,6 +12,8 @@ const (
 	jitterFactor = 3
 	// The jitter decays by a factor of e in jitterDecayReports reports.
 	jitterDecayReports = 256
+	// widespreadShare is the share of overdue workers that shows a fault on their side.
+	widespreadShare = 0.1
 )
 
 // recordArrival takes a report that shows the worker to be alive.
@@ -31,18 +33,28 @@ func (l *leader) markOverdueWorkers(now time.Duration) {
 	if now < l.graceUntil {
 		return
 	}
-	for element := l.workers.byLiveness[state.Alive].Front(); element != nil; element = element.Next() {
+	alive, overdueCount := &l.workers.byLiveness[state.Alive], 0
+	var candidates []*workerTracker
+	for element := alive.Front(); element != nil; element = element.Next() {
 		tracker := element.Value.(*workerTracker)
-		if now-tracker.heardAt < l.settings.OverdueTimeout() {
-			return
+		silence := now - tracker.heardAt
+		if silence < l.settings.OverdueTimeout() {
+			break
 		}
-		dueAt := tracker.heardAt + l.settings.HeartbeatInterval
-		if tracker.isOverdue || now-dueAt < jitterFactor*tracker.jitter {
-			continue
+		if tracker.isOverdue {
+			overdueCount++
+		} else if tracker.source != nil && now >= tracker.source.caughtUpAt && silence >= l.settings.HeartbeatInterval+jitterFactor*tracker.jitter {
+			candidates = append(candidates, tracker)
 		}
-		// Unless its scheduler has forwarded another worker's report since this one
-		// was due, the fault may be the scheduler's.
-		if source := tracker.source; source != nil && source.workerReportAt > dueAt+getBatchDelay(l.settings) && now >= source.caughtUpAt {
+	}
+	for _, tracker := range candidates {
+		// The fault may be its scheduler's, unless that has forwarded another worker's report
+		// since this one was due. Once many workers are overdue, any batch suffices.
+		evidenceAt := tracker.source.workerReportAt
+		if float64(overdueCount) >= widespreadShare*float64(alive.Len()) {
+			evidenceAt = tracker.source.receivedAt
+		}
+		if evidenceAt > tracker.heardAt+l.settings.HeartbeatInterval+getBatchDelay(l.settings) {
 			l.setOverdue(tracker, true)
 			l.requestCycle(now)
 		}

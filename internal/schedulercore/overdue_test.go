@@ -9,6 +9,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/planner"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // recordingPlanner is the product's planner, and fills harness.overdueNames.
@@ -79,5 +80,19 @@ func TestSchedulerFaultMakesNoWorkerOverdue(t *testing.T) {
 			h.runFor(10 * time.Second)
 			assert.Empty(t, h.overdueNames)
 		})
+	}
+}
+
+func TestLastWorkerOfASchedulerIsOverdueOnlyInAWidespreadFault(t *testing.T) {
+	for silentCount, expected := range map[int][]string{1: nil, 2: {"worker-0", "worker-1"}} {
+		h := newHarness(t, 4)
+		remote := h.workers[0]
+		reports := []*pb.WorkerReport{{Name: remote.name, Session: remote.session, Sequence: remote.sequence + 1}}
+		for sequence := range uint64(5) {
+			h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2, Sequence: sequence}, Workers: reports}, h.now)
+			h.silenceWorkers(time.Second, h.workers[:silentCount]...)
+			reports = nil
+		}
+		assert.ElementsMatch(t, expected, h.overdueNames)
 	}
 }
