@@ -28,6 +28,19 @@ type attemptAnswer attempt
 
 func (a *attemptAnswer) receive(any) { a.query.handleAnswer((*attempt)(a)) }
 
+// attemptArrival is the receiver of an attempt's request at the worker's host.
+type attemptArrival attempt
+
+// receive resets the connection of a process that has crashed meanwhile, as TCP does.
+func (arrival *attemptArrival) receive(any) {
+	a, s := (*attempt)(arrival), arrival.query.s
+	if a.process.hasCrashed {
+		a.answer(gatewaycore.Broken, 0)
+		return
+	}
+	s.schedule(s.now, &a.process.process, a, nil)
+}
+
 func (a *attempt) send() {
 	s := a.query.s
 	a.process = a.host.process
@@ -37,7 +50,7 @@ func (a *attempt) send() {
 	case a.process == nil:
 		a.answer(gatewaycore.Unreachable, s.drawLatency())
 	default:
-		s.schedule(s.now+s.drawLatency(), &a.process.process, a, nil)
+		s.schedule(s.now+s.drawLatency(), nil, (*attemptArrival)(a), nil)
 	}
 }
 

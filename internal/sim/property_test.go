@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/planner"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/snapshot"
 	"github.com/fathom-archive/chunksched/internal/state"
 	"github.com/fathom-archive/chunksched/internal/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -89,14 +91,16 @@ type testCluster struct {
 	// planners holds the newest planner of each copy of the state.
 	planners map[*state.State]*planner.Planner
 	edits    editModel
-	// isSatisfiable means that the report may count no avoidable failure.
+	// isSatisfiable means that the report may count no avoidable failure but delayedScans.
 	isSatisfiable bool
+	// delayedScans reached their deadline because of an outage.
+	delayedScans map[*query]bool
 	// commitChecks are a test's own checks of each commit.
 	commitChecks []func(commit *schedulercore.Commit) error
 }
 
 func newTestCluster(spec *scenario.Scenario, options Options) *testCluster {
-	c := &testCluster{planners: map[*state.State]*planner.Planner{}}
+	c := &testCluster{planners: map[*state.State]*planner.Planner{}, delayedScans: map[*query]bool{}}
 	options.MaxQueries = int(sampledQueryRate * (spec.Duration + spec.Settle).Seconds())
 	options.NewPlanner = func(current *state.State, now time.Duration) schedulercore.Planner {
 		c.planners[current] = planner.New(current, now)
@@ -104,13 +108,46 @@ func newTestCluster(spec *scenario.Scenario, options Options) *testCluster {
 	}
 	options.AfterCommit = c.observeCommit
 	c.simulation = newSimulation(spec, options)
-	c.checker.gappedDataset, c.checkAvoidableFailure = editedDataset, c.checkFailedRead
+	c.checker.gappedDataset, c.checkAvoidableFailure, c.observeScan = editedDataset, c.checkFailedRead, c.measureOutage
 	return c
+}
+
+// measureOutage counts each sampling interval that both starts and ends in an outage.
+func (c *testCluster) measureOutage(scan *query) {
+	interval, wasInOutage := scan.snapshot.Settings().HeartbeatInterval/4, c.isInOutage(scan)
+	c.runAfter(interval, func() {
+		if scan.hasEnded || c.now > scan.deadline {
+			return
+		}
+		if wasInOutage && c.isInOutage(scan) {
+			scan.outageTime += interval
+		}
+		c.measureOutage(scan)
+	})
+}
+
+// isInOutage reports whether the scan waits for a chunk that no replica in its
+// pinned snapshot or its gateway's newest can serve.
+func (c *testCluster) isInOutage(scan *query) bool {
+	if scan.read.NextDeadline() == timeline.Never {
+		return false
+	}
+	version := scan.chunks[scan.chunkIndex].Version
+	for _, source := range []*snapshot.Snapshot{scan.snapshot, scan.gateway.gateway.Selector().Snapshot()} {
+		if chunk := source.Version(version); chunk != nil && slices.ContainsFunc(chunk.Replicas, func(id uint32) bool {
+			host := c.workersByName[source.Worker(id).Name]
+			return host.isServing() && host.disk.files[version].isIntact()
+		}) {
+			return false
+		}
+	}
+	return true
 }
 
 // checkFailedRead accepts only failures that no choice of the gateway avoids.
 // The report counts these too, because it sees the replica only as the read ends.
-// With satisfiable limits it accepts none.
+// With satisfiable limits it accepts only a read that lacks the time which the
+// outage of every replica of a chunk has taken from its scan.
 func (c *testCluster) checkFailedRead(failed *query, healthy *workerHost, cause error) error {
 	var attempts []string
 	// A read gets past a hung replica within the silence timeout, and past one that
@@ -132,8 +169,13 @@ func (c *testCluster) checkFailedRead(failed *query, healthy *workerHost, cause 
 			isExcused = made.outcome == gatewaycore.Succeeded || made.outcome == gatewaycore.Overloaded
 		}
 	}
-	isExcused = isExcused || errors.Is(cause, gatewaycore.ErrDeadline) && failed.deadline <= max(failed.readStartedAt, failed.resumedAt)+requiredTime
-	if isExcused && !c.isSatisfiable {
+	missingTime := max(failed.readStartedAt, failed.resumedAt) + requiredTime - failed.deadline
+	isLate := errors.Is(cause, gatewaycore.ErrDeadline) && missingTime >= 0
+	if isLate && failed.outageTime > missingTime {
+		c.delayedScans[failed] = true
+		return nil
+	}
+	if (isExcused || isLate) && !c.isSatisfiable {
 		return nil
 	}
 	return fmt.Errorf("a read of version %d failed after %s, and %s could have answered: %w; the attempts and their outcomes were %v",
@@ -225,7 +267,7 @@ func (c *testCluster) finish() error {
 	switch {
 	case len(result.ViolationExamples) > 0:
 		return errors.New(result.ViolationExamples[0])
-	case c.isSatisfiable && result.Queries.FailedAvoidable > 0:
+	case c.isSatisfiable && result.Queries.FailedAvoidable > int64(len(c.delayedScans)):
 		return fmt.Errorf("the report counts %d avoidable failures", result.Queries.FailedAvoidable)
 	case result.UnfinishedChanges > 0:
 		return fmt.Errorf("%d changes of the scenario are not served by every gateway", result.UnfinishedChanges)

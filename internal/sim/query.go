@@ -24,6 +24,8 @@ type query struct {
 	// hasBytes is true once the client has received any.
 	hasBytes     bool
 	restartCount int
+	// outageTime is how long the query has waited while no replica could answer. Only observeScan measures it.
+	outageTime time.Duration
 
 	dataset  string
 	from, to int64
@@ -90,6 +92,9 @@ func (m *loadModel) startQuery(isLong bool) {
 		q.deadline = s.now + maxDuration
 	}
 	q.pinSnapshot()
+	if isLong && q.read != nil && s.observeScan != nil {
+		s.observeScan(q)
+	}
 }
 
 // pinSnapshot starts or restarts the query on the gateway's snapshot.
