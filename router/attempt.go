@@ -50,6 +50,10 @@ type attempt struct {
 	// abort interrupts its I/O. They and cancelled belong to the Reader's goroutine.
 	abandon, abort context.CancelFunc
 	cancelled      bool
+	// rank orders the attempts that wait for a connection.
+	rank time.Duration
+	// spacing is nil for a probe.
+	spacing *sendSpacing
 
 	// request has been sent on connection, unless that is nil. response is valid until its release.
 	connection *workerclient.Connection
@@ -60,6 +64,8 @@ type attempt struct {
 	// errors, and detail describes the failure.
 	cause  error
 	detail string
+	// reconnected is DialError.Reconnected if a dial failed, and otherwise nil.
+	reconnected context.Context
 }
 
 // newAttempt asks for the answer from the Reader's offset on.
@@ -99,11 +105,11 @@ func (a *attempt) sendRequest(connection *workerclient.Connection) error {
 	return connection.Send(&request)
 }
 
-func (a *attempt) receiveResponse() (err error) {
+func (a *attempt) receiveResponse(awaitHeader func(*workerclient.Connection) error) (err error) {
 	if a.response != nil {
 		return nil
 	}
-	if err = a.connection.AwaitHeader(); err == nil {
+	if err = awaitHeader(a.connection); err == nil {
 		a.response, err = a.connection.ReadResponse()
 	}
 	return err
@@ -119,7 +125,7 @@ func (a *attempt) tryExchange(pool *workerclient.Pool, deadline time.Time) bool 
 	err := a.sendRequest(connection)
 	if err == nil {
 		connection.SetDeadline(deadline)
-		err = a.receiveResponse()
+		err = a.receiveResponse((*workerclient.Connection).AwaitHeader)
 		connection.SetDeadline(time.Time{})
 	}
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -131,19 +137,23 @@ func (a *attempt) tryExchange(pool *workerclient.Pool, deadline time.Time) bool 
 // runExchange sets the result fields. The end of needed stops it before the
 // request is sent, and the end of ctx at any time.
 func (a *attempt) runExchange(needed, ctx context.Context, pool *workerclient.Pool) {
-	for mayRepeat := true; ; mayRepeat = false {
+	startedAt, awaitHeader := time.Now(), (*workerclient.Connection).AwaitHeaderOrLoss
+	for mayRepeat := true; ; mayRepeat, awaitHeader = false, (*workerclient.Connection).AwaitHeader {
 		var err error
 		if a.connection == nil {
-			connection, dialErr := pool.Acquire(needed, getTarget(a.worker))
+			connection, dialErr := a.acquireConnection(needed, pool)
 			if dialErr != nil {
 				a.outcome, a.cause, a.detail = gatewaycore.Unreachable, ErrUnavailable, dialErr.Error()
+				if failed, ok := errors.AsType[*workerclient.DialError](dialErr); ok {
+					a.reconnected = failed.Reconnected
+				}
 				return
 			}
 			err = a.sendRequest(connection)
 		}
 		if err == nil {
 			a.connection.AbortOnCancel(ctx)
-			err = a.receiveResponse()
+			err = a.receiveResponse(awaitHeader)
 		}
 		if err == nil {
 			break
@@ -154,7 +164,7 @@ func (a *attempt) runExchange(needed, ctx context.Context, pool *workerclient.Po
 			return
 		}
 		// The worker has probably restarted, which closed its other connections too.
-		pool.CloseIdle(getTarget(a.worker))
+		pool.CloseIdle(getTarget(a.worker), startedAt)
 	}
 	if !a.checkResponse() && a.response.StatusCode >= http.StatusBadRequest {
 		message, _ := io.ReadAll(io.LimitReader(a.connection, maxMessageBytes))

@@ -33,7 +33,9 @@ func (d *readDriver) StartAttempt(index int, worker *Worker, kind gatewaycore.At
 func (r *Reader) startGoroutine(started *attempt) {
 	if r.results == nil {
 		r.results = make(chan *attempt)
+		r.spacing = newSendSpacing(r.query.snapshot.Settings().HeartbeatInterval)
 	}
+	started.rank, started.spacing = r.query.rank, r.spacing
 	ctx, abort := context.WithCancel(context.Background())
 	needed, abandon := context.WithCancel(ctx)
 	started.abandon, started.abort = abandon, abort
@@ -135,6 +137,8 @@ func (r *Reader) awaitAnswer() {
 	getTime := r.query.router.getTime
 	timer := time.NewTimer(timeline.Never)
 	defer timer.Stop()
+	var reconnects reconnectWatcher
+	defer reconnects.stopWatching()
 	for r.err == nil {
 		var viewReplaced <-chan struct{}
 		if r.read.IsExhausted() {
@@ -151,6 +155,10 @@ func (r *Reader) awaitAnswer() {
 			if r.handleResult(finished) {
 				return
 			}
+			reconnects.watchWorker(finished)
+		case worker := <-reconnects.workers:
+			reconnects.stopWatching()
+			r.read.RetryWorker(worker, getTime())
 		case <-timer.C:
 			r.read.Tick(getTime())
 		case <-r.ctx.Done():

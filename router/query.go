@@ -22,6 +22,8 @@ type pin struct {
 	snapshot *Snapshot
 	stale    bool
 	deadline time.Duration
+	// rank is the time of the first Pin, which a restart keeps.
+	rank time.Duration
 }
 
 // Pin starts a query on the router's current snapshot. If minSnapshot is not
@@ -45,7 +47,7 @@ func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
 		return nil, fmt.Errorf("%w: it has snapshot %d, expected at least %d", ErrSnapshotBehind, number, minSnapshot)
 	}
 	now := r.getTime()
-	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: view.IsStale(now), deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil
+	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: view.IsStale(now), rank: now, deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil
 }
 
 // Snapshot returns the pinned snapshot.

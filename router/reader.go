@@ -25,7 +25,8 @@ type Reader struct {
 
 	read     *gatewaycore.Read
 	attempts []*attempt
-	// results is created with the first goroutine.
+	// results and spacing are created with the first goroutine.
+	spacing  *sendSpacing
 	results  chan *attempt
 	failures map[string]failure
 	// winner is the attempt being streamed, which started at the offset resumedAt.
@@ -52,6 +53,9 @@ func (q *Query) openReader(ctx context.Context, chunk *Chunk, target readTarget)
 	q.router.reads.countRead(chunk.Version)
 	request := q.newReadRequest(chunk)
 	request.Engine = target.engine != nil
+	if q.router.pool.IsDialBudgetLow() {
+		request.IsConnected = q.router.isConnected
+	}
 	r.read = q.router.selector.StartRead(request, (*readDriver)(r), q.router.getTime())
 	if r.awaitFirstAnswer(); r.err != nil {
 		return nil, r.err

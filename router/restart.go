@@ -42,6 +42,7 @@ func (q *Query) RunWithRestart(ctx context.Context, run func(*Query) error) erro
 		if current, err = q.router.Pin(ctx, current.snapshot.Number()+1); err != nil {
 			return err
 		}
+		current.rank = q.rank
 	}
 	return run(current)
 }

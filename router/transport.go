@@ -7,7 +7,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/httpcodec"
-	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
 	"github.com/fathom-archive/chunksched/internal/workerclient"
 )
@@ -24,6 +23,8 @@ func getTarget(worker *Worker) workerclient.Target {
 	return workerclient.Target{Name: worker.Name, Address: worker.Address}
 }
 
+func (r *Router) isConnected(worker *Worker) bool { return r.pool.IsConnected(getTarget(worker)) }
+
 // newProbe returns an attempt that asks for the worker's health endpoint.
 func newProbe(worker *Worker) *attempt {
 	return &attempt{worker: worker, remaining: -1, request: httpcodec.Request{Method: http.MethodGet, URI: workerapi.ProbePath}}
@@ -32,7 +33,7 @@ func newProbe(worker *Worker) *attempt {
 func (r *Router) dialWorker(target workerclient.Target) (*workerclient.Connection, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialSilenceTimeouts*r.selector.Snapshot().Settings().SilenceTimeout())
 	defer cancel()
-	connection, err := workerclient.Dial(ctx, target.Address, r.credentials.ClientTLS(pki.RoleWorker, target.Name))
+	connection, err := workerclient.Dial(ctx, target.Address, r.credentials.QueryTLS(target.Name))
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,10 @@ import (
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 )
 
+// unconnectedWeight outweighs load and latency, because the latency of a newly
+// connected replica includes its handshake.
+const unconnectedWeight = 1e-9
+
 type candidateState uint8
 
 const (
@@ -91,6 +95,9 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 			continue
 		}
 		entryTier, weight := r.selector.rateWorker(entry.worker, now)
+		if r.request.IsConnected != nil && !r.request.IsConnected(entry.worker) {
+			weight *= unconnectedWeight
+		}
 		if chosen == nil || entryTier < chosenTier {
 			chosen, chosenTier, totalWeight = entry, entryTier, weight
 		} else if entryTier == chosenTier {

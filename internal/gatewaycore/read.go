@@ -82,6 +82,8 @@ type ReadRequest struct {
 	// Engine marks a request whose duration says nothing about the worker. It is
 	// not hedged, has no attempt timeout, and gives no latency sample.
 	Engine bool
+	// IsConnected, if not nil, makes the read prefer the replicas that need no handshake.
+	IsConnected func(*snapshot.Worker) bool
 }
 
 // Read is the state machine of one chunk read. It tries every replica before it
@@ -111,6 +113,8 @@ type Read struct {
 	// failingSince is the first transient failure since the last progress, or Never.
 	failingSince time.Duration
 	roundCount   int
+	// discountedUntil is the time of the last discountPause.
+	discountedUntil time.Duration
 }
 
 func (s *Selector) newRead(request ReadRequest, output ReadOutput) *Read {
@@ -161,6 +165,15 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	}
 }
 
+// discountPause extends the retry period by the time for which a timer has been overdue.
+// The process did not run then, so it could neither retry nor receive a snapshot.
+func (r *Read) discountPause(now time.Duration) {
+	if r.failingSince != timeline.Never {
+		r.failingSince += now - min(max(r.NextDeadline(), r.discountedUntil), now)
+	}
+	r.discountedUntil = now
+}
+
 // IsExhausted reports whether the read waits with no replica left to try. The
 // driver must then call ObserveSnapshot after each new snapshot.
 func (r *Read) IsExhausted() bool { return r.active && r.exhausted }
@@ -169,6 +182,7 @@ func (r *Read) IsExhausted() bool { return r.active && r.exhausted }
 // come long before its pending attempts time out.
 func (r *Read) ObserveSnapshot(now time.Duration) {
 	if r.IsExhausted() && r.selector.Snapshot() != r.refreshedFrom {
+		r.discountPause(now)
 		r.continueRead(BypassAttempt, now)
 	}
 }
@@ -206,6 +220,7 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 		case Rejected:
 			r.failRead(ErrRejected)
 		default:
+			r.discountPause(now)
 			r.recordFailure(entry, outcome, 0, now)
 			r.continueRead(RetryAttempt, now)
 		}
@@ -310,6 +325,7 @@ func (r *Read) Tick(now time.Duration) {
 	if !r.active {
 		return
 	}
+	r.discountPause(now)
 	mustContinue := now >= r.request.Deadline
 	if now >= r.retryAt {
 		r.retryAt, mustContinue = timeline.Never, true

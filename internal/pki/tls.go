@@ -75,6 +75,15 @@ func (c *Credentials) ClientTLS(role Role, name string) *tls.Config {
 	return config
 }
 
+// QueryTLS is ClientTLS for a gateway's reads from a worker. It selects P-256 instead of
+// the hybrid post-quantum key exchange, which would take over a third of the CPU time
+// of each of a cold gateway's many dials (journal/worker-connections.md).
+func (c *Credentials) QueryTLS(workerName string) *tls.Config {
+	config := c.ClientTLS(RoleWorker, workerName)
+	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
+	return config
+}
+
 // IsIssuerOf reports whether the certificate claims to come from the cluster CA.
 // It verifies nothing.
 func (c *Credentials) IsIssuerOf(certificate *x509.Certificate) bool {

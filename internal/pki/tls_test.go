@@ -181,6 +181,18 @@ func TestRevocationAbortsRequestsInProgress(t *testing.T) {
 	}
 }
 
+func TestOnlyQueriesUseTheClassicalKeyExchange(t *testing.T) {
+	cluster := pkitest.New(t)
+	server, gateway := cluster.Issue(pki.RoleWorker, "w1").ServerTLS(), cluster.Issue(pki.RoleGateway, "g1")
+	for expected, client := range map[tls.CurveID]*tls.Config{
+		tls.CurveP256: gateway.QueryTLS("w1"), tls.X25519MLKEM768: gateway.ClientTLS(pki.RoleWorker, "w1"),
+	} {
+		state, err := runHandshake(server, client)
+		require.NoError(t, err)
+		assert.Equal(t, expected, state.CurveID)
+	}
+}
+
 func BenchmarkHandshake(b *testing.B) {
 	cluster := pkitest.New(b)
 	worker, gateway := cluster.Issue(pki.RoleWorker, "w1"), cluster.Issue(pki.RoleGateway, "g1")
@@ -189,7 +201,7 @@ func BenchmarkHandshake(b *testing.B) {
 			server := worker.ServerTLS()
 			server.SessionTicketsDisabled = !resume
 			for b.Loop() {
-				_, err := runHandshake(server, gateway.ClientTLS(pki.RoleWorker, "w1"))
+				_, err := runHandshake(server, gateway.QueryTLS("w1"))
 				require.NoError(b, err)
 			}
 		})

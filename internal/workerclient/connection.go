@@ -18,6 +18,8 @@ const (
 	maxRecordSize = 5 + 16<<10 + 256
 	// readAheadSize is the body size from which the socket is read in large units.
 	readAheadSize = 64 << 10
+	// acknowledgementTimeout allows three retransmissions at a round trip of 80 ms.
+	acknowledgementTimeout = 2 * time.Second
 )
 
 var codecs = sync.Pool{New: func() any { return new(httpcodec.Codec) }}
@@ -25,11 +27,14 @@ var codecs = sync.Pool{New: func() any { return new(httpcodec.Codec) }}
 // Connection carries one request at a time: Send, AwaitHeader, ReadResponse,
 // Read and Release, in that order. Only Abort may be called concurrently.
 type Connection struct {
-	socket  *socket.Conn
-	secured *tls.Conn
+	socket            *socket.Conn
+	secured           *tls.Conn
+	plain             *net.TCPConn
+	handshakeDuration time.Duration
 
 	pool        *Pool
-	target      Target
+	worker      *workerPool
+	busySince   time.Time
 	idleSince   time.Time
 	idleElement *list.Element
 	mayBeClosed bool
@@ -45,16 +50,17 @@ type Connection struct {
 
 // Dial connects and completes the handshake.
 func Dial(ctx context.Context, address string, config *tls.Config) (*Connection, error) {
-	plain, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	plain, err := connectTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	c := &Connection{socket: socket.Wrap(plain)}
+	c, connectedAt := &Connection{socket: socket.Wrap(plain), plain: plain.(*net.TCPConn)}, time.Now()
 	c.secured = tls.Client(c.socket, config)
 	if err := c.secured.HandshakeContext(ctx); err != nil {
 		c.Abort()
 		return nil, err
 	}
+	c.handshakeDuration = time.Since(connectedAt)
 	return c, nil
 }
 
@@ -71,7 +77,7 @@ func (c *Connection) MayBeStale() bool { return c.mayBeClosed && !c.codec.HasBuf
 func (c *Connection) Send(request *httpcodec.Request) error {
 	c.codec = codecs.Get().(*httpcodec.Codec)
 	c.codec.Reset(c.secured)
-	header := c.codec.EncodeHeader(c.target.Name, request)
+	header := c.codec.EncodeHeader(c.worker.target.Name, request)
 	if len(request.Body) == 0 {
 		_, err := c.secured.Write(header)
 		return err
@@ -116,6 +122,18 @@ func (c *Connection) StopWatching() bool {
 // again after os.ErrDeadlineExceeded.
 func (c *Connection) AwaitHeader() error { return c.codec.AwaitHeader() }
 
+// AwaitHeaderOrLoss is AwaitHeader for a request that can be repeated. On a reused
+// connection it fails, with MayBeStale set, if the worker's host does not acknowledge
+// the request in time. TCP's own backoff would wait as long again as an outage lasted.
+func (c *Connection) AwaitHeaderOrLoss() error {
+	// A body that the worker is slow to read would count as unacknowledged.
+	if c.mayBeClosed && c.bodySent == nil {
+		setAcknowledgementTimeout(c.plain, acknowledgementTimeout)
+		defer setAcknowledgementTimeout(c.plain, 0)
+	}
+	return c.AwaitHeader()
+}
+
 // ReadResponse parses that header. The result is valid until Release.
 func (c *Connection) ReadResponse() (*httpcodec.Response, error) { return c.codec.DecodeHeader() }
 
@@ -155,9 +173,13 @@ func (c *Connection) Release() {
 	c.codec, c.bodySent = nil, nil
 	if !isReusable {
 		c.Abort()
+		c.pool.releaseConnection(c, releaseClosed)
 		return
 	}
 	c.SetDeadline(time.Time{})
 	c.mayBeClosed = true
-	c.pool.put(c)
+	c.pool.releaseConnection(c, releaseCompleted)
 }
+
+// ReleaseUnused is Release before Send.
+func (c *Connection) ReleaseUnused() { c.pool.releaseConnection(c, releaseUnused) }

@@ -6,6 +6,7 @@
 package workerclient
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"slices"
@@ -13,13 +14,7 @@ import (
 	"time"
 )
 
-const (
-	maxIdlePerWorker = 128
-	// maxDialsPerAddress limits the concurrent handshakes with one address. Without
-	// it, a brief stall makes each waiting read pay for a handshake, which costs
-	// many reads of CPU time and so prolongs the stall (journal/chaos.md).
-	maxDialsPerAddress = 4
-)
+const maxIdlePerWorker = 128
 
 // Target identifies a worker. The handshake verifies Name, so no connection is
 // reused for another worker that takes over Address.
@@ -35,16 +30,27 @@ type Pool struct {
 	// dialCounts is by address, which several names can claim.
 	dialCounts map[string]int
 	// idle holds every idle *Connection, the most recently used first.
-	idle list.List
+	idle   list.List
+	budget dialBudget
+	// handshakeDuration is the latest sample of any worker, which shows the present overload.
+	handshakeDuration time.Duration
 }
 
 // workerPool never has both idle connections and waiters.
 type workerPool struct {
+	target Target
 	// idle is a stack, so that the load stays on few connections.
 	idle []*Connection
-	// waiters are served in order, by dials and by released connections alike.
-	waiters   []chan dialResult
-	dialCount int
+	// busyCount is the number of connections that callers hold.
+	busyCount int
+	// waiters are sorted by rank, and served by dials and by released connections alike.
+	waiters []waiter
+	dialState
+}
+
+type waiter struct {
+	rank   time.Duration
+	result chan dialResult
 }
 
 type dialResult struct {
@@ -73,106 +79,120 @@ func (p *Pool) takeIdleLocked(worker *workerPool) *Connection {
 	connection := worker.idle[last]
 	worker.idle = slices.Delete(worker.idle, last, last+1)
 	p.idle.Remove(connection.idleElement)
+	worker.markBusy(connection)
 	return connection
 }
 
-// Acquire returns an idle connection, or else the first that is dialed or
-// released. It fails with the error of a dial or of ctx.
-func (p *Pool) Acquire(ctx context.Context, target Target) (*Connection, error) {
+func (w *workerPool) markBusy(connection *Connection) {
+	connection.busySince = time.Now()
+	if w.busyCount++; w.busyCount == 1 {
+		w.progressAt = connection.busySince
+	}
+}
+
+// Acquire returns an idle connection, or else one that is dialed or released.
+// Callers that wait are served in ascending order of rank, the start time of
+// their query. It fails with a *DialError or the error of ctx.
+func (p *Pool) Acquire(ctx context.Context, target Target, rank time.Duration) (*Connection, error) {
 	p.mutex.Lock()
 	worker := p.getWorker(target)
 	if connection := p.takeIdleLocked(worker); connection != nil {
 		p.mutex.Unlock()
 		return connection, nil
 	}
-	waiter := make(chan dialResult, 1)
-	worker.waiters = append(worker.waiters, waiter)
-	p.startDials(target, worker)
+	queued := waiter{rank, make(chan dialResult, 1)}
+	worker.waiters = slices.Insert(worker.waiters, worker.findRank(rank+1), queued)
+	p.startDials(worker)
 	p.mutex.Unlock()
 
 	select {
-	case result := <-waiter:
+	case result := <-queued.result:
 		return result.connection, result.err
 	case <-ctx.Done():
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if index := slices.Index(worker.waiters, waiter); index >= 0 {
-		worker.waiters = slices.Delete(worker.waiters, index, index+1)
-	} else if result := <-waiter; result.connection != nil {
-		p.putLocked(result.connection)
+	if !p.removeWaiter(worker, queued) {
+		if result := <-queued.result; result.connection != nil {
+			result.connection.ReleaseUnused()
+		}
 	}
 	return nil, ctx.Err()
 }
 
+// findRank returns the index of the first waiter with at least that rank.
+func (w *workerPool) findRank(rank time.Duration) int {
+	index, _ := slices.BinarySearchFunc(w.waiters, rank, func(queued waiter, rank time.Duration) int { return cmp.Compare(queued.rank, rank) })
+	return index
+}
+
+// removeWaiter returns false if the waiter has been served.
+func (p *Pool) removeWaiter(worker *workerPool, queued waiter) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	first := worker.findRank(queued.rank)
+	offset := slices.Index(worker.waiters[first:], queued)
+	if offset >= 0 {
+		worker.waiters = slices.Delete(worker.waiters, first+offset, first+offset+1)
+	}
+	return offset >= 0
+}
+
+// IsConnected reports whether the pool has a connection to the worker, idle or not, or is dialing one.
+func (p *Pool) IsConnected(target Target) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	worker := p.workers[target]
+	return worker != nil && worker.isConnected()
+}
+
+func (w *workerPool) isConnected() bool { return len(w.idle)+w.busyCount+w.dialCount > 0 }
+
 func (p *Pool) getWorker(target Target) *workerPool {
 	worker := p.workers[target]
 	if worker == nil {
-		worker = new(workerPool)
+		worker = &workerPool{target: target}
 		p.workers[target] = worker
 	}
 	return worker
 }
 
-func (w *workerPool) serveWaiter(result dialResult) bool {
-	if len(w.waiters) == 0 {
-		return false
-	}
-	w.waiters[0] <- result
-	w.waiters = slices.Delete(w.waiters, 0, 1)
-	return true
-}
+// releaseKind is the state of a connection that its caller returns.
+type releaseKind uint8
 
-// startDials dials once for each waiter, as far as the limit allows.
-func (p *Pool) startDials(target Target, worker *workerPool) {
-	for worker.dialCount < len(worker.waiters) && p.dialCounts[target.Address] < maxDialsPerAddress {
-		worker.dialCount++
-		p.dialCounts[target.Address]++
-		go p.runDial(target, worker)
-	}
-}
+const (
+	releaseUnused releaseKind = iota
+	releaseCompleted
+	releaseClosed
+)
 
-func (p *Pool) runDial(target Target, worker *workerPool) {
-	connection, err := p.dial(target)
+func (p *Pool) releaseConnection(connection *Connection, kind releaseKind) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if worker.dialCount--; err != nil {
-		worker.serveWaiter(dialResult{err: err})
-	} else {
-		connection.pool, connection.target = p, target
-		p.putLocked(connection)
+	worker, now := connection.worker, time.Now()
+	worker.busyCount--
+	if kind == releaseCompleted {
+		worker.progressAt, worker.succeededAt, worker.exchangeDuration = now, now, now.Sub(connection.busySince)
+		p.budget.creditExchange(now)
 	}
-	wasAtLimit := p.dialCounts[target.Address] == maxDialsPerAddress
-	if p.dialCounts[target.Address]--; p.dialCounts[target.Address] == 0 {
-		delete(p.dialCounts, target.Address)
+	if kind != releaseClosed {
+		p.putLocked(connection, now)
 	}
-	if !wasAtLimit {
-		return
-	}
-	for other, waiting := range p.workers {
-		if other.Address == target.Address {
-			p.startDials(other, waiting)
-		}
-	}
+	p.startDials(worker)
 }
 
-func (p *Pool) put(connection *Connection) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.putLocked(connection)
-}
-
-func (p *Pool) putLocked(connection *Connection) {
-	worker := p.getWorker(connection.target)
-	if worker.serveWaiter(dialResult{connection: connection}) {
+func (p *Pool) putLocked(connection *Connection, now time.Time) {
+	worker := connection.worker
+	if len(worker.waiters) > 0 {
+		worker.markBusy(connection)
+		worker.waiters[0].result <- dialResult{connection: connection}
+		worker.waiters = slices.Delete(worker.waiters, 0, 1)
 		return
 	}
-	connection.idleSince, connection.idleElement = time.Now(), p.idle.PushFront(connection)
+	connection.idleSince, connection.idleElement = now, p.idle.PushFront(connection)
 	connection.mayBeClosed = true
 	if worker.idle = append(worker.idle, connection); len(worker.idle) > maxIdlePerWorker {
 		p.closeOldest(worker)
 	} else if p.idle.Len() > p.maxIdle {
-		p.closeOldest(p.workers[p.idle.Back().Value.(*Connection).target])
+		p.closeOldest(p.idle.Back().Value.(*Connection).worker)
 	}
 }
 
@@ -183,11 +203,11 @@ func (p *Pool) closeOldest(worker *workerPool) {
 	oldest.Abort()
 }
 
-// CloseIdle closes the idle connections to one worker.
-func (p *Pool) CloseIdle(target Target) {
+// CloseIdle closes the connections to one worker that have been idle since before limit.
+func (p *Pool) CloseIdle(target Target, limit time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for worker := p.workers[target]; worker != nil && len(worker.idle) > 0; {
+	for worker := p.workers[target]; worker != nil && len(worker.idle) > 0 && worker.idle[0].idleSince.Before(limit); {
 		p.closeOldest(worker)
 	}
 }
@@ -201,7 +221,7 @@ func (p *Pool) CloseExpired(idleTimeout time.Duration) {
 		for len(worker.idle) > 0 && time.Since(worker.idle[0].idleSince) >= idleTimeout {
 			p.closeOldest(worker)
 		}
-		if len(worker.idle) == 0 && len(worker.waiters) == 0 && worker.dialCount == 0 {
+		if !worker.isConnected() && len(worker.waiters) == 0 && time.Since(worker.failedAt) >= idleTimeout {
 			delete(p.workers, target)
 		}
 	}

@@ -29,7 +29,7 @@ func startPool(t *testing.T, maxIdle int, handler http.HandlerFunc) (*workerclie
 }
 
 func sendRequest(t *testing.T, pool *workerclient.Pool, target workerclient.Target, body []byte) *workerclient.Connection {
-	connection, err := pool.Acquire(t.Context(), target)
+	connection, err := pool.Acquire(t.Context(), target, 0)
 	require.NoError(t, err)
 	require.NoError(t, connection.Send(&httpcodec.Request{Method: http.MethodPost, URI: "/", Body: body}))
 	return connection
@@ -62,7 +62,7 @@ func TestOnlyCompleteExchangesAreReused(t *testing.T) {
 	complete := sendRequest(t, pool, target, nil)
 	assert.Equal(t, "answer", readBody(t, complete, 100))
 	complete.Release()
-	_, err := pool.Acquire(t.Context(), workerclient.Target{Name: "other", Address: target.Address})
+	_, err := pool.Acquire(t.Context(), workerclient.Target{Name: "other", Address: target.Address}, 0)
 	assert.ErrorContains(t, err, `expected "other"`)
 	assert.Same(t, complete, pool.TakeIdle(target))
 }

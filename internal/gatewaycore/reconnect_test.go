@@ -1,0 +1,55 @@
+package gatewaycore_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/snapshot"
+)
+
+func TestReconnectedWorkerIsRetriedOnceAndAtOnce(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	read := startRead(gatewaycore.NewSelector(fleet), fleet, 0, 0)
+	for range 3 {
+		read.finishLast(gatewaycore.Unreachable)
+	}
+	read.RetryWorker(fleet.Worker(2), 0)
+	read.RetryWorker(fleet.Worker(2), 0)
+	require.Equal(t, []uint32{2}, read.listWorkerIDs()[3:])
+	assert.True(t, read.finish(3, gatewaycore.Succeeded))
+	read.RetryWorker(fleet.Worker(1), 0)
+	assert.Len(t, read.attempts, 4)
+}
+
+func TestReadPrefersAConnectedReplicaAndStillTriesAll(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	for seed := range uint64(50) {
+		read, request := new(readHarness), newRequest(fleet, seed)
+		request.IsConnected = func(worker *snapshot.Worker) bool { return worker.ID == 2 }
+		read.Read = gatewaycore.NewSelector(fleet).StartRead(request, read, 0)
+		read.runToEnd(func(recordedAttempt) reply { return reply{outcome: gatewaycore.Missing} })
+		assert.EqualValues(t, 2, read.listWorkerIDs()[0])
+		assert.Len(t, read.attempts, 3)
+	}
+}
+
+func TestOwnPauseDoesNotShortenTheRetryPeriod(t *testing.T) {
+	const pause = 10 * time.Second
+	for name, answerCount := range map[string]int{"during an attempt": 2, "during the backoff": 3} {
+		fleet := buildFleet(t, 3, 1)
+		read := startRead(gatewaycore.NewSelector(fleet), fleet, 0, 0)
+		for range answerCount {
+			read.finishLast(gatewaycore.Overloaded)
+		}
+		read.now = pause
+		read.finishLast(gatewaycore.Overloaded)
+		read.Tick(read.now)
+		read.runToEnd(func(recordedAttempt) reply { return reply{outcome: gatewaycore.Overloaded} })
+		require.ErrorIs(t, read.err, gatewaycore.ErrNoReplica, name)
+		assert.InDelta(t, pause+3*fleet.Settings().HeartbeatInterval, read.now, float64(time.Second), name)
+	}
+}

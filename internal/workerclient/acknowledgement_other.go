@@ -1,0 +1,11 @@
+//go:build !linux
+
+package workerclient
+
+import (
+	"net"
+	"time"
+)
+
+// setAcknowledgementTimeout has no effect without TCP_USER_TIMEOUT.
+func setAcknowledgementTimeout(*net.TCPConn, time.Duration) {}

@@ -1,0 +1,57 @@
+package router_test
+
+import (
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/router"
+)
+
+// startProxy forwards connections to address while isUp is true, and otherwise closes them.
+func startProxy(t *testing.T, address string, isUp *atomic.Bool) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	forward := func(client net.Conn) {
+		defer client.Close()
+		if !isUp.Load() {
+			return
+		}
+		if server, err := net.Dial("tcp", address); err == nil {
+			defer server.Close()
+			go func() { _, _ = io.Copy(client, server) }()
+			_, _ = io.Copy(server, client)
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go forward(client)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestReconnectEndsTheBackoffOfWaitingReads(t *testing.T) {
+	// The first backoff lasts over a minute.
+	r := startRouter(t, map[string]string{"heartbeat_interval": "10h", "repair_delay": "100h", "grace_window": "100h"}, router.Config{})
+	var isUp atomic.Bool
+	delta := new(pb.SnapshotDelta)
+	for index, worker := range r.cluster.Workers {
+		delta.Workers = append(delta.Workers, &pb.RoutingWorker{Id: uint32(index + 1), Name: worker.Name, Address: startProxy(t, worker.Address, &isUp)})
+	}
+	r.cluster.Publish(delta)
+	query, chunk := r.pinNewest()
+	oldest := make(chan error, 1)
+	go func() { oldest <- r.readRows(query, chunk) }()
+	require.Eventually(t, func() bool { return r.getCounter("outcomes_total", "unreachable") >= 3 }, waitTimeout, pollInterval)
+
+	isUp.Store(true)
+	require.NoError(t, r.readRows(query, chunk))
+	require.Eventually(t, func() bool { return len(oldest) > 0 }, waitTimeout, pollInterval)
+	require.NoError(t, <-oldest)
+}
