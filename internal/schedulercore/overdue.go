@@ -10,6 +10,9 @@ const (
 	// A worker is not overdue until its report is jitterFactor times its jitter late.
 	// Otherwise a poor link would cause needless copies without end.
 	jitterFactor = 3
+	// One report raises the jitter by at most one step, so that a single short outage
+	// does not delay the detection of the next.
+	jitterStepsPerHeartbeat = 8
 	// The jitter decays by a factor of e in jitterDecayReports reports.
 	jitterDecayReports = 256
 	// widespreadShare is the share of overdue workers that shows a fault on their side.
@@ -21,7 +24,8 @@ func (l *leader) recordArrival(tracker *workerTracker, source *batchSource, now 
 	tracker.jitter -= tracker.jitter / jitterDecayReports
 	// Neither an outage nor a change of scheduler is jitter.
 	if interval := now - tracker.heardAt; source == tracker.source && interval < l.settings.SilenceTimeout() {
-		tracker.jitter = max(tracker.jitter, interval-l.settings.HeartbeatInterval)
+		excess := interval - l.settings.HeartbeatInterval - tracker.jitter
+		tracker.jitter += min(max(excess, 0), l.settings.HeartbeatInterval/jitterStepsPerHeartbeat)
 	}
 	tracker.heardAt, tracker.source = now, source
 	l.setOverdue(tracker, false)

@@ -48,14 +48,15 @@ func TestWorkerIsOverdueAfterOneAndAHalfHeartbeats(t *testing.T) {
 	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)
 }
 
-func TestLateReportsExtendTheOverdueTimeoutAndOutagesDoNot(t *testing.T) {
-	h := newHarness(t, 4)
-	for range 2 {
-		h.silenceWorkers(3500*time.Millisecond, h.workers[0])
-		h.silenceWorkers(10*time.Second, h.workers[1])
-		h.runFor(4500 * time.Millisecond)
+func TestOnlyRepeatedlyLateReportsExtendTheOverdueTimeout(t *testing.T) {
+	for silence, expectedCount := range map[time.Duration]int{3500 * time.Millisecond: 2, 10500 * time.Millisecond: 10} {
+		h := newHarness(t, 4)
+		for range 10 {
+			h.silenceWorkers(silence, h.workers[0])
+			h.runFor(4500 * time.Millisecond)
+		}
+		assert.Len(t, h.overdueNames, expectedCount, "silence of %s", silence)
 	}
-	assert.Equal(t, []string{"worker-0", "worker-1", "worker-1"}, h.overdueNames)
 }
 
 func TestSchedulerFaultMakesNoWorkerOverdue(t *testing.T) {
