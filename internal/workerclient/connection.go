@@ -27,10 +27,11 @@ var codecs = sync.Pool{New: func() any { return new(httpcodec.Codec) }}
 // Connection carries one request at a time: Send, AwaitHeader, ReadResponse,
 // Read and Release, in that order. Only Abort may be called concurrently.
 type Connection struct {
-	socket            *socket.Conn
-	secured           *tls.Conn
-	plain             *net.TCPConn
-	handshakeDuration time.Duration
+	socket  *socket.Conn
+	secured *tls.Conn
+	plain   *net.TCPConn
+	// Both are measured by Dial.
+	handshakeDuration, roundTrip time.Duration
 
 	pool        *Pool
 	worker      *workerPool
@@ -61,6 +62,7 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*Connection,
 		return nil, err
 	}
 	c.handshakeDuration = time.Since(connectedAt)
+	c.roundTrip = c.getRoundTrip()
 	return c, nil
 }
 

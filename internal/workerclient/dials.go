@@ -1,6 +1,7 @@
 package workerclient
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -17,6 +18,9 @@ const (
 	longExchangeHandshakes = 3
 	// minLongExchange keeps the scheduling delays of a busy process from counting as that.
 	minLongExchange = 250 * time.Millisecond
+	// maxNetworkWait is the time that round trips alone may keep a worker's waiters
+	// queued. A longer queue lacks connections, not CPU time, and ignores the budget.
+	maxNetworkWait = 150 * time.Millisecond
 	// initialHandshakeDuration is assumed until a handshake has completed.
 	initialHandshakeDuration = time.Second
 )
@@ -39,6 +43,8 @@ type dialState struct {
 	progressAt time.Time
 	// These are the latest samples.
 	handshakeDuration, exchangeDuration time.Duration
+	// roundTrip is the shortest sample, or zero.
+	roundTrip time.Duration
 	// reconnected is not nil from a failed dial until a successful one, which calls signalReconnect.
 	reconnected     context.Context
 	signalReconnect context.CancelFunc
@@ -74,6 +80,8 @@ func (p *Pool) mayDial(worker *workerPool, now time.Time) bool {
 		return now.Sub(worker.dialedAt) >= redialInterval
 	case !worker.isConnected():
 		return true
+	case time.Duration(len(worker.waiters))*worker.roundTrip > time.Duration(worker.busyCount+worker.dialCount)*maxNetworkWait:
+		return true
 	}
 	expectedWait := max(worker.exchangeDuration, now.Sub(worker.progressAt))
 	return expectedWait >= max(minLongExchange, longExchangeHandshakes*max(worker.handshakeDuration, p.handshakeDuration)) || p.budget.hasToken(now)
@@ -105,14 +113,15 @@ func (p *Pool) runDial(worker *workerPool, startedAt time.Time) {
 	} else {
 		connection.pool, connection.worker = p, worker
 		p.handshakeDuration = connection.handshakeDuration
-		worker.recordHandshake(connection.handshakeDuration, now)
+		worker.recordHandshake(connection, now)
 		p.putLocked(connection, now)
 	}
 	p.startDials(worker)
 }
 
-func (w *workerPool) recordHandshake(duration time.Duration, now time.Time) {
-	w.handshakeDuration, w.succeededAt = duration, now
+func (w *workerPool) recordHandshake(connection *Connection, now time.Time) {
+	w.handshakeDuration, w.succeededAt = connection.handshakeDuration, now
+	w.roundTrip = min(cmp.Or(w.roundTrip, connection.roundTrip), connection.roundTrip)
 	if w.reconnected != nil {
 		// It starts a goroutine for each watcher, which must not delay the pool.
 		go w.signalReconnect()

@@ -26,23 +26,25 @@ var errRefused = errors.New("connection refused")
 type simulatedPool struct {
 	*Pool
 	t         *testing.T
+	roundTrip time.Duration
 	dialCount atomic.Int64
 	isDown    atomic.Bool
 }
 
 func runSimulatedPool(t *testing.T, run func(*testing.T, *simulatedPool)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &simulatedPool{t: t}
+		p := &simulatedPool{t: t, roundTrip: roundTrip}
 		p.Pool = NewPool(4096, func(Target) (*Connection, error) {
 			p.dialCount.Add(1)
-			if time.Sleep(2 * roundTrip); p.isDown.Load() {
+			if time.Sleep(2 * p.roundTrip); p.isDown.Load() {
 				return nil, errRefused
 			}
 			plain, _ := net.Pipe()
-			return &Connection{socket: socket.Wrap(plain), handshakeDuration: roundTrip}, nil
+			return &Connection{socket: socket.Wrap(plain), handshakeDuration: p.roundTrip, roundTrip: p.roundTrip}, nil
 		})
 		defer p.Close()
 		run(t, p)
+		time.Sleep(time.Second) // Dials outlive their waiters.
 	})
 }
 
@@ -87,6 +89,13 @@ func TestBacklogOfShortExchangesReusesConnections(t *testing.T) {
 func TestLongExchangesAreNotLimitedByTheBudget(t *testing.T) {
 	runSimulatedPool(t, func(t *testing.T, p *simulatedPool) {
 		assert.Less(t, slices.Max(p.runExchanges(2000, 100, time.Minute)), 2*minLongExchange)
+	})
+}
+
+func TestDistantWorkersAreNotLimitedByTheBudget(t *testing.T) {
+	runSimulatedPool(t, func(t *testing.T, p *simulatedPool) {
+		p.roundTrip = 80 * time.Millisecond
+		assert.Less(t, slices.Max(p.runExchanges(4000, 100, p.roundTrip)), 15*p.roundTrip, "one connection each would take 40 round trips")
 	})
 }
 
