@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"text/template"
 	"time"
@@ -23,6 +24,10 @@ import (
 //go:embed *.conf
 var configurations embed.FS
 
+// maxClientConnections bounds the handshakes that a stall makes a frontend start. Without
+// it, the waiting requests also use up the file descriptors that the links need.
+const maxClientConnections = 256
+
 // frontend is a single-threaded process that serves the dataset to clients.
 type frontend struct {
 	name, url string
@@ -32,7 +37,7 @@ type frontend struct {
 }
 
 func (t *testbed) addFrontend(ctx context.Context, added *frontend) error {
-	added.client = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}
+	added.client = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{MaxConnsPerHost: maxClientConnections, MaxIdleConnsPerHost: maxClientConnections}}
 	t.frontends = append(t.frontends, added)
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
@@ -53,10 +58,39 @@ func (t *testbed) startFrontends(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
-	if err := t.startProxy(ctx, o, gateway, "nginx", "-e", "stderr", "-p", t.directory, "-c"); err != nil || o.skipHAProxy {
-		return err
+	for _, variant := range t.listProxyVariants(o) {
+		if err := t.startProxy(ctx, gateway, variant); err != nil {
+			return err
+		}
 	}
-	return t.startProxy(ctx, o, gateway, "haproxy", "-db", "-f")
+	return nil
+}
+
+// The values of --nginx-upstreams.
+const (
+	upstreamPerWorker = "worker"
+	upstreamPerChunk  = "chunk"
+)
+
+// proxyVariant is one configuration of nginx or HAProxy.
+type proxyVariant struct {
+	name, program string
+	upstreams     string
+	tryTimeout    time.Duration
+}
+
+func (t *testbed) listProxyVariants(o options) (variants []proxyVariant) {
+	if t.hasLinks {
+		for _, timeout := range o.tryTimeouts {
+			for _, upstreams := range o.nginxUpstreams {
+				variants = append(variants, proxyVariant{name: fmt.Sprintf("nginx-%s-%s", upstreams, timeout), program: "nginx", upstreams: upstreams, tryTimeout: timeout})
+			}
+			variants = append(variants, proxyVariant{name: fmt.Sprint("haproxy-", timeout), program: "haproxy", tryTimeout: timeout})
+		}
+	} else {
+		variants = []proxyVariant{{name: "nginx", program: "nginx", upstreams: upstreamPerChunk}, {name: "haproxy", program: "haproxy"}}
+	}
+	return slices.DeleteFunc(variants, func(variant proxyVariant) bool { return o.skipHAProxy && variant.program == "haproxy" })
 }
 
 func (t *testbed) startGateway(ctx context.Context, name, binary string) (*localcluster.Node, error) {
@@ -75,19 +109,19 @@ func (t *testbed) startGateway(ctx context.Context, name, binary string) (*local
 	return node, t.addFrontend(ctx, &frontend{name: name, url: node.URL(), pid: node.PID(), isGateway: true})
 }
 
-// startProxy runs a program that uses the gateway's certificate. Its last argument is its configuration.
-func (t *testbed) startProxy(ctx context.Context, o options, gateway *localcluster.Node, program string, arguments ...string) error {
+// startProxy runs a program that uses the gateway's certificate.
+func (t *testbed) startProxy(ctx context.Context, gateway *localcluster.Node, variant proxyVariant) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
-	address, path := listener.Addr().String(), filepath.Join(t.directory, program+".conf")
+	address, path := listener.Addr().String(), filepath.Join(t.directory, variant.name+".conf")
 	listener.Close()
 	var text bytes.Buffer
-	err = template.Must(template.ParseFS(configurations, program+".conf")).Execute(&text, map[string]any{
+	err = template.Must(template.ParseFS(configurations, variant.program+".conf")).Execute(&text, map[string]any{
 		"Listen": address, "Directory": t.directory, "Chunks": t.chunks, "Addresses": t.addresses,
 		"Certificate": filepath.Join(gateway.DataDirectory, pki.NodeFile), "CA": filepath.Join(gateway.DataDirectory, pki.CAFile),
-		"HasFaults": t.hasLinks, "TryTimeout": o.tryTimeout.Milliseconds(),
+		"HasFaults": t.hasLinks, "TryTimeout": variant.tryTimeout.Milliseconds(), "HasWorkerUpstreams": variant.upstreams == upstreamPerWorker,
 	})
 	if err == nil {
 		err = os.WriteFile(path, text.Bytes(), 0o600)
@@ -95,14 +129,15 @@ func (t *testbed) startProxy(ctx context.Context, o options, gateway *localclust
 	if err != nil {
 		return err
 	}
-	command := exec.Command(program, append(arguments, path)...)
+	arguments := map[string][]string{"nginx": {"-e", "stderr", "-p", t.directory, "-c", path}, "haproxy": {"-db", "-f", path}}
+	command := exec.Command(variant.program, arguments[variant.program]...)
 	var log bytes.Buffer
 	command.Stderr = &log
 	if err := command.Start(); err != nil {
 		return err
 	}
 	stop := func() { _ = command.Process.Kill(); _ = command.Wait() }
-	if err := t.addFrontend(ctx, &frontend{name: program, url: "http://" + address, pid: command.Process.Pid}); err != nil {
+	if err := t.addFrontend(ctx, &frontend{name: variant.name, url: "http://" + address, pid: command.Process.Pid}); err != nil {
 		stop()
 		return fmt.Errorf("%w; its log: %s", err, log.Bytes())
 	}

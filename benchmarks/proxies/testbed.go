@@ -18,7 +18,7 @@ import (
 const (
 	datasetName  = "rows"
 	rowSize      = 128
-	setupTimeout = 3 * time.Minute
+	setupTimeout = 10 * time.Minute
 )
 
 // layout describes a testbed.
@@ -75,7 +75,7 @@ func (t *testbed) startCluster(ctx context.Context, o options) (err error) {
 	t.cluster, err = localcluster.Open(localcluster.Config{
 		Directory: t.directory, Binary: o.binary, AdvertiseWorker: t.advertiseWorker,
 		// The replicas must stay where the proxies' static configuration expects them.
-		Settings: map[string]string{"cycle": "200ms", "repair_delay": "1h", "worker_query_capacity": "1000000/s"},
+		Settings: map[string]string{"cycle": "200ms", "repair_delay": "1h", "grace_window": "1h", "worker_query_capacity": "1000000/s"},
 		GetEnvironment: func(node *localcluster.Node) []string {
 			if node.Role == localcluster.RoleGateway {
 				return []string{"GOMAXPROCS=1"}
@@ -123,7 +123,7 @@ func (t *testbed) loadDataset(ctx context.Context) error {
 		t.content = fmt.Appendf(t.content, "{\"key\":%-10d,\"text\":\"%099x\"}\n", key, uint64(key)*0x9e3779b97f4a7c15)
 	}
 	var uploads errgroup.Group
-	uploads.SetLimit(32)
+	uploads.SetLimit(128)
 	for index := range t.chunkCount {
 		uploads.Go(func() error {
 			from, to := index*t.rowCount, (index+1)*t.rowCount
