@@ -137,3 +137,20 @@ func BenchmarkColdBuild(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRandomLoad is the lower bound of a dependent lookup of a uniform key: one
+// load from a random entry, with no search. An entry of 24 bytes could hold no more
+// than a bound, a version and three replicas, and one of 96 is a Chunk.
+func BenchmarkRandomLoad(b *testing.B) {
+	const wordSize = 8
+	for _, entrySize := range []int{24, int(reflect.TypeFor[snapshot.Chunk]().Size())} {
+		stride, order := entrySize/wordSize, rand.Perm(fleetChunkCount)
+		successors := make([]uint64, fleetChunkCount*stride)
+		for position, entry := range order {
+			successors[entry*stride] = uint64(order[(position+1)%fleetChunkCount] * stride)
+		}
+		b.Run(fmt.Sprint("entry_size=", entrySize), func(b *testing.B) {
+			measureBatches(b, func(index uint64) uint64 { return successors[index] })
+		})
+	}
+}
