@@ -72,7 +72,7 @@ func (d *localDeployment) open(ctx context.Context) (result endpoints, err error
 // limitProcessors keeps the harness's idle threads, which spin and collect garbage,
 // off the cores of the nodes. A harness that carries the nodes' reads needs them all.
 func (d *localDeployment) limitProcessors() {
-	if !d.network.ProxiesData() {
+	if !d.network.ProxiesMostReads() {
 		runtime.GOMAXPROCS(min(d.processorCount, max(minHarnessProcessors, d.processorCount/harnessShareDivisor)))
 	}
 }
@@ -92,7 +92,7 @@ func (d *localDeployment) startCluster() (err error) {
 	// starve this process if it carries their reads. A lower priority has its own cost:
 	// any other busy program then starves the workers.
 	var niceness map[localcluster.Role]int
-	if d.network.ProxiesData() {
+	if d.network.ProxiesMostReads() {
 		niceness = map[localcluster.Role]int{localcluster.RoleGateway: 5, localcluster.RoleWorker: 10}
 	}
 	d.cluster, err = localcluster.Open(localcluster.Config{

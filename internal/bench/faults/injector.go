@@ -109,6 +109,7 @@ func (i *Injector) startWorkers(workers []scenario.Worker) error {
 			Capacity: class.Capacity, DownloadBudget: class.DownloadBudget, QueryCapacity: class.QueryCapacity,
 			Arguments: i.buildScrubArguments(class),
 		}
+		i.Network.addWorker(worker)
 		i.Recorder.AddWorker(worker, i.Log.GetElapsed())
 		i.Log.Record(checker.Event{Worker: &checker.Worker{
 			Name: worker.Name, Operator: worker.Operator,

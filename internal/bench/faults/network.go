@@ -21,15 +21,19 @@ type link struct {
 type Network struct {
 	// proxiesControl is by the role of the node that dials a scheduler.
 	proxiesControl map[localcluster.Role]bool
-	proxiesData    bool
+	// proxiesData is by worker class.
+	proxiesData      map[string]bool
+	proxiesMostReads bool
 
 	mutex sync.Mutex
 	links []link
+	// workerClasses is by worker name.
+	workerClasses map[string]string
 }
 
 // NewNetwork returns a network without links.
 func NewNetwork(s *scenario.Scenario) *Network {
-	network := &Network{proxiesControl: map[localcluster.Role]bool{}}
+	network := &Network{proxiesControl: map[localcluster.Role]bool{}, proxiesData: map[string]bool{}, workerClasses: map[string]string{}}
 	for _, event := range s.Events {
 		switch {
 		case event.Action == scenario.LagWorkers, cutsOff(event, scenario.FromSchedulers):
@@ -39,9 +43,22 @@ func NewNetwork(s *scenario.Scenario) *Network {
 		case event.Action == scenario.PartitionSchedulers:
 			network.proxiesControl[localcluster.RoleScheduler] = true
 		}
-		network.proxiesData = network.proxiesData || event.Action == scenario.SlowWorkers || cutsOff(event, scenario.FromGateways)
 	}
+	var proxiedCount, workerCount int
+	for _, class := range s.Workers {
+		workerCount += class.Count
+		if slices.ContainsFunc(s.Events, func(event scenario.Event) bool { return affectsReads(event, class.Name) }) {
+			network.proxiesData[class.Name] = true
+			proxiedCount += class.Count
+		}
+	}
+	network.proxiesMostReads = 2*proxiedCount > workerCount
 	return network
+}
+
+// affectsReads tells whether event can slow or cut the reads from a worker of class.
+func affectsReads(event scenario.Event, class string) bool {
+	return (event.Class == "" || event.Class == class) && (event.Action == scenario.SlowWorkers || cutsOff(event, scenario.FromGateways))
 }
 
 // cutsOff tells whether event partitions workers from peer.
@@ -54,13 +71,23 @@ func (n *Network) RouteToScheduler(from, scheduler *localcluster.Node) (string, 
 	return n.routeLink(n.proxiesControl[from.Role], from, scheduler)
 }
 
-// AdvertiseWorker implements localcluster.Config.AdvertiseWorker.
-func (n *Network) AdvertiseWorker(worker *localcluster.Node) (string, error) {
-	return n.routeLink(n.proxiesData, nil, worker)
+// addWorker must precede the worker's AdvertiseWorker.
+func (n *Network) addWorker(worker scenario.Worker) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.workerClasses[worker.Name] = worker.Class.Name
 }
 
-// ProxiesData reports whether reads from workers pass through proxies.
-func (n *Network) ProxiesData() bool { return n.proxiesData }
+// AdvertiseWorker implements localcluster.Config.AdvertiseWorker.
+func (n *Network) AdvertiseWorker(worker *localcluster.Node) (string, error) {
+	n.mutex.Lock()
+	class := n.workerClasses[worker.Name]
+	n.mutex.Unlock()
+	return n.routeLink(n.proxiesData[class], nil, worker)
+}
+
+// ProxiesMostReads reports whether the reads from over half of the workers pass through proxies.
+func (n *Network) ProxiesMostReads() bool { return n.proxiesMostReads }
 
 func (n *Network) routeLink(isProxied bool, from, to *localcluster.Node) (string, error) {
 	if !isProxied {

@@ -1,0 +1,39 @@
+# The fleet's query tail under faults
+
+## Problem
+
+With 48 of 960 workers killed or paused, the query p99 was 21 and 44 ms, against 3.5 ms without a fault. One gateway alone showed no such effect.
+The unchanged `fleet-1000.yaml` also gave 22 and 57 ms on a shared VM, and a shortened copy 2.1 ms on a dedicated one.
+
+My first guesses were the hedge budget and slow ejection. Both were wrong: the slow queries did not follow the fault.
+
+## Method
+
+A temporary trace recorded every query over 3 ms. It was joined, by second, with each role's CPU time and the VM's steal time, and, by 50 ms,
+with a system-wide profile. The runs used half of the fleet (480 workers, 8 gateways, 20,000 queries/s) on 16 cores, with other work on the other 16.
+
+## Causes
+
+1. **Repairs in lockstep**, 12 to 16 s after the fault. One commit starts about 270 downloads on idle workers. Each requests its whole budget at once, and again
+   every cycle, so 1.5 cores of work arrive as one burst every 200 ms. A real origin would get the same bursts.
+   An idle worker now starts a repair or a drain at a random phase of the cycle, unless the chunk fits in one cycle's budget. That delays it by half a cycle on average.
+2. **Abandoned handshakes**, when paused workers resume. Every gateway's probes had left dials in their accept queues, and the workers did a key exchange for each.
+   A server now closes a connection whose FIN has already arrived. Sending fewer probes would also help, but would delay the recovery after a partition.
+3. **Steal time.** In one run, seconds with at most 0.8 of the 16 cores withheld had 1 to 204 queries over 7 ms, and those with 2.5 or more had 1,066 to 9,530, before any fault.
+   That is the probable cause of the 22 and 57 ms, for which steal time was not recorded. Six minutes of the half fleet with all events, and little steal time, gave 3.8 ms and no periodic burst.
+
+Alternating runs of 660,000 queries, with one change removed:
+
+| change | fault | queries over 7 ms in its window, without; with | p99 in ms, without; with |
+| --- | --- | --- | --- |
+| random phase | killed | 2,865, 4,597, 6,872; 320, 349, 379 | 5.2, 6.6, 8.5; 3.2, 3.3, 4.2 |
+| no abandoned handshakes | paused | 949, 1,293, 1,966; 667, 37, 1,128 | 3.9, 2.7, 6.1; 4.6, 1.4, 4.8 |
+
+The second gain is within the noise at the p99, and a smaller burst remains when the workers reconnect.
+The whole fleet with paused workers, on a dedicated VM: 10.1, 6.4 and 6.8 ms at 2fb83f1, and 2.3, 3.6 and 4.1 ms at df3660e, which also has the earlier repair of unreadable chunks.
+
+## Slow workers
+
+`slow_workers` put a proxy in front of every worker. For the half fleet that took 2.8 more cores, and gave a burst of slow queries every 14 s, probably the harness's garbage collection.
+The whole fleet needed 30,000 file descriptors, over the limit of 20,000, and all six runs failed. The harness now proxies only the class that an event names,
+and forwards a healthy link's bytes without a queue. The second change was not measured alone.
