@@ -77,6 +77,68 @@ Now a task of a large or bulk change gets one replica and moves back in its queu
 
 With half of the workers isolated, such a chunk waited in one queue with ten times as many that still had a copy, and got both missing copies before the next got its first. Some stayed unreadable for 12 s where 8 or 9 s were possible ([separate-machines.md](separate-machines.md)). Its first copy now has a reason of its own, above `last copy`, and the sweep is not limited during a mass failure. One later run still had a timeout: the repairs of the last second released about 4,400 waiting queries, and a gateway needed longer than the remaining 0.77 s for them. The chunks that gateways report as their most read now go first, so that fewer queries wait for the last repairs.
 
+That order was first a separate pass over one queue. Now every queue is ordered by read rate at insertion.
+
+## Acting before a worker is suspect
+
+`scenarios/extra/isolation.yaml` reproduces the timeouts on loopback. Every run shifted its events by a different fraction of a cycle, and shared its cores with other clusters or simulations.
+Seconds from the second isolation until the last of about 130 chunks is listed:
+
+| step | before | now |
+| --- | --- | --- |
+| silence of the last holder | 6 | 3 |
+| wait for a cycle | 0 to 1 | 0 to 0.25 |
+| the verdict commits, and the next cycle assigns | 1 | 0 |
+| downloads: 12 workers' budgets allow 48 chunks a cycle | 2 to 3 | 2 to 3 |
+| the last confirmation waits for a cycle | 1 | 0 to 0.25 |
+
+**Wrong guess.** The per-worker queues were not too short: admission was already by time, and the survivors used their whole budget.
+
+| build | first isolation, s | second, s | avoidable failures |
+| --- | --- | --- | --- |
+| before | 8.7, 9.3, 9.0, 8.6 | 10.7, 10.3, 10.0, 11.6 | 53, 7, 42, 6 |
+| overdue after 1.5 heartbeats | 6.7 | 7.6 | 0 |
+| and: idle workers first, then the soonest of 16. The emptiest had got 3 s of queue before the next got any | 4.7 | 6.7 | 0 |
+| and: extra cycles | 3.6 | 6.4 | 0 |
+| and: the first guards against jitter and lost batches | 3.8, 3.7, 3.4 | 5.6, 6.2, **9.4** | 0 |
+| the same, with six clusters and three simulations on six cores | 3.8 to 5.2 | 6.7 to **9.8** | not read |
+| corrected guards, six runs | 3.5 to 4.4 | 5.9 to 6.4 | 0 |
+| **final**: the jitter rises in steps | 4.1, 3.5, 4.2 | 6.1, 6.3, 6.6 | 0 |
+
+The goal of 6 s is missed by up to 0.6 s. What remains is the timeout and the budget.
+
+The guards against needless copies:
+
+- **A scheduler's fault** silences a third of the fleet, which holds every replica of 3.7% of the chunks. So a worker is overdue only if its scheduler has since forwarded another's report.
+- **Jitter.** With a fixed timeout, five property seeds never converged: late reports kept starting copies. The timeout now follows each worker's lateness. At first one short outage raised it for many minutes.
+- **Failed: a gap in the batches' sequence numbers as a sign of loss.** The shell merges queued batches, so gaps are normal. Either that or a scheduler with no surviving worker probably caused the 9.4 s, which was not traced. Both are corrected.
+
+## The slowest corrections
+
+A trace of each change's operations gave these causes, for the first six hours of fathom.yaml (20 gateways, seed 11; 45 s or more) and for one real run of `scenarios/extra/interrupted-corrections.yaml` (over 5 s):
+
+| cause | simulated | real | now |
+| --- | --- | --- | --- |
+| its worker crashed, restarted or paused | 5 | 11 | replaced when overdue: 4 to 5 s sooner at default settings |
+| its worker began to lag, and the download was cancelled although it was on time | 3 | 1 | it races its replacement |
+| its worker began to drain | 2 | 0 | it continues |
+| one download was late without a fault, probably preempted by a last copy | 2 | 1 | last copies go to idle workers first |
+
+Afterwards, all ten such corrections of the whole simulated run were of the first kind. The changes were measured together:
+
+| | before | after |
+| --- | --- | --- |
+| fathom.yaml p99.9, seeds 1 and 3 (seed 2: 68.6 after), s | 79.8, 79.9 | 70.9, 58.2 |
+| its amplification | 1.029, 1.116 | 1.029, 1.116 |
+| cycle p99 of two hours without its events, side by side on a busy machine, ms | 4.5, 4.7, 3.5 | 4.8, 4.1, 2.8 |
+| real p99, s | 9.2, 9.5, 9.5 | 7.8, 8.2, 8.6 |
+| real maximum, s | 10.8, 9.8, 10.2 | 9.1, 9.4, 8.7 |
+
+A crash at the end of a download still costs two transfers and the timeout. Two options were not built:
+
+- **A fourth download for every correction** would remove that case, but adds a third to the bytes of changes. By calculation, amplification would be 1.16 on fathom.yaml's seed 3, and 1.27 on fleet-1000.yaml.
+- **A closed stream as a signal** would save one heartbeat on average, for a killed process only, and every reconnect would trigger it.
+
 ## Amplification on seed 3
 
 It is 1.12 on fathom.yaml's seed 3, and 1.03 on seeds 1 and 2. The required bytes count departures and changes, but not growth:
