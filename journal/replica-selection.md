@@ -33,7 +33,7 @@ When latency is nearly constant, a hedged read takes the hedge delay plus one mo
 
 ## Choices
 
-- **Weighted random choice, with workers at or below the median counted as equal.** Always taking the fastest would send every read of a hot chunk to one replica, from all gateways at once. The limit is also capped at four times the p10, for two sites ([separate-machines.md](separate-machines.md)).
+- **Weighted random choice, with workers at or below the median counted as equal.** Always taking the fastest would send every read of a hot chunk to one replica, from all gateways at once. The limit is also capped at four times the p10, for two sites ([two-sites.md](two-sites.md)).
 - **The hedge delay is capped at twice the p90.** The concern was that slow workers' own samples lift the p98 until nothing is hedged. The model did not confirm it: without the cap
   the figures at sigma 0.4 are identical, because a hedged loser gives no sample. The cap stays for the case of an empty budget, where slow reads do finish; that case is not measured.
 - **A bypass timer outside the budget.** An empty budget must not leave a read on a paused worker. The delay scales with the hedge delay, so general overload does not triple the reads.

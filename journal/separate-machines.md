@@ -1,10 +1,11 @@
-# Faults and load on separate machines
+# Faults on separate machines
 
 ## Problem
 
 Loopback cannot drop unsynced writes, lose packets, step one node's clock or make a machine silent. These runs do, with `bench` in its
 running-cluster mode. All machines are AMD EPYC virtual machines, whose traffic passes through user-space tunnels on their own cores
 (at least 2 to 3 ms a round trip). Their speeds differ by up to a factor of two. Every run is listed, and each figure is from one run.
+[two-sites.md](two-sites.md) has the runs with the load of `fleet-1000.yaml`, which include numbers 4, 5, 10, 13 and 14.
 
 ## Promises under faults
 
@@ -160,79 +161,3 @@ Smaller observations, not fixed:
 - After a 4 s power loss of all workers, the backlog takes up to 9 s to clear on gateway machines whose 2 cores are 70 to 90% busy; the gateways themselves use 0.3 core. In runs 8 and 9, 13 queries timed out in it, all of chunks that were corrected meanwhile. The restart probably moves them to the end of a queue. Run 15 had 40 such timeouts, whose chunks were not examined.
 - Each restart of all schedulers restarts the retention. After two, the short cluster's disks were full, and it published nothing for 16 s in runs 9 and 11, as designed.
 - One `leader transfer` at 80 ms with 1% loss timed out, and succeeded when repeated.
-
-## The load of fleet-1000.yaml on two sites
-
-43 machines, 134 cores, in two sites 80 ms apart: 3 schedulers (two and one), 20 machines with 48 workers and 10 operators each, 16 gateways, and 4 benchmarks.
-One worker machine is destroyed about 2 minutes into the 6 measured. Fleet, settings and total rates are the scenario's. The differences:
-
-- The tunnel of one machine uses over half a core at 10,000 queries/s. So each benchmark has a quarter of the chunks and rates as its own dataset, its own origin, and 4 gateways of
-  its site. The hottest chunk therefore gets about 1,350 queries/s, not 4,500, a correction is timed at 4 gateways, and P5 is checked by origin.
-  This needed a fix: `bench` reported other datasets' versions as violations of P8 (51e3830).
-- The scenario's churn and other faults are absent.
-
-A 25 s trial for sizing (6678c10, 288 workers, 3 gateways, 10,000 queries/s, no added delay) had no failure and a p99 of 281 ms, cold start included.
-
-| | run 4 (76d825f) | run 5 (fb6e1bb) | target |
-| --- | --- | --- | --- |
-| queries; wrong; violations; unfinished | 19.19 million; 0; 0; 0 | 19.19 million; 0; 0; 0 | |
-| avoidable failures | **14** | 0 | 0 |
-| change p50 / p99 / max, s (500 corrections, 27 appends) | 5.68 / **6.03** / 7.92 | 5.67 / **6.12** / 8.96 | p99 5.4 |
-| correction p99 of the worst benchmark, s | **7.15** | **8.31** | 5.4 |
-| repair p99, s, from the snapshots (chunks) | 17.9 (471) | 18.0 (493) | 21 |
-| query p50 of each benchmark, ms | 81, 81, 6, 8 | 9, 9, 9, 9 | |
-| query p99 / p99.9, ms | **95** / 134 | **100** / 144 | p99 10 |
-| query p99 in the 20 s after the loss, ms | 93 | 103 | |
-| cycle p99, ms | 3.4 | 3.5 | |
-
-CPU over 10 s of run 5, in cores: gateways 11.2 (280 µs a query), workers 9.1 on 19 machines, schedulers 0.9, benchmarks 4.3. With tunnels and kernel threads
-the machines used 61. A worker under this load had 11.6 MB of private memory.
-
-**Corrections miss because of the budget rule.** In run 5 the median is 0.09 s to the acknowledgement, 0.24 s to the first request, 5.08 s of download, 0.27 s to the snapshot and 0.08 s to the gateways.
-A worker across the link from the origin takes 3.6 s x (1 + 80 ms / 200 ms) = 5.04 s ([download-budget.md](download-budget.md)). The scenario shortens the cycle and not the round trip;
-at the default cycle the factor is 1.08. The 8 to 9 s cases had a download on the destroyed machine, and repeated it once that worker was suspect.
-
-**Queries miss because of the link.** Even independent placement leaves one chunk in eight without a replica at a gateway's site, so the p99 is at least one round trip.
-
-### Found by run 4
-
-1. **A read of hung replicas ignored a new one.** Nine chunks had all three replicas on the destroyed machine. A repair listed another after 7 to 9 s, but a read with three pending
-   attempts had no timer before their 15 s timeout, so the client's 10 s came first. These are the 14 failures. Such a read now looks for new replicas periodically (fb6e1bb).
-   In run 5 one chunk lost all its replicas, and its queries succeeded after up to 6.6 s.
-2. **Gateways did not prefer their own site.** Workers at or below the median latency counted as equal, and with half of the reads remote the median was 80 ms. The limit is now at most four
-   times the p10 (f54d5bc). In the model of `TestReadsPreferReplicasAtTheGatewaysSite`, needlessly remote reads fall from 38% to 0.7%, and the single-site tail figures do not change.
-   On the machines, with item 3, answers of 80 ms or more fell from 39% to 31%.
-3. **Replicas were correlated.** 84% of the initial chunks had all replicas at one site, where independent choices give 25%. My guess was that the planner broke ties of fill by worker ID,
-   which follows the order of registration. It did, and now uses a permutation (3fb1393), but the share fell only to 75%; chunks on one machine fell from 48 to 23, against 9 by chance.
-   The likely remaining cause, not tested: workers near the origin finish sooner, so they become idle together and take one chunk's replicas together. Only `--operator` guarantees separation.
-   The share is now that of chance (6e7a881; runs 10, 13 and 14).
-
-### Runs 10, 13 and 14
-
-The layout is that of run 5. Run 10 was a trial with 100 s measured. Run 14 repeats run 13 and its seed with 4 cores for each gateway's machine, to tell the product from the tunnels.
-None had a violation, a wrong answer, an unfinished change or a failed query in the measured period. The warmup is 20 s, in which 2,500 queries/s meet each gateway with no connection to any worker.
-
-| | run 5 | run 10 (d536800) | run 13 (282b898) | run 14 (282b898) |
-| --- | --- | --- | --- | --- |
-| cores of a gateway's machine | 2 | 2 | 2 | 4 |
-| queries, millions | 19.2 | 4.6 | 19.2 | 19.2 |
-| change p50 / p99 / max, s | 5.67 / **6.12** / 8.96 | 5.67 / **5.97** / 11.5 | 5.71 / **6.26** / 6.75 | 5.72 / **6.10** / 12.5 |
-| correction p99 of the worst benchmark, s | **8.31** | **11.5** | **6.35** | **7.50** |
-| repair p99, s | 18.0 | 18.0 | 18.2 | 18.1 |
-| query p50 / p99 / p99.9, ms | 9 / **100** / 144 | 7 / **98** / 188 | 9 / **369** / 1,571 | 7 / **90** / 101 |
-| answers of 80 ms or more | 31% | 9% | 16% | 7% |
-| chunks with all replicas at one site (25% by chance) | 75% | 24% | 25% | 24% |
-| chunks with all replicas on one machine | 23 | 5 | 6 | 6 |
-| warmup answers of 2 s or more, of about 800,000 | 34,352 | 79,360 | 100,384 | 4,188 |
-| slowest warmup answer, s | 5.5 | 9.9 | **1,659 timeouts** | 3.4 |
-| gateway CPU for each query, µs | 280 (steady state) | 134 to 208 | 189 | 264 |
-
-In run 13 at least five gateway machines were at 100%, with under half a core for the gateway, and the slow answers came in bursts. Run 14 shows that most of that tail is saturation. It does not explain why the cold start on 2 cores is worse than in run 5.
-The changes over 10 s had a download on the destroyed machine.
-
-**Open: cold gateways.** With 4 cores, latency is normal after 5 s. On a saturated machine it takes 11 to over 20 s, and queries time out; `bench` does not count those, because they are sent in the warmup.
-Each gateway makes about 1,400 full handshakes for 960 workers. Connecting before `/readyz` was not tried.
-
-## A changed test
-
-After 3fb1393, the `TestEveryAction` case that cuts all workers off from the gateways for 5 s gave 48 failed queries, and required 50 as proof that the fault has an effect. No promise was broken. The bound of 50 now applies to a 10 s partition. The 5 s case still checks every promise, and requires one failure.
