@@ -64,8 +64,8 @@ type attempt struct {
 	// errors, and detail describes the failure.
 	cause  error
 	detail string
-	// reconnected is DialError.Reconnected if a dial failed, and otherwise nil.
-	reconnected context.Context
+	// dialErr is nil unless a dial failed.
+	dialErr *workerclient.DialError
 }
 
 // newAttempt asks for the answer from the Reader's offset on.
@@ -144,9 +144,7 @@ func (a *attempt) runExchange(needed, ctx context.Context, pool *workerclient.Po
 			connection, dialErr := a.acquireConnection(needed, pool)
 			if dialErr != nil {
 				a.outcome, a.cause, a.detail = gatewaycore.Unreachable, ErrUnavailable, dialErr.Error()
-				if failed, ok := errors.AsType[*workerclient.DialError](dialErr); ok {
-					a.reconnected = failed.Reconnected
-				}
+				a.dialErr, _ = errors.AsType[*workerclient.DialError](dialErr)
 				return
 			}
 			err = a.sendRequest(connection)

@@ -156,6 +156,9 @@ func (r *Reader) awaitAnswer() {
 				return
 			}
 			reconnects.watchWorker(finished)
+			if finished.dialErr != nil && finished.dialErr.IsShared {
+				r.read.AwaitReconnect(getTime())
+			}
 		case worker := <-reconnects.workers:
 			reconnects.stopWatching()
 			r.read.RetryWorker(worker, getTime())

@@ -14,7 +14,7 @@ type reconnectWatcher struct {
 
 // watchWorker has no effect unless the attempt failed to dial.
 func (w *reconnectWatcher) watchWorker(failed *attempt) {
-	if failed.reconnected == nil {
+	if failed.dialErr == nil {
 		return
 	}
 	if w.workers == nil {
@@ -24,7 +24,7 @@ func (w *reconnectWatcher) watchWorker(failed *attempt) {
 	if stop := w.stops[worker.Name]; stop != nil {
 		stop()
 	}
-	w.stops[worker.Name] = context.AfterFunc(failed.reconnected, func() {
+	w.stops[worker.Name] = context.AfterFunc(failed.dialErr.Reconnected, func() {
 		select {
 		case workers <- worker:
 		default:

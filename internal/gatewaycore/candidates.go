@@ -32,6 +32,8 @@ type candidate struct {
 	// throughput is the latest sample of this read, in bytes per second, or zero.
 	throughput float64
 	state      candidateState
+	// failure is the outcome of the last failed attempt.
+	failure Outcome
 }
 
 // refreshCandidates adds the version's replicas in the pinned and the newest

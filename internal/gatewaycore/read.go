@@ -247,7 +247,7 @@ func (r *Read) acceptWinner(index int, now time.Duration) {
 }
 
 func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now time.Duration) {
-	entry.state = candidateFailed
+	entry.state, entry.failure = candidateFailed, outcome
 	switch outcome {
 	case Missing:
 		entry.state = candidateExcluded

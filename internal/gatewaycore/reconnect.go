@@ -1,11 +1,26 @@
 package gatewaycore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/snapshot"
 	"github.com/fathom-archive/chunksched/internal/timeline"
 )
+
+// AwaitReconnect postpones the next round by about a heartbeat interval if every failed
+// replica is unreachable. The driver must call RetryWorker when one returns. Otherwise
+// the rounds of thousands of waiting reads would saturate the gateway.
+func (r *Read) AwaitReconnect(now time.Duration) {
+	needsRetry := func(entry candidate) bool { return entry.state == candidateFailed && entry.failure != Unreachable }
+	if !r.exhausted || r.retryAt == timeline.Never || slices.ContainsFunc(r.candidates, needsRetry) {
+		return
+	}
+	r.hedgeAt, r.bypassAt = timeline.Never, timeline.Never
+	heartbeat := r.selector.getHeartbeatInterval()
+	postponed := now + heartbeat/2 + time.Duration(r.drawFraction()*float64(heartbeat))
+	r.retryAt = max(r.retryAt, min(postponed, r.failingSince+retryHeartbeats*heartbeat))
+}
 
 // RetryWorker tries a worker that has become reachable again, without waiting for the next round.
 func (r *Read) RetryWorker(worker *snapshot.Worker, now time.Duration) {

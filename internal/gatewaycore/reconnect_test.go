@@ -25,6 +25,18 @@ func TestReconnectedWorkerIsRetriedOnceAndAtOnce(t *testing.T) {
 	assert.Len(t, read.attempts, 4)
 }
 
+func TestOnlyUnreachableReplicasAreAwaited(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	for outcome, isPostponed := range map[gatewaycore.Outcome]bool{gatewaycore.Unreachable: true, gatewaycore.Overloaded: false, gatewaycore.Broken: false} {
+		read := startRead(gatewaycore.NewSelector(fleet), fleet, 0, 0)
+		read.finishLast(outcome)
+		read.finishLast(gatewaycore.Unreachable)
+		read.finishLast(gatewaycore.Unreachable)
+		read.AwaitReconnect(0)
+		assert.Equal(t, isPostponed, read.NextDeadline() >= fleet.Settings().HeartbeatInterval/2, "outcome %d", outcome)
+	}
+}
+
 func TestReadPrefersAConnectedReplicaAndStillTriesAll(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
 	for seed := range uint64(50) {

@@ -30,6 +30,8 @@ type DialError struct {
 	error
 	// Reconnected ends when a later dial to the worker succeeds.
 	Reconnected context.Context
+	// IsShared means that other callers failed too, so further dials are likely.
+	IsShared bool
 }
 
 func (e *DialError) Unwrap() error { return e.error }
@@ -137,7 +139,7 @@ func (w *workerPool) recordFailure(err error, startedAt, now time.Time) {
 	if w.succeededAt.After(startedAt) {
 		return
 	}
-	failure := dialResult{err: &DialError{err, w.reconnected}}
+	failure := dialResult{err: &DialError{err, w.reconnected, len(w.waiters) > 1}}
 	for _, queued := range w.waiters {
 		queued.result <- failure
 	}
