@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strconv"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
@@ -54,6 +56,8 @@ type attempt struct {
 	rank time.Duration
 	// spacing is nil for a probe.
 	spacing *sendSpacing
+	// connectTimeout is the time for which a dial that times out is repeated. It is zero for a probe.
+	connectTimeout time.Duration
 
 	// request has been sent on connection, unless that is nil. response is valid until its release.
 	connection *workerclient.Connection
@@ -132,6 +136,28 @@ func (a *attempt) tryExchange(pool *workerclient.Pool, deadline time.Time) bool 
 		a.releaseConnection()
 	}
 	return err == nil && a.checkResponse()
+}
+
+// acquireConnection returns a connection on which the request is to be sent at once.
+func (a *attempt) acquireConnection(ctx context.Context, pool *workerclient.Pool) (*workerclient.Connection, error) {
+	for waitingSince := time.Now(); ; {
+		connection, err := pool.Acquire(ctx, getTarget(a.worker), a.rank)
+		// Dials are shared, so those to all replicas can time out together, and
+		// would end a read that can still wait for a repair.
+		if cause, ok := errors.AsType[net.Error](err); ok && cause.Timeout() && ctx.Err() == nil && time.Since(waitingSince) < a.connectTimeout {
+			continue
+		}
+		if err != nil || a.spacing == nil {
+			return connection, err
+		}
+		delay := a.spacing.reserveSend(waitingSince)
+		if delay == 0 {
+			return connection, nil
+		}
+		if connection.ReleaseUnused(); !ctxtime.Sleep(ctx, delay) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // runExchange sets the result fields. The end of needed stops it before the

@@ -36,6 +36,7 @@ func (r *Reader) startGoroutine(started *attempt) {
 		r.spacing = newSendSpacing(r.query.snapshot.Settings().HeartbeatInterval)
 	}
 	started.rank, started.spacing = r.query.rank, r.spacing
+	started.connectTimeout = r.query.snapshot.Settings().AttemptTimeout()
 	ctx, abort := context.WithCancel(context.Background())
 	needed, abandon := context.WithCancel(ctx)
 	started.abandon, started.abort = abandon, abort

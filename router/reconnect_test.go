@@ -3,9 +3,12 @@ package router_test
 import (
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -54,4 +57,29 @@ func TestReconnectEndsTheBackoffOfWaitingReads(t *testing.T) {
 	require.NoError(t, r.readRows(query, chunk))
 	require.Eventually(t, func() bool { return len(oldest) > 0 }, waitTimeout, pollInterval)
 	require.NoError(t, <-oldest)
+}
+
+func TestReadsOfSilentWorkersOutlastTheDialTimeout(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "50ms"}, router.Config{})
+	delta := new(pb.SnapshotDelta)
+	for index, worker := range r.cluster.Workers {
+		// Nothing accepts its connections, so each handshake times out.
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		delta.Workers = append(delta.Workers, &pb.RoutingWorker{Id: uint32(index + 1), Name: worker.Name, Address: listener.Addr().String()})
+	}
+	r.cluster.Publish(delta)
+	query, chunk := r.pinNewest()
+	attemptTimeout := query.Snapshot().Settings().AttemptTimeout()
+	var reads sync.WaitGroup
+	for range 100 {
+		reads.Go(func() {
+			startedAt := time.Now()
+			assert.ErrorIs(t, r.readRows(query, chunk), router.ErrUnavailable)
+			assert.GreaterOrEqual(t, time.Since(startedAt), attemptTimeout)
+		})
+		time.Sleep(time.Millisecond)
+	}
+	reads.Wait()
 }

@@ -1,12 +1,8 @@
 package router
 
 import (
-	"context"
 	"sync"
 	"time"
-
-	"github.com/fathom-archive/chunksched/internal/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/workerclient"
 )
 
 const spacingsPerHeartbeat = 8
@@ -39,21 +35,4 @@ func (s *sendSpacing) reserveSend(waitingSince time.Time) time.Duration {
 	}
 	s.sentAt = now
 	return 0
-}
-
-// acquireConnection returns a connection on which the request is to be sent at once.
-func (a *attempt) acquireConnection(ctx context.Context, pool *workerclient.Pool) (*workerclient.Connection, error) {
-	for waitingSince := time.Now(); ; {
-		connection, err := pool.Acquire(ctx, getTarget(a.worker), a.rank)
-		if err != nil || a.spacing == nil {
-			return connection, err
-		}
-		delay := a.spacing.reserveSend(waitingSince)
-		if delay == 0 {
-			return connection, nil
-		}
-		if connection.ReleaseUnused(); !ctxtime.Sleep(ctx, delay) {
-			return nil, ctx.Err()
-		}
-	}
 }
