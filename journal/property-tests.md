@@ -85,4 +85,6 @@ The review was independent of these changes. Each experiment ran seeds 1 to 800,
 
 ## Open: four seeds fail the strict check
 
-Seeds 600,000 to 629,999 at 81ad5c1 had no violation of a promise. Four fail the check for satisfiable query limits: 611563, 611659, 612174 and 628808. In each, a paced scan reaches `max_query_duration` (3.4 to 6.8 s) with an explicit error, 7 to 85 ms after a later read of it began. The check judges only that read. Why the earlier reads used up the time is not traced, so it is unknown whether the gateway or the check is at fault. The test is unchanged.
+Seeds 600,000 to 629,999 at 81ad5c1 had no violation of a promise. Four fail the check for satisfiable query limits: 611563, 611659, 612174 and 628808. In each, a paced scan reaches `max_query_duration` (3.4 to 6.8 s) with an explicit error, 7 to 85 ms after a later read of it began. The gateway was not at fault (e5cdb9b).
+In the last three, no replica of an earlier chunk could answer for 2.65 to 3.7 s. The check now measures that time, and excuses a late read only if it would otherwise have had enough.
+In 611563, a sole replica restarted while the request was in flight. The simulator dropped the request silently, where TCP resets it, so the read waited for its attempt timeout. It now resets.
