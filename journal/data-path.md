@@ -159,3 +159,39 @@ The earlier comparison had 200 requests/s and 80 ms of worker delay, and showed 
 | 2,500; 10 ms; 100 ms, with a ramp and `maxconn 4` | HAProxy's p99.9 was 31, 100 and 163 ms for no fault, killed and paused workers, against the gateway's 58, 29 and 25. It collapsed at the first slow workers. Later failures of the other two frontends include `too many open files` in the benchmark. |
 
 I did not find a configuration of HAProxy that survives this rate on one thread, so the documented comparison is with nginx.
+
+## Faulty workers at 960
+
+With 40 workers a frontend learns of a fault within a few requests. The main job has 960, so the benchmark got `--workers` and Zipf traffic. All runs had five cores, 60 to 70% busy, of a VM at load average 40 to 190.
+Frontends are now measured in turn, and the client has at most 256 connections: without that limit, a backlog took the file descriptors that the links need.
+
+nginx with 48 paused workers, one round for each cell:
+
+| configuration | try timeout | p99 / p99.9, ms |
+| --- | --- | --- |
+| an upstream for each worker, P-384, unlimited client connections | 20 to 100 ms | most requests failed in all rounds but one, which had 40 / 114 at 100 ms |
+| the same, 256 client connections, 3 s connect timeout | 50 ms | 107 / 3,033 |
+| an upstream for each chunk with `least_conn`, X25519 | 30 ms | 42 / 58 |
+| an upstream for each worker, X25519, `max_fails=1` | 25 ms | 18 / 44 |
+| **the same, `max_fails=2`** | 15 ms | 1,532 / 1,661 |
+| | **20 ms** | 17 / 33; 1,331 / 1,394; 477 / 654; 21 / 37 |
+| | 30 ms | 268 / 317 |
+| | 40 ms | 52 / 72 |
+
+With 40 workers, the p99.9 for paused and slow workers was 16 and 33 ms at a timeout of 20 ms, and 16 and 16 ms at 50 ms. An upstream for each chunk had 32 ms and 39 failures, and 62 ms.
+So the earlier result, a p99.9 half of nginx's for slow workers, came from a weak configuration: failure counts for each chunk, and a timeout of 100 ms.
+
+- **Wrong guess: nginx's retry structure caused its collapses.** Four variants changed nothing. A profile showed that the machine's OpenSSL configuration prefers P-384: a cold nginx used 0.55 cores with it, and 0.25 with X25519.
+  That may also explain HAProxy's collapses above; HAProxy was not tried again.
+- **Garbage collection on one processor.** With 960 workers the gateway's live heap is 27 MB, and a mark phase takes 62 to 91 ms. The largest bursts of slow queries coincided with them.
+  Without a fault, the p99 was 97, 199, 219 and 118 ms on one processor, and 121, 146, 82 and 36 ms on two. That does not resolve whether `runtimetuner` should leave a gateway two.
+- **A cold pool.** Before the pool had a dial budget, a step to 2,500 requests/s made 2,900 handshakes in 6 s, and raised the hedge delay to 3.9 s. The benchmark now ramps its load, so it does not measure this.
+- **A void run.** At `aac0516`, with a timeout of 40 ms, other work shared the five cores. Even without a fault, the median reached 1.5 s for the gateway and 10 s for nginx. The gateway failed no request, and nginx up to half.
+  The documented run was stopped in its third round, after the gateway's healthy case (142 / 182 ms).
+
+## What is left at 4 KiB
+
+- **Profile-guided optimization**, with the profiles of a saturated gateway and a worker: 13,977, 15,075 and 12,778 requests per CPU-second, against 14,133, 15,172 and 12,580 without (medians of 31 alternating rounds; nginx 18,183, 21,539 and 17,910). No gain, so not kept.
+- **System calls.** The gateway makes two `sendto` and four `recvfrom`, of which two find nothing. nginx makes two writes, three reads and a `getsockopt`.
+  All four reads together are 7% of the gateway's time. Skipping the empty ones was not built: Go's poller clears the readiness flag before each read, so a wait without a read could miss an answer.
+- **Not built, because each is below the noise:** fewer deadline updates (1.7% of the profile), and no normalization of response headers (1.4%).

@@ -50,3 +50,15 @@ took 12.3 to 15.9 s of CPU time and 932 to 969 MB before (five runs), and 3.1 to
 - Applying a lost worker's 300 chunks took about the same time: 2.7 against 2.8 ms, with the state machine.
 - `Version` searches two trees, because a chunk's address changes with its block.
 - Inserting a single chunk copies a block, so the state now pages its chunks in key order.
+
+## A more compact layout
+
+`BenchmarkRandomLoad` bounds what smaller chunks could gain. Three runs at each load, in ns:
+
+| load average | dependent lookup, 64 chunks | dependent lookup, uniform | one load, 96 bytes a chunk | one load, 24 bytes a chunk |
+| --- | --- | --- | --- | --- |
+| 190 | 85, 83, 89 | 386, 460, 392 | 139, 245, 215 | 18, 164, 44 |
+| 90 | 98, 124, 66 | 401, 677, 449 | 189, 206, 224 | 147, 170, 150 |
+
+`Lookup` returns a `*Chunk`, whose public fields alone take 72 bytes. An entry of 24 bytes needs another API, and a search plus its one load would still have exceeded 200 ns in four of these six runs.
+A lookup is under 1% of a request's CPU time, so that layout was not built.
