@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"iter"
 )
 
@@ -14,6 +15,7 @@ type OpenFunc func(ctx context.Context, chunk *Chunk) (*Reader, error)
 
 // pendingOpen is an OpenFunc call. reader and err are valid once done is closed.
 type pendingOpen struct {
+	chunk  *Chunk
 	done   chan struct{}
 	reader *Reader
 	err    error
@@ -31,7 +33,8 @@ type readAhead struct {
 
 // OpenInOrder yields a Reader for each chunk, exactly once and in order, and
 // opens a few chunks ahead concurrently. It closes each Reader when the loop
-// body returns. An error is the last value.
+// body returns. An error is the last value. A chunk that was unavailable or
+// overloaded before the loop reached it is opened a second time.
 func OpenInOrder(ctx context.Context, chunks iter.Seq[*Chunk], open OpenFunc) iter.Seq2[*Reader, error] {
 	return func(yield func(*Reader, error) bool) {
 		window := readAhead{ctx: ctx, open: open, yield: yield}
@@ -60,7 +63,7 @@ func OpenInOrder(ctx context.Context, chunks iter.Seq[*Chunk], open OpenFunc) it
 // addChunk starts to open the chunk, and yields the oldest if the queue is full.
 // Like the yield methods, it returns false once the iteration has ended.
 func (w *readAhead) addChunk(chunk *Chunk) bool {
-	pending := &pendingOpen{done: make(chan struct{})}
+	pending := &pendingOpen{chunk: chunk, done: make(chan struct{})}
 	if w.cancel == nil {
 		w.ctx, w.cancel = context.WithCancel(w.ctx)
 	}
@@ -76,7 +79,15 @@ func (w *readAhead) addChunk(chunk *Chunk) bool {
 func (w *readAhead) yieldOldest() bool {
 	oldest := w.queue[0]
 	w.queue = w.queue[1:]
-	<-oldest.done
+	select {
+	case <-oldest.done:
+		// The replicas may have recovered while the earlier chunks were read.
+		if errors.Is(oldest.err, ErrUnavailable) || errors.Is(oldest.err, ErrOverloaded) {
+			return w.yieldReader(w.open(w.ctx, oldest.chunk))
+		}
+	default:
+		<-oldest.done
+	}
 	return w.yieldReader(oldest.reader, oldest.err)
 }
 
