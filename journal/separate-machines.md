@@ -82,7 +82,7 @@ A publisher that is connected to a scheduler which goes silent, leader or not, w
 twice the client's default; it now uses the default. So in run 6 its next acknowledgement came 3.0 to 3.9 s after the failure, although snapshots had resumed.
 Both were changed afterwards ([scheduler-addresses.md](scheduler-addresses.md)), and have not been repeated on separate machines.
 
-## Independent review: runs 8 and later
+## Independent review: runs 8 to 15
 
 An independent review repeated the faults as one fixed sequence, and judged it by `bench`'s checker and by a second one.
 
@@ -161,3 +161,94 @@ Smaller observations, not fixed:
 - After a 4 s power loss of all workers, the backlog takes up to 9 s to clear on gateway machines whose 2 cores are 70 to 90% busy; the gateways themselves use 0.3 core. In runs 8 and 9, 13 queries timed out in it, all of chunks that were corrected meanwhile. The restart probably moves them to the end of a queue. Run 15 had 40 such timeouts, whose chunks were not examined.
 - Each restart of all schedulers restarts the retention. After two, the short cluster's disks were full, and it published nothing for 16 s in runs 9 and 11, as designed.
 - One `leader transfer` at 80 ms with 1% loss timed out, and succeeded when repeated.
+
+## Second independent review: runs 16 and later
+
+The first review's scripts were not kept. A second review rebuilt the sequence and the second checker from the description above, and has every fault of that table.
+Its load adds what the description omits: a budget of 1 MB/s, a Zipf exponent of 1.0 for queries and 0.5 for corrections, and 0.05% scans. The benchmark's machine has 8 cores, and the others 2. Seeds were fixed beforehand.
+
+| seconds | faults, in order; each power loss lasts 4 s |
+| --- | --- |
+| 0 to 60 | power loss of the leader, of one worker machine, of all workers, and of all schedulers |
+| to 160 | leader paused for 18 s; then for 10 s each: isolated, cut off one way in each direction, and cut off from its peers |
+| to 250 | each half of the workers isolated for 25 s, 8 s apart; power loss of workers and schedulers together |
+| to 365 | one way: two worker machines to the gateways for 10 s, three to the schedulers for 15 s, schedulers to a gateway for 42 s. Power loss of a gateway, and of all three roles |
+| to 440 | even machines +1 h and odd ones -1 h, then the reverse, each with two leader failures and a worker machine's power loss |
+| to 520 | 72 s of 80 ms round trips with 1% loss on every link, with two leader failures and a worker machine's power loss |
+| to 610 | two leaders destroyed and replaced at new addresses; each replacement fails as the leader; power loss of the last original |
+
+The second checker derives the content of every snapshot from its own submissions and their final outcomes, and compares each answer, listing and catalog read with that.
+Besides the promises above, it checks three of `docs/`: `min_snapshot`, that an aborted answer is a correct prefix, and that any scheduler finds an acknowledged change.
+
+**It can fail.** In run 16, 25 edits of the default record and 24 of the short one each broke the matching rule. On loopback, a build with a 10% shorter retention had 1,348 early deletions of 1,543, which `bench` cannot see in this mode.
+Every power loss dropped a control file that was written without fsync. No build without fsync was run this time.
+
+### Results
+
+No run had a violation, a wrong answer or an unfinished change in either checker. The short cluster made about 21,000 checked deletions a run, and its disks reached their capacity and never exceeded it.
+
+| run | commit | cluster, seed | `bench` queries | failed | avoidable | own reads | avoidable | copies intact after power loss |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 | d512632 | default, 5101 | 997,487 | 12,401 | **395** | 84,349 | **14** | 32,740 |
+| | | short, 5102 | 997,109 | 16,092 | 0 | 83,082 | 0 | 8,243 |
+| 17 | 77b3a0e | default, 5201 | 997,250 | 12,341 | 0 | 83,834 | 0 | 32,182 |
+| | | short, 5202 | 997,836 | 16,276 | 0 | 83,672 | 0 | 8,316 |
+| 18 | 7a7d0e2 | default, 5301 | 997,900 | 11,293 | 0 | 83,576 | 0 | 32,208 |
+| | | short, 5302 | 997,370 | 17,609 | 0 | 83,222 | 0 | 8,208 |
+| 19 | aac0516 | default, 5401 | 996,215 | 12,250 | 0 | 83,847 | 0 | 32,035 |
+| | | short, 5402 | 996,815 | 18,272 | 0 | 83,454 | 0 | 8,224 |
+
+Of each cluster's failures, 10,500 to 12,400 went to gateways that were off or starting. About 4,500 of the short cluster went to the gateway that was cut off for longer than its grace window.
+From run 17 on, 1,200 to 2,700 more got a 503 while all workers were off, because that cluster retries for only 3 s.
+
+Times are in seconds from the fault, and timeouts are those of both clients, avoidable or not.
+
+| half of the workers isolated | cluster | unreadable chunks: first, second | all listed again | slowest answer | timeouts |
+| --- | --- | --- | --- | --- | --- |
+| run 16 | default | 27, 124 | 8.9, **11.9** | 10.0 | **868** |
+| | short | 13, 89 | 4.6, 5.7 | 5.3 | 3 |
+| run 17 | default | 14, 126 | 4.1, 6.7 | 6.6 | 0 |
+| | short | 10, 73 | 2.2, 3.5 | 2.9 | 4 |
+| run 18 | default | 12, 128 | 3.4, 6.6 | 6.9 | 2 |
+| | short | 14, 74 | 2.2, 3.6 | 2.8 | 1 |
+| run 19 | default | 15, 128 | 4.1, 7.8 | 7.4 | 0 |
+| | short | 18, 89 | 2.7, 4.1 | 3.5 | 0 |
+
+Listings are sampled every 0.5 s. Run 17's timeouts were one read of a version's URL and three answers that had begun; run 18's two in the default cluster were a version's URL and a scan.
+
+| power loss | cluster | all workers: backlog cleared, slowest answer, timeouts | workers and schedulers: the same | all three roles: last gateway ready |
+| --- | --- | --- | --- | --- |
+| run 16 | default | 12.8, 10.0, **106** | 10.8, 10.0, 0 | 6.5 |
+| | short | 14.0, 10.0, **585** | 11.8, 9.9, **26** | 6.5 |
+| run 17 | default | 11.3, 7.7, 0 | 7.7, 6.5, 0 | 6.8 |
+| | short | 12.0, 8.4, 0 | 8.0, 5.6, 0 | 5.7 |
+| run 18 | default | 13.4, 8.6, 0 | 11.5, 6.6, 0 | 6.5 |
+| | short | 15.2, 9.2, 0 | 12.8, 7.4, 0 | 6.2 |
+| run 19 | default | 11.5, 7.7, 0 | 8.9, 7.0, 0 | 7.0 |
+| | short | 12.3, 8.4, 0 | 8.4, 5.5, 0 | 5.9 |
+
+The only other timeouts, 3 to 10 a cluster, were scans on a gateway that lost its power.
+
+Seconds from the leader's last answer at default settings, over 16 failures a run; the last column is as above. No query failed in any of these.
+
+| run | first snapshot | last gateway | Go client's acknowledgement | leader without peers |
+| --- | --- | --- | --- | --- |
+| 16 | 0.81 to 2.00 | 0.81 to 2.28 | 0.41 to 1.69 | 2.1 |
+| 17 | 0.76 to 1.93 | 0.77 to 2.54 | 0.38 to 1.84 | 2.0 |
+| 18 | 0.83 to 2.16 | 0.95 to 2.30 | 0.65 to 1.65 | 1.4 |
+| 19 | 0.75 to 2.40 | 0.76 to 2.41 | 0.39 to 1.86 | 1.4 |
+
+### Findings
+
+1. **Run 16 failed in the second isolation.** The workers were suspect after about 7 s, and the other twelve restored about 40 chunks a second, which is close to their budget.
+   Urgent copies now start when a worker is overdue ([planner.md](planner.md#acting-before-a-worker-is-suspect)). Run 17 measured that only together with the change of item 2.
+2. **The backlog after a power loss of all workers timed out** in run 16. Neither checker counts that, because those queries overlap the outage. Gateways now drain it oldest first ([worker-connections.md](worker-connections.md)), and no later run had such a timeout.
+3. **`leader transfer` reported a timeout at 80 ms** in both clusters of run 16, although its target became the leader 0.2 s later. Raft gives up after 250 ms. The transfer is now judged by its outcome (0c592a1), and none failed afterwards.
+
+**Still marginal: the power loss of all workers.** The backlog clears no sooner than in run 16, the gateways' machines are saturated from about 2 s on, and the slowest answer is within 1 to 2 s of the timeout.
+A trial of only that fault (bf5441c, not judged) showed each gateway going from 0.14 to 0.65 core while the workers were off; on loopback it takes 0.09.
+One made 37,774 failed attempts and reached 230 MB, and the first access to a page cost 22 µs there, against 3 µs on the loopback machine.
+Reads now wait for a reconnect instead of retrying (7a7d0e2), but runs 18 and 19, on slower machines, show no gain over run 17. The memory of a waiting read is the next suspect.
+
+Not changed: in 13 of 16 power losses of one worker machine at default settings, some of its workers were suspect until 4 to 8 s after their restart. By the code, gateways report such a worker as unreachable until their next probe,
+and the leader keeps each report for two heartbeat intervals. No query failed. Ignoring those reports would let a worker that gateways cannot reach count toward a floor meanwhile.
