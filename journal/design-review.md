@@ -1,11 +1,12 @@
 # Design review
 
-Three reviews of the layout, duplication, dead code and names, each made independently of the implementation. None changed the product's behaviour.
+Four reviews of the layout, duplication, dead code and names, each made independently of the implementation. None changed the product's behaviour.
 The first read samples and the output of analysers. The second read every change to the Go code, outside tests, from 37033e3 to ca69c31, and the README and the guides in `docs/`.
 It searched the rest with `deadcode`, the import graph, and comparisons of lines and of function bodies.
 The third, at d512632, read nearly all code outside tests of the scenario drivers, the CLI, the client, `consensus`, the scheduler's and the worker's shells, `chunkstore`, `origin` and `pki`.
 It searched the cores and the data path only with tools: `deadcode`, a comparison of lines, and a type-checked list of the methods and fields that the product never uses.
 It also ran the commands of the README and of the guides to the command line, publishing, the APIs, operations and migration, on `dev` and on a cluster made with `init`. It did not run systemd or a container.
+The fourth read the new code of the planner, the cores, `router` and `workerclient` up to aac0516, as part of the third [promise review](promise-review.md#third-review).
 
 ## What holds
 
@@ -41,6 +42,8 @@ It also ran the commands of the README and of the guides to the command line, pu
 | third | No use in the product: `Store.DeleteCorrupt`, `Status.UnknownCount`, `ReplicaStatus.Deleting`, `origin.Error.StatusCode` | removed |
 | third | Files with two jobs: `cli/identity.go`, `config.go` and `node.go`; `worker/state.go`. `controlbench/load.go` generated no load. The worker named its addresses unlike the other roles | split and renamed |
 | third | The docs omitted that SIGHUP stops a node, what a restore waits for, and a refusal of `migration finish`. They said that every timeout derives from two settings, showed the API's curl call three times, and used "chunk" and "origin" in the README without defining them | corrected |
+| third | `pki` encoded `client.yaml` and validated dataset names a second time. `bench` and `sim` selected corrupt replicas differently. `backup` did not flush its rename. `Core.IsLeader` had no caller | `clientfile.Write`, `nodeprotocol.ValidateDatasetName`, `scenario.SelectReplicas`; flushed; removed |
+| fourth | `router/spacing.go` also acquired an attempt's connection | moved to `attempt.go` |
 
 ## Right as it is
 
@@ -60,9 +63,9 @@ It also ran the commands of the README and of the guides to the command line, pu
 
 ## Left
 
-- `pki.Init` encodes `client.yaml` without `clientfile`, and `init` then overwrites that file. `pki` and `localcluster` do not use `fsync.WriteFile`.
-- The rule for a dataset's name is in `state` and in `pki`, and `scenario` has a stricter one.
-- `bench` ignores `class` and `select` of `corrupt_replicas`, which `sim` applies.
-- `backup` flushes its file, but not the rename.
+- `scenario` has its own, stricter rule for names.
 - The fast path sends a `Content-Length` that a handler has set to nil, unlike `net/http`. No handler does that.
-- `schedulercore.Core.IsLeader` has no caller. Only tests use `httpserver.Config.Configure` and `Credentials.Authority`.
+- Only tests use `httpserver.Config.Configure` and `Credentials.Authority`.
+- The router's send spacing and repeated dials are retry policy outside `gatewaycore`, and the simulator calls neither `RetryWorker` nor `AwaitReconnect`. So its seeds do not exercise the gateway's handling of a backlog; unit tests and real processes do.
+- The durations in `workerclient` (50 ms to 2 s) are fixed, and do not scale with `heartbeat_interval`.
+- `workerclient/tcp_linux.go` and `socket/closed_linux.go` each reach a socket's descriptor. Both belong in `socket`.

@@ -145,3 +145,64 @@ The first scenario for restarts never caused one: the repair of the old version 
 ## Found by a later run on two cores
 
 Seed 1 failed at 57e332d with 9 violations of "rerun". One initial group had survived all corrections, and the audit's import named its objects without a format. `auto` differed from the stored `jsonl`, so the import replaced each chunk by itself. An addition without a format now takes that of the current chunk with the same object. The audit is unchanged.
+
+# Third review
+
+It read the changes to the product's cores, data path and test harnesses from 2fb83f1 to aac0516, above all overdue workers and the gateway's connection rules.
+It found no wrong, partial or mixed answer, no lost change and no early deletion, and two causes of needless query failures.
+
+## A run
+
+A separate program, which is not in the repository, used only the binary, HTTP and files. Its `dev` cluster had 12 workers, 3 gateways, a heartbeat of 500 ms and a `max_query_duration` of 10 s.
+It ran in its own network namespace, where a routing rule drops a port's packets silently. Four publishers corrected chunks under an open-loop Zipf load of rows queries, slow scans, abandoned queries and engine queries.
+No earlier review on one machine had silent drops, an open loop or engine queries. The seed orders all but the last row:
+
+| faults | aimed at |
+| --- | --- |
+| 4 to 8 workers are paused repeatedly for 1 to 2.8 heartbeats: alone, with the leader paused, with the origin down, and with three drains and a killed leader | overdue workers, racing downloads, extra cycles |
+| each half is isolated in turn; half lose only their query port; half are paused during a leader transfer | urgent copies |
+| all workers are paused, killed, dropped, or dropped and killed; they restart while a gateway is paused; a gateway starts while four are isolated | the dial budget, reconnects, the retry period |
+| all workers are dropped for 13 heartbeats; then all are killed, and one is revoked | shared dials; revocation in a backlog |
+
+| promise | check |
+| --- | --- |
+| P1, P5, P7 | directory scans: retention, growth and total size |
+| P2, P6, atomic changes, a broken answer is a prefix | every byte of each answer, against the versions of its snapshot; numbers for each gateway |
+| P3, P4 | each version is first listed on three workers; listings never go back |
+| P8, `--wait` | every change is submitted twice, has one ID and becomes visible; no later read is older |
+| no avoidable failure | a failed query needs a chunk without a healthy listed replica in its last second; for a timed-out scan, at any time |
+| a read of silent replicas waits 15 heartbeats | no earlier 503 unless a worker was killed |
+| a revoked worker gets no read | its request counter |
+| drains end, and nothing leaks | the disks end with exactly the listed copies; goroutine counts |
+
+P9 and the other promises of the tables above were left to `e2e/audit`.
+Each run edits its record in 12 ways, and the matching rule must fail. A build with four defects failed exactly their four rules: retention of W only, ignored revocations, reads that give up at a bypass, and finding 11.
+Two rules were wrong at first: they did not allow for the fast path's 256 idle coroutines, or for `not_ready` from a starting gateway.
+
+## Findings
+
+| | finding | state |
+| --- | --- | --- |
+| 11 | Since 77b3a0e, a dial's timeout failed every waiting read, so reads of silent replicas ended before their attempt timeout. With all workers dropped for 13 heartbeats, 368 of 3,531 failed, and none at 2fb83f1. | fixed in fc33bac, 0 of 3,528: `TestReadsOfSilentWorkersOutlastTheDialTimeout` |
+| 12 | The failure of a chunk that was opened ahead was final, even if its replicas had returned when the answer reached it. | fixed in 0ae3c0c: `TestChunkThatFailedAheadIsOpenedAgain` |
+| 13 | A gateway's goodput collapses under sustained overload, because it admits more queries than it can finish in `max_query_duration`. With three gateways on one shared core and 1,800 queries/s, 6% and 22% succeeded in two consecutive windows of 10 s; at 2fb83f1, 5% and 14%. `--wait` also returned before these gateways served a change, probably because they counted as silent. | open |
+
+## Changed tests
+
+| change | verdict |
+| --- | --- |
+| e5cdb9b | **Less strict.** A late scan is excused by the time that it lost to an outage of every replica, and a request to a crashed worker is reset instead of lost. Both are justified, and a delay without an outage still fails. The old check and model pass seeds 1 to 800 at 43f1f3c |
+| b6687e1, bf5441c | The same faults reach the same workers. The proxies cost less, which favours the newer commit in a comparison of latencies |
+| ba1d810 | The same number of copies is damaged. `bench` now takes them from distinct workers, as `sim` does, so `chaos.yaml` no longer damages two on one worker |
+| 9572602 | It removes only the assertions and the fault value of removed code |
+
+## Runs
+
+| commit | seed, queries/s | result |
+| --- | --- | --- |
+| 43f1f3c | 7101 and 7102, 1,000; 7103, 200, under `-race` | They ran at once, at a load average of 177 that also stalled the client. 0, 127 and 11,345 avoidable failures: finding 13. No wrong answer |
+| fc33bac | 7110, 600 | no violation in 84,000 reads |
+| aac0516 | 7112, 50, under `-race`; 7113, 600 | no violation and no data race in 90,000 reads |
+| aac0516 | 7101 and 7102, 1,000 | 16 and 1 avoidable failures in 290,000 reads, when the last kill met the previous backlog. 15 were queries of several chunks, which fits finding 12; one was a late 503, and one a timeout |
+| 0ae3c0c | the same | no violation in 275,000 reads. The machine was quieter and the outage shorter, so only the regression test shows the fix |
+| aac0516, 0ae3c0c | `e2e/audit`, 7000 to 7003, 2 rounds | no violation in 43,000 and 44,000 reads, with 248 node faults each |
