@@ -60,7 +60,7 @@ The hash index costs an estimated 30 bytes for each version. The sweep limit sav
 
 ## Correlated replicas
 
-On two sites, 75% of the initial chunks had all replicas at one site, where independent choices give 25% ([separate-machines.md](separate-machines.md)). There were two causes.
+On two sites, 75% of the initial chunks had all replicas at one site, where independent choices give 25% ([two-sites.md](two-sites.md)). There were two causes.
 
 **Workers that finish together.** A chunk took three consecutive idle workers, and in any cycle those are mostly at one site. They then finish together again. `TestWorkersThatFinishTogetherGetDifferentChunks` loads 600 chunks onto two sites, one 28% slower:
 

@@ -75,8 +75,43 @@ None had a violation, a wrong answer, an unfinished change or a failed query in 
 In run 13 at least five gateway machines were at 100%, with under half a core for the gateway, and the slow answers came in bursts. Run 14 shows that most of that tail is saturation. It does not explain why the cold start on 2 cores is worse than in run 5.
 The changes over 10 s had a download on the destroyed machine.
 
-**Open: cold gateways.** With 4 cores, latency is normal after 5 s. On a saturated machine it takes 11 to over 20 s, and queries time out; `bench` does not count those, because they are sent in the warmup.
+**Cold gateways.** With 4 cores, latency is normal after 5 s. On a saturated machine it takes 11 to over 20 s, and queries time out; `bench` does not count those, because they are sent in the warmup.
 Each gateway makes about 1,400 full handshakes for 960 workers. Connecting before `/readyz` was not tried.
+
+## Run 21: after the rework of cold starts
+
+The layout is that of run 13, with new scripts: workers and benchmarks have 4 cores a machine, and schedulers 2. The four benchmarks have seeds 6101 to 6104.
+Each starts its warmup when its own dataset is loaded. The destroyed machine is at the site without the leader. Query figures cover the 6 measured minutes and the 2 of `settle`.
+There was no violation, wrong answer, unfinished change or failed query, the warmup included, and no running worker became suspect.
+
+The history times a query from its send. `bench`'s own report adds the wait for one of its 3,000 connections to the gateway, and so does the 10 s timeout.
+
+| | run 21 (aac0516) | target |
+| --- | --- | --- |
+| cores of a gateway's machine | 2 | |
+| queries, millions | 19.2 | |
+| change p50 / p99 / max, s | 5.78 / **6.38** / 6.90 | p99 5.4 |
+| correction p99 of the worst benchmark, s | **6.82** | 5.4 |
+| repair p99 / max, s (chunks) | 18.5 / 21.7 (521) | p99 21 |
+| query p50 / p99 / p99.9, ms | 13 / **357** / 1,399 | p99 10 |
+| query p99 in each benchmark's report, ms | **1,971, 155, 151, 123** | 10 |
+| answers of 80 ms or more | 13% | |
+| chunks with all replicas at one site (25% by chance) | 25% | |
+| chunks with all replicas on one machine | 7 | |
+| warmup answers of 2 s or more, of about 800,000 | 68,846 | |
+| slowest warmup answer, s | 7.5 | |
+| warmup timeouts | 0 | |
+| gateway CPU for each query, µs | 202 | |
+
+- **Corrections miss because of the budget rule**, as in run 5. The median is 0.09 s to the acknowledgement, 0.24 s to the first request, 5.12 s of download, 0.25 s to the snapshot and 0.11 s to the gateways.
+  Of the nine slowest, four took 0.8 to 1.4 s to reach a saturated gateway, and five had a download of 5.4 to 5.6 s on one of two machines with over 20% of steal time.
+- **Queries miss because of the link**: 10% of the chunks had no replica at their gateways' site.
+- **The tail beyond that is mostly one saturated gateway machine**, which gave 98% of the answers of 500 ms or more. It was at least 95% busy for 75 s, and no other for more than 3 s.
+  Its gateway used 0.6 to 0.8 core and steal time was about 20%. It saturated twice: from its cold start until 30 s into the measurement, and for 37 s from 16 s after the loss.
+- **Cold gateways had no timeout, but are still slow on 2 cores.** The other 15 machines were saturated for 3 to 15 s. Each gateway made about 1,000 full handshakes, and 800 to 1,800 resumed ones.
+  In a profile of one gateway's first 10 s, handshakes are 13% of its CPU time, allocation 15% and system calls 18%. With one run of each commit on different machines, the size of the gain is uncertain.
+
+No chunk had all replicas on the destroyed machine, so the run does not test the repair of unreadable chunks.
 
 ## A changed test
 
