@@ -111,7 +111,7 @@ The history times a query from its send. `bench`'s own report adds the wait for 
 - **Cold gateways had no timeout, but are still slow on 2 cores.** The other 15 machines were saturated for 3 to 15 s. Each gateway made about 1,000 full handshakes, and 800 to 1,800 resumed ones.
   In a profile of one gateway's first 10 s, handshakes are 13% of its CPU time, allocation 15% and system calls 18%. With one run of each commit on different machines, the size of the gain is uncertain.
 
-No chunk had all replicas on the destroyed machine, so the run does not test the repair of unreadable chunks.
+No chunk had all replicas on the destroyed machine, so the run does not test the repair of unreadable chunks. It was not repeated with 4 cores.
 
 ## A changed test
 
