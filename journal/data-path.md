@@ -187,7 +187,7 @@ So the earlier result, a p99.9 half of nginx's for slow workers, came from a wea
   Without a fault, the p99 was 97, 199, 219 and 118 ms on one processor, and 121, 146, 82 and 36 ms on two. That does not resolve whether `runtimetuner` should leave a gateway two.
 - **A cold pool.** Before the pool had a dial budget, a step to 2,500 requests/s made 2,900 handshakes in 6 s, and raised the hedge delay to 3.9 s. The benchmark now ramps its load, so it does not measure this.
 - **A void run.** At `aac0516`, with a timeout of 40 ms, other work shared the five cores. Even without a fault, the median reached 1.5 s for the gateway and 10 s for nginx. The gateway failed no request, and nginx up to half.
-  The documented run was stopped in its third round, after the gateway's healthy case (142 / 182 ms).
+  The run at `a804285` was stopped in its third round, after the gateway's healthy case (142 / 182 ms).
 
 ## What is left at 4 KiB
 
@@ -195,3 +195,30 @@ So the earlier result, a p99.9 half of nginx's for slow workers, came from a wea
 - **System calls.** The gateway makes two `sendto` and four `recvfrom`, of which two find nothing. nginx makes two writes, three reads and a `getsockopt`.
   All four reads together are 7% of the gateway's time. Skipping the empty ones was not built: Go's poller clears the readiness flag before each read, so a wait without a read could miss an answer.
 - **Not built, because each is below the noise:** fewer deadline updates (1.7% of the profile), and no normalization of response headers (1.4%).
+
+## The fleet before and after the fast path
+
+"Current" is the build with fasthttp's server (f8a898e and the commits after it).
+
+`chunksched bench` on `scenarios/fleet-1000.yaml` (960 workers, 16 gateways, 40,000 queries/s), shortened to 15 s of warmup and 45 s of measurement with all of its faults.
+Nothing else ran on the VM. Cells are three runs of 1.8 million queries, each timed from its scheduled start. No query failed or was wrong.
+
+| version | worker µs/query | gateway µs/query | harness µs/query | p50 ms | p99 ms | p99.9 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| current | 199, 197, 191 | 212, 213, 205 | 103, 102, 100 | 0.85, 0.85, 0.80 | 3.8, 2.8, 2.5 | 27, 28, 23 |
+| commit `6c5dc62` | 214, 199, 199 | 236, 262, 263 | 114, 134, 134 | 2.84, 1.32, 1.27 | 133, 11.8, 9.5 | 289, 40, 38 |
+
+In the first run of `6c5dc62`, the host withheld about four cores. The limit for 40,000 queries/s on 32 cores is 800 µs in all.
+A saturated gateway needs about a third of its cost here; the rest is thread wake-ups and cold caches.
+At least four fifths of the queries above 10 ms follow the crash of the leader, when its nodes reconnect at once on the same cores.
+
+## 960 workers on five cores
+
+Two rounds at a804285, in the columns of the documented table, which was then repeated on 16 cores.
+
+| workers | fault | gateway p99 | gateway p99.9 | extra reads | nginx p99 | nginx p99.9 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 960 | none | 79, 136 | 103, 162 | 0.9% | 849, 307 | 897, 367 |
+| 960 | killed | 40, 43 | 55, 86 | 1.3% | 269, 589 | 342, 655 |
+| 960 | paused | 71, 95 | 94, 137 | 1.0% | 477, 21 | 654, 37 |
+| 960 | slow | 49, 38 | 67, 59 | 1.3% | 277, 26 | 345, 43 |

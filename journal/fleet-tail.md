@@ -37,3 +37,16 @@ The whole fleet with paused workers, on a dedicated VM: 10.1, 6.4 and 6.8 ms at 
 `slow_workers` put a proxy in front of every worker. For the half fleet that took 2.8 more cores, and gave a burst of slow queries every 14 s, probably the harness's garbage collection.
 The whole fleet needed 30,000 file descriptors, over the limit of 20,000, and all six runs failed. The harness now proxies only the class that an event names,
 and forwards a healthy link's bytes without a queue. The second change was not measured alone.
+
+## What remains
+
+The whole fleet with killed workers at 0ae3c0c, profiled on 32 cores with almost no steal time, had a p99 of 6.5 ms. Of about 11,000 queries over 7 ms:
+
+| count | when | what the profile adds |
+| --- | --- | --- |
+| 7,100 | 300 ms, about a second after the repairs start | the downloading workers collect garbage together, and the kernel allocates new pages |
+| 2,100 | 100 ms at the kill | the kernel ends 48 processes, and contends on its directory cache. The trace's own reads of `/proc` may add to that |
+| 1,000 | 50 ms, 1.5 s after the kill | thread wake-ups and a few handshakes; not explained |
+| 600 | 100 ms, as the repairs finish | fsync |
+
+Workers on machines of their own would not delay each other in these ways. The first burst could be reduced by validating rows without allocation; that was not tried.
