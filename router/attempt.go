@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/ctxtime"
@@ -52,6 +53,8 @@ type attempt struct {
 	// abort interrupts its I/O. They and cancelled belong to the Reader's goroutine.
 	abandon, abort context.CancelFunc
 	cancelled      bool
+	// isQueued is true while the attempt waits for a connection.
+	isQueued atomic.Bool
 	// rank orders the attempts that wait for a connection.
 	rank time.Duration
 	// spacing is nil for a probe.
@@ -167,10 +170,11 @@ func (a *attempt) runExchange(needed, ctx context.Context, pool *workerclient.Po
 	for mayRepeat := true; ; mayRepeat, awaitHeader = false, (*workerclient.Connection).AwaitHeader {
 		var err error
 		if a.connection == nil {
+			a.isQueued.Store(true)
 			connection, dialErr := a.acquireConnection(needed, pool)
+			a.isQueued.Store(false)
 			if dialErr != nil {
-				a.outcome, a.cause, a.detail = gatewaycore.Unreachable, ErrUnavailable, dialErr.Error()
-				a.dialErr, _ = errors.AsType[*workerclient.DialError](dialErr)
+				a.setUnreachable(dialErr)
 				return
 			}
 			err = a.sendRequest(connection)
@@ -195,6 +199,11 @@ func (a *attempt) runExchange(needed, ctx context.Context, pool *workerclient.Po
 		a.detail += ": " + string(bytes.TrimSpace(message))
 	}
 	a.connection.StopWatching()
+}
+
+func (a *attempt) setUnreachable(err error) {
+	a.outcome, a.cause, a.detail = gatewaycore.Unreachable, ErrUnavailable, err.Error()
+	a.dialErr, _ = errors.AsType[*workerclient.DialError](err)
 }
 
 // checkResponse sets the result fields from the header, and reports success.

@@ -26,11 +26,14 @@ func (d *readDriver) StartAttempt(index int, worker *Worker, kind gatewaycore.At
 	r.query.router.metrics.attempts[kind].Inc()
 	started := r.newAttempt(index, worker)
 	if r.attempts = append(r.attempts, started); index > 0 {
-		r.startGoroutine(started)
+		r.startInBackground(started)
 	}
 }
 
-func (r *Reader) startGoroutine(started *attempt) {
+func (r *Reader) startInBackground(started *attempt) {
+	if r.tryReuseRefusal(started) {
+		return
+	}
 	if r.results == nil {
 		r.results = make(chan *attempt)
 		r.spacing = newSendSpacing(r.query.snapshot.Settings().HeartbeatInterval)
@@ -129,7 +132,7 @@ func (r *Reader) awaitFirstAnswer() {
 		r.acceptResult(first)
 		return
 	}
-	r.startGoroutine(first)
+	r.startInBackground(first)
 	r.awaitAnswer()
 }
 
@@ -141,6 +144,12 @@ func (r *Reader) awaitAnswer() {
 	var reconnects reconnectWatcher
 	defer reconnects.stopWatching()
 	for r.err == nil {
+		if len(r.refused) > 0 {
+			finished := r.refused[0]
+			r.refused = r.refused[1:]
+			r.handleResult(finished, &reconnects)
+			continue
+		}
 		var viewReplaced <-chan struct{}
 		if r.read.IsExhausted() {
 			// The channel is taken first, so that no snapshot is missed.
@@ -153,18 +162,18 @@ func (r *Reader) awaitAnswer() {
 		select {
 		case <-viewReplaced:
 		case finished := <-r.results:
-			if r.handleResult(finished) {
+			if r.handleResult(finished, &reconnects) {
 				return
-			}
-			reconnects.watchWorker(finished)
-			if finished.dialErr != nil && finished.dialErr.IsShared {
-				r.read.AwaitReconnect(getTime())
 			}
 		case worker := <-reconnects.workers:
 			reconnects.stopWatching()
 			r.read.RetryWorker(worker, getTime())
 		case <-timer.C:
-			r.read.Tick(getTime())
+			now := getTime()
+			if r.isQueuedAtLiveWorker() {
+				r.read.PostponeBypass(now)
+			}
+			r.read.Tick(now)
 		case <-r.ctx.Done():
 			r.read.Cancel()
 			r.err = r.ctx.Err()
@@ -173,11 +182,15 @@ func (r *Reader) awaitAnswer() {
 }
 
 // handleResult reports whether the attempt has won.
-func (r *Reader) handleResult(finished *attempt) bool {
+func (r *Reader) handleResult(finished *attempt, reconnects *reconnectWatcher) bool {
 	if !finished.cancelled && r.acceptResult(finished) {
 		return true
 	}
 	finished.releaseConnection()
+	reconnects.watchWorker(finished)
+	if finished.dialErr != nil && finished.dialErr.IsShared {
+		r.read.AwaitReconnect(r.query.router.getTime())
+	}
 	return false
 }
 

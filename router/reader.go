@@ -26,8 +26,10 @@ type Reader struct {
 	read     *gatewaycore.Read
 	attempts []*attempt
 	// results and spacing are created with the first goroutine.
-	spacing  *sendSpacing
-	results  chan *attempt
+	spacing *sendSpacing
+	results chan *attempt
+	// refused holds the attempts that have ended without a goroutine, until they are handled.
+	refused  []*attempt
 	failures map[string]failure
 	// winner is the attempt being streamed, which started at the offset resumedAt.
 	winner    *attempt

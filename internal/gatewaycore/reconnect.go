@@ -22,6 +22,21 @@ func (r *Read) AwaitReconnect(now time.Duration) {
 	r.retryAt = max(r.retryAt, min(postponed, r.failingSince+retryHeartbeats*heartbeat))
 }
 
+// PostponeBypass delays a bypass that is due, because the driver has not yet sent the pending
+// attempt to a worker that is answering others. It has no effect after retryHeartbeats.
+func (r *Read) PostponeBypass(now time.Duration) {
+	if now < r.bypassAt {
+		return
+	}
+	heartbeat := r.selector.getHeartbeatInterval()
+	r.bypassAt = now + heartbeat
+	for _, entry := range r.candidates {
+		if entry.state == candidatePending {
+			r.bypassAt = min(r.bypassAt, max(now, entry.startedAt+retryHeartbeats*heartbeat))
+		}
+	}
+}
+
 // RetryWorker tries a worker that has become reachable again, without waiting for the next round.
 func (r *Read) RetryWorker(worker *snapshot.Worker, now time.Duration) {
 	if !r.active || r.request.Engine && r.hasCandidate(candidatePending) || r.selector.Snapshot().IsRevoked(worker.Name) {

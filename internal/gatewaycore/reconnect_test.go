@@ -65,3 +65,16 @@ func TestOwnPauseDoesNotShortenTheRetryPeriod(t *testing.T) {
 		assert.InDelta(t, pause+3*fleet.Settings().HeartbeatInterval, read.now, float64(time.Second), name)
 	}
 }
+
+func TestBypassIsPostponedForAtMostThreeHeartbeats(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	read := startRead(gatewaycore.NewSelector(fleet), fleet, 0, 0)
+	// The second attempt is the hedge, which is not postponed.
+	for len(read.attempts) < 3 {
+		read.now = read.NextDeadline()
+		read.PostponeBypass(read.now)
+		read.Tick(read.now)
+		require.GreaterOrEqual(t, len(read.attempts), 2)
+	}
+	assert.Equal(t, 3*fleet.Settings().HeartbeatInterval, read.now)
+}
