@@ -229,3 +229,20 @@ func TestLeaderResumesAfterAFailedTransfer(t *testing.T) {
 		require.Equal(t, leadership, c.getLeadership(leader))
 	})
 }
+
+func TestDistantFollowersDoNotSplitTheirVotes(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, _, _ := c.startAll()
+		c.network.setRoundTrip(80 * time.Millisecond)
+		var extraTermCount uint64
+		for range 40 {
+			time.Sleep(settleTime)
+			term := c.getLeadership(leader).Term
+			c.network.isolate(leader.name)
+			leader = c.waitForLeader(listOthers(leader.name)...)
+			extraTermCount += c.getLeadership(leader).Term - term - 1
+			c.network.healAll()
+		}
+		require.Zero(t, extraTermCount)
+	})
+}

@@ -18,6 +18,7 @@ type peer struct {
 	client      *http.Client
 	progress    *progress
 	connections *connectionSet
+	tieBreaker  tieBreaker
 
 	mutex sync.Mutex
 	// status is the answer to the latest poll, or nil if that failed.

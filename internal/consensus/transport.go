@@ -48,7 +48,9 @@ func (t *transport) RequestVote(id raft.ServerID, target raft.ServerAddress, req
 
 func (t *transport) RequestPreVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
 	return t.campaign(position{Term: request.LastLogTerm, Index: request.LastLogIndex}, func() error {
-		return t.NetworkTransport.RequestPreVote(id, target, request, response)
+		return t.node.peers[string(id)].tieBreaker.trackRequest(func() error {
+			return t.NetworkTransport.RequestPreVote(id, target, request, response)
+		})
 	})
 }
 
@@ -132,6 +134,7 @@ func (t *transport) filterRequest(rpc raft.RPC) bool {
 	instance := t.node.raft.Load()
 	var refusal any
 	var candidate position
+	var winsTie bool
 	switch request := rpc.Command.(type) {
 	case *raft.RequestVoteRequest:
 		candidate = position{Term: request.LastLogTerm, Index: request.LastLogIndex}
@@ -139,6 +142,7 @@ func (t *transport) filterRequest(rpc raft.RPC) bool {
 	case *raft.RequestPreVoteRequest:
 		candidate = position{Term: request.LastLogTerm, Index: request.LastLogIndex}
 		refusal = &raft.RequestPreVoteResponse{Term: instance.CurrentTerm()}
+		winsTie = t.node.winsTie(string(request.ID), candidate)
 	case *raft.TimeoutNowRequest:
 		if !t.node.recovery.allowsCandidate(t.node.store.getLastPosition()) {
 			rpc.Respond(&raft.TimeoutNowResponse{}, errLogTooShort)
@@ -163,7 +167,7 @@ func (t *transport) filterRequest(rpc raft.RPC) bool {
 			return false
 		}
 	}
-	if refusal != nil && !t.node.recovery.allowsCandidate(candidate) {
+	if winsTie || refusal != nil && !t.node.recovery.allowsCandidate(candidate) {
 		rpc.Respond(refusal, nil)
 		return false
 	}
