@@ -68,13 +68,17 @@ func TestOwnPauseDoesNotShortenTheRetryPeriod(t *testing.T) {
 
 func TestBypassIsPostponedForAtMostThreeHeartbeats(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
-	read := startRead(gatewaycore.NewSelector(fleet), fleet, 0, 0)
-	// The second attempt is the hedge, which is not postponed.
-	for len(read.attempts) < 3 {
+	selector := gatewaycore.NewSelector(fleet)
+	// A backlog has used up the hedge budget.
+	for range 100 {
+		startRead(selector, fleet, 0, 0).Tick(selector.HedgeDelay())
+	}
+	read := startRead(selector, fleet, 0, 0)
+	startRead(selector, fleet, 0, 0).Tick(selector.HedgeDelay())
+	for len(read.attempts) == 1 {
 		read.now = read.NextDeadline()
 		read.PostponeBypass(read.now)
 		read.Tick(read.now)
-		require.GreaterOrEqual(t, len(read.attempts), 2)
 	}
 	assert.Equal(t, 3*fleet.Settings().HeartbeatInterval, read.now)
 }
