@@ -42,6 +42,24 @@ A later run of the last row took 0.8 s for the oldest tenth.
 - A dial's timeout at first failed all waiters too, so reads of silent workers gave up early. A review found that (fixed in fc33bac).
 - The drain is now limited by CPU time. A waiting query still takes about 70 kB of new memory, and the gateway sheds no load below its limit of concurrent queries.
 
+### Attempts that cannot help
+
+On separate machines at 0ae3c0c, a backlog kept growing for 4 s after the workers had returned, until it passed the client's share of the query limit: 142 queries got a 429.
+The gateway's machine was saturated, and answered fewer queries than arrived. A higher limit would have hidden that, so two kinds of work were removed (57718f3):
+
+- A refusal that several reads shared ends further attempts on that worker for a sixteenth of a heartbeat interval, without a goroutine or a dial.
+- A read that is only queued at a worker which answers others starts no bypass.
+
+The first row above, with two busy loops and 540 queries/s, beside a fleet benchmark:
+
+| variant | all answered, s | slowest answer, s | bypasses | handshakes |
+| --- | --- | --- | --- | --- |
+| 0ae3c0c | 8.3, 3.8, 7.0 | 8.6, 6.0, 7.2 | 912, 2,453, 3,566 | 737, 511, 733 |
+| reused refusals | 5.0, 5.0 | 6.7, 6.1 | 3,712, 3,102 | 650, 571 |
+| both (chosen) | 3.8, 2.7 | 5.5, 5.3 | 78, 182 | 426, 373 |
+
+There are only two runs of each new variant, and the times overlap with the best old run. The gain of reused refusals alone is not resolved.
+
 ## Cold gateway
 
 960 workers, half of them 80 ms away, and 2,500 queries/s for 12 s from `/readyz` on. Two series of three runs.
