@@ -197,9 +197,15 @@ No run had a violation, a wrong answer or an unfinished change in either checker
 | | | short, 5302 | 997,370 | 17,609 | 0 | 83,222 | 0 | 8,208 |
 | 19 | aac0516 | default, 5401 | 996,215 | 12,250 | 0 | 83,847 | 0 | 32,035 |
 | | | short, 5402 | 996,815 | 18,272 | 0 | 83,454 | 0 | 8,224 |
+| 20 | 0ae3c0c | default, 5501 | 999,039 | 11,578 | **142** | 84,051 | **14** | 32,763 |
+| | | short, 5502 | 997,604 | 17,629 | 0 | 83,596 | 0 | 8,290 |
+| 23 | 0ae3c0c with 266b3fa | default, 5601 | 997,407 | 12,093 | 0 | 83,806 | 0 | 32,433 |
+| | | short, 5602 | 998,047 | 18,412 | 0 | 83,896 | 0 | 8,331 |
+| 24 | 57718f3 | default, 5701 | 996,196 | 11,621 | 0 | 83,242 | 0 | 32,180 |
+| | | short, 5702 | 998,269 | 18,496 | 0 | 83,312 | 0 | 8,353 |
 
-Of each cluster's failures, 10,500 to 12,400 went to gateways that were off or starting. About 4,500 of the short cluster went to the gateway that was cut off for longer than its grace window.
-From run 17 on, 1,200 to 2,700 more got a 503 while all workers were off, because that cluster retries for only 3 s.
+Of each cluster's failures, 10,500 to 12,400 went to gateways that were off or starting. 4,100 to 4,900 of the short cluster went to the gateway that was cut off for longer than its grace window.
+From run 17 on, 1,200 to 3,200 more got a 503 while all workers were off, because that cluster retries for only 3 s.
 
 Times are in seconds from the fault, and timeouts are those of both clients, avoidable or not.
 
@@ -213,8 +219,14 @@ Times are in seconds from the fault, and timeouts are those of both clients, avo
 | | short | 14, 74 | 2.2, 3.6 | 2.8 | 1 |
 | run 19 | default | 15, 128 | 4.1, 7.8 | 7.4 | 0 |
 | | short | 18, 89 | 2.7, 4.1 | 3.5 | 0 |
+| run 20 | default | 17, 127 | 4.1, 6.3 | 5.6 | 1 |
+| | short | 15, 84 | 2.3, 3.6 | 3.1 | 2 |
+| run 23 | default | 15, 138 | 4.2, 6.4 | 6.0 | 0 |
+| | short | 16, 80 | 2.2, 3.6 | 2.9 | 0 |
+| run 24 | default | 11, 121 | 4.5, 6.5 | 6.4 | 1 |
+| | short | 16, 96 | 2.8, 3.9 | 3.5 | 0 |
 
-Listings are sampled every 0.5 s. Run 17's timeouts were one read of a version's URL and three answers that had begun; run 18's two in the default cluster were a version's URL and a scan.
+Listings are sampled every 0.5 s. Run 17's timeouts were one read of a version's URL and three answers that had begun; the later ones were scans and reads of a version's URL, except for one rows query of run 18 that was not examined.
 
 | power loss | cluster | all workers: backlog cleared, slowest answer, timeouts | workers and schedulers: the same | all three roles: last gateway ready |
 | --- | --- | --- | --- | --- |
@@ -226,8 +238,14 @@ Listings are sampled every 0.5 s. Run 17's timeouts were one read of a version's
 | | short | 15.2, 9.2, 0 | 12.8, 7.4, 0 | 6.2 |
 | run 19 | default | 11.5, 7.7, 0 | 8.9, 7.0, 0 | 7.0 |
 | | short | 12.3, 8.4, 0 | 8.4, 5.5, 0 | 5.9 |
+| run 20 | default | 15.1, 8.9, 0 | 12.9, 8.7, 0 | 6.5 |
+| | short | 17.4, 10.0, **1** | 11.2, 6.2, 0 | 5.8 |
+| run 23 | default | 9.9, 6.6, 0 | 7.2, 5.1, 0 | 6.8 |
+| | short | 11.2, 8.4, 0 | 8.4, 5.2, 0 | 6.2 |
+| run 24 | default | 8.5, 6.3, 0 | 7.1, 5.6, 0 | 6.6 |
+| | short | 10.1, 6.6, 0 | 8.4, 5.8, 0 | 6.4 |
 
-The only other timeouts, 3 to 10 a cluster, were scans on a gateway that lost its power.
+The only other timeouts, 2 to 11 a cluster, were scans on a gateway that lost its power.
 
 Seconds from the leader's last answer at default settings, over 16 failures a run; the last column is as above. No query failed in any of these.
 
@@ -237,18 +255,23 @@ Seconds from the leader's last answer at default settings, over 16 failures a ru
 | 17 | 0.76 to 1.93 | 0.77 to 2.54 | 0.38 to 1.84 | 2.0 |
 | 18 | 0.83 to 2.16 | 0.95 to 2.30 | 0.65 to 1.65 | 1.4 |
 | 19 | 0.75 to 2.40 | 0.76 to 2.41 | 0.39 to 1.86 | 1.4 |
+| 20 | 0.85 to 2.13, and **3.46** | 0.86 to 2.19, and **3.51** | 0.51 to 1.14, and **3.10** | 2.2 |
+| 23 | 0.77 to 2.20 | 0.83 to 2.22 | 0.38 to 1.48 | 1.7 |
+| 24 | 0.75 to 2.16 | 0.80 to 2.17 | 0.40 to 1.65 | 1.4 |
 
 ### Findings
 
 1. **Run 16 failed in the second isolation.** The workers were suspect after about 7 s, and the other twelve restored about 40 chunks a second, which is close to their budget.
    Urgent copies now start when a worker is overdue ([planner.md](planner.md#acting-before-a-worker-is-suspect)). Run 17 measured that only together with the change of item 2.
-2. **The backlog after a power loss of all workers timed out** in run 16. Neither checker counts that, because those queries overlap the outage. Gateways now drain it oldest first ([worker-connections.md](worker-connections.md)), and no later run had such a timeout.
+2. **The backlog after a power loss of all workers timed out** in run 16. Neither checker counts that, because those queries overlap the outage. Gateways now drain it oldest first ([worker-connections.md](worker-connections.md)), and the later runs had one such timeout in all.
 3. **`leader transfer` reported a timeout at 80 ms** in both clusters of run 16, although its target became the leader 0.2 s later. Raft gives up after 250 ms. The transfer is now judged by its outcome (0c592a1), and none failed afterwards.
+4. **Run 20 failed after the power loss of all workers.** A gateway's backlog passed the client's share of `--max-concurrent-queries`, and 156 queries got a 429.
+   In runs 16 to 18 the gateways' machines were saturated from about 2 s on. A trial of only that fault (bf5441c, not judged) showed each gateway going from 0.14 to 0.65 core while the workers were off; on loopback it takes 0.09.
+   One made 37,774 failed attempts and reached 230 MB, and the first access to a page cost 22 µs there, against 3 µs on the loopback machine.
+   Waiting for a reconnect instead of retrying (7a7d0e2) showed no gain in runs 18 to 20. Run 23 passed with the gateway of run 20, so one pass proves little.
+   Run 24 omits the attempts that cannot shorten a backlog (d0d72f0). It had the shortest backlog of all runs, although its median query was as slow as in run 20 (6.6 against 6.2 ms). It is one run.
+5. **One failover of run 20 took 3.5 s**, at 80 ms with 1% loss. The election used terms 26 to 30, which suggests four split votes; the other candidate's log was lost with its machine.
+   Two followers whose pre-vote requests cross granted each other's. Now the one with the lower name refuses (266b3fa). In virtual time at 80 ms, 200 failovers had 50 extra terms before, and 400 had none after.
 
-**Still marginal: the power loss of all workers.** The backlog clears no sooner than in run 16, the gateways' machines are saturated from about 2 s on, and the slowest answer is within 1 to 2 s of the timeout.
-A trial of only that fault (bf5441c, not judged) showed each gateway going from 0.14 to 0.65 core while the workers were off; on loopback it takes 0.09.
-One made 37,774 failed attempts and reached 230 MB, and the first access to a page cost 22 µs there, against 3 µs on the loopback machine.
-Reads now wait for a reconnect instead of retrying (7a7d0e2), but runs 18 and 19, on slower machines, show no gain over run 17. The memory of a waiting read is the next suspect.
-
-Not changed: in 13 of 16 power losses of one worker machine at default settings, some of its workers were suspect until 4 to 8 s after their restart. By the code, gateways report such a worker as unreachable until their next probe,
+Not changed: in 13 of the 16 power losses of one worker machine in runs 16 to 19, at default settings, some of its workers were suspect until 4 to 8 s after their restart. By the code, gateways report such a worker as unreachable until their next probe,
 and the leader keeps each report for two heartbeat intervals. No query failed. Ignoring those reports would let a worker that gateways cannot reach count toward a floor meanwhile.
