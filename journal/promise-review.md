@@ -206,3 +206,22 @@ Two rules were wrong at first: they did not allow for the fast path's 256 idle c
 | aac0516 | 7101 and 7102, 1,000 | 16 and 1 avoidable failures in 290,000 reads, when the last kill met the previous backlog. 15 were queries of several chunks, which fits finding 12; one was a late 503, and one a timeout |
 | 0ae3c0c | the same | no violation in 275,000 reads. The machine was quieter and the outage shorter, so only the regression test shows the fix |
 | aac0516, 0ae3c0c | `e2e/audit`, 7000 to 7003, 2 rounds | no violation in 43,000 and 44,000 reads, with 248 node faults each |
+
+# Fourth review
+
+It read the changes from 0ae3c0c to 57718f3, and ran the third review's program at 1,000 queries/s on four cores of a busy machine. It found no wrong answer, lost change or early deletion.
+
+| commit | run | result |
+| --- | --- | --- |
+| 57718f3 | `e2e/audit`, 8000 and 8001, 2 rounds | no violation in 23,000 reads, with 124 faults |
+| 57718f3 | 8101 and 8102 | no violation in 275,000 reads; 730 and 538 failed, which the rules excuse. Builds shared the cores |
+| 0ae3c0c and 57718f3, alternately | 8103 to 8105: only the silence of 13 heartbeats, twice | Of about 19,000 reads each, 0, 11 and 0 failed at 0ae3c0c (0, 2 and 0 avoidably), and 112, 1,090 and 1 at 57718f3 (0, 134 and 1) |
+| 57718f3 without the call of `PostponeBypass` | the same, afterwards | 1,897, 616 and 2,565 failed (786, 130 and 1,641 avoidably) |
+
+| | finding | state at 57718f3 |
+| --- | --- | --- |
+| 14 | The pre-vote tie-break delays an election if the survivor with the lower name has been unable to dial for 10 s: each retry of an old request renews `sentAt`. At round trips of 0 and 80 ms, the slowest of 30 elections took 10.8 and 14.0 s of virtual time, against 0.7 and 1.5 s without the tie-break. With `trackRequest` outside `campaign`, both took 1.5 s. | open |
+| 15 | Queries time out in the backlog of two consecutive silences, as in finding 13. 57718f3 was worse in all three pairs. But the last row should behave like 0ae3c0c and was the worst, so the machine's load may explain the difference. | open |
+| 16 | By reading: a refusal that is reused within `ObserveSnapshot` stays unhandled until the read's next event, for an engine query up to 3 heartbeats. | open |
+
+`router/backlog_test.go` now fails without `tryReuseRefusal` or without the call of `PostponeBypass`.
