@@ -246,3 +246,26 @@ func TestDistantFollowersDoNotSplitTheirVotes(t *testing.T) {
 		require.Zero(t, extraTermCount)
 	})
 }
+
+func TestFollowerThatCannotDialDoesNotDelayElections(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const electionCount = 30
+		c.startAll()
+		var totalDuration time.Duration
+		for range electionCount {
+			time.Sleep(settleTime)
+			leader := c.waitForLeader(testNames...)
+			followers := listOthers(leader.name)
+			c.network.isolate(followers[0])
+			c.network.healLink(followers[1], followers[0])
+			// The retries of its pre-vote requests accumulate.
+			time.Sleep(2 * settleTime)
+			startedAt := time.Now()
+			c.network.isolate(leader.name)
+			c.waitForLeader(followers...)
+			totalDuration += time.Since(startedAt)
+			c.network.healAll()
+		}
+		require.Less(t, totalDuration/electionCount, 1200*time.Millisecond)
+	})
+}

@@ -47,8 +47,8 @@ func (t *transport) RequestVote(id raft.ServerID, target raft.ServerAddress, req
 }
 
 func (t *transport) RequestPreVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
-	return t.campaign(position{Term: request.LastLogTerm, Index: request.LastLogIndex}, func() error {
-		return t.node.peers[string(id)].tieBreaker.trackRequest(func() error {
+	return t.node.peers[string(id)].tieBreaker.trackRequest(func() error {
+		return t.campaign(position{Term: request.LastLogTerm, Index: request.LastLogIndex}, func() error {
 			return t.NetworkTransport.RequestPreVote(id, target, request, response)
 		})
 	})
