@@ -144,12 +144,6 @@ func (r *Reader) awaitAnswer() {
 	var reconnects reconnectWatcher
 	defer reconnects.stopWatching()
 	for r.err == nil {
-		if len(r.refused) > 0 {
-			finished := r.refused[0]
-			r.refused = r.refused[1:]
-			r.handleResult(finished, &reconnects)
-			continue
-		}
 		var viewReplaced <-chan struct{}
 		if r.read.IsExhausted() {
 			// The channel is taken first, so that no snapshot is missed.
@@ -157,6 +151,12 @@ func (r *Reader) awaitAnswer() {
 			if r.read.ObserveSnapshot(getTime()); r.err != nil {
 				return
 			}
+		}
+		if len(r.refused) > 0 {
+			finished := r.refused[0]
+			r.refused = r.refused[1:]
+			r.handleResult(finished, &reconnects)
+			continue
 		}
 		timer.Reset(r.read.NextDeadline() - getTime())
 		select {
