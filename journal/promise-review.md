@@ -225,3 +225,12 @@ It read the changes from 0ae3c0c to 57718f3, and ran the third review's program 
 | 16 | By reading: a refusal that is reused within `ObserveSnapshot` stays unhandled until the read's next event, for an engine query up to 3 heartbeats. | open |
 
 `router/backlog_test.go` now fails without `tryReuseRefusal` or without the call of `PostponeBypass`.
+
+Findings 14 and 16 are fixed in 8c85fcb; only 14 has a regression test. The runs of finding 15 were repeated on a quiet machine, with both builds side by side on four cores each:
+
+| commit | failed reads in the two silences, seeds 8103 to 8105 | runs that break a rule |
+| --- | --- | --- |
+| 0ae3c0c | 57, 6, 0 | 8103: avoidable 429 and 504 answers |
+| 8c85fcb | 0, 0, 0 | 8104: one engine query, which that count omits, had no response after 15 s, although `max_query_duration` is 10 s. Not diagnosed |
+
+So no regression is shown, but findings 13 and 15 stay open. The sequence on separate machines and the 20 chaos seeds last ran at 57718f3, where both passed.
