@@ -231,6 +231,6 @@ Findings 14 and 16 are fixed in 8c85fcb; only 14 has a regression test. The runs
 | commit | failed reads in the two silences, seeds 8103 to 8105 | runs that break a rule |
 | --- | --- | --- |
 | 0ae3c0c | 57, 6, 0 | 8103: avoidable 429 and 504 answers |
-| 8c85fcb | 0, 0, 0 | 8104: one engine query, which that count omits, had no response after 15 s, although `max_query_duration` is 10 s. Not diagnosed |
+| 8c85fcb | 0, 0, 0 | 8104: one engine query, which that count omits, had its connection closed without a response after 15 s, although `max_query_duration` is 10 s. Not diagnosed |
 
 So no regression is shown, but findings 13 and 15 stay open. The sequence on separate machines and the 20 chaos seeds last ran at 57718f3, where both passed.
