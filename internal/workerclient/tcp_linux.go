@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fathom-archive/chunksched/internal/socket"
 )
 
 // setAcknowledgementTimeout makes the kernel close the connection once sent bytes have
 // been unacknowledged for timeout. Zero restores the default. It fails only on a
 // closed socket, which the next read reports.
 func setAcknowledgementTimeout(connection *net.TCPConn, timeout time.Duration) {
-	controlSocket(connection, func(descriptor int) {
+	socket.ControlDescriptor(connection, func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
 }
@@ -19,16 +21,10 @@ func setAcknowledgementTimeout(connection *net.TCPConn, timeout time.Duration) {
 // getRoundTrip returns the kernel's shortest sample, which excludes the scheduling delays of both processes.
 func (c *Connection) getRoundTrip() time.Duration {
 	roundTrip := c.handshakeDuration
-	controlSocket(c.plain, func(descriptor int) {
+	socket.ControlDescriptor(c.plain, func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			roundTrip = min(roundTrip, time.Duration(info.Min_rtt)*time.Microsecond)
 		}
 	})
 	return roundTrip
-}
-
-func controlSocket(connection *net.TCPConn, control func(descriptor int)) {
-	if raw, err := connection.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { control(int(descriptor)) })
-	}
 }
