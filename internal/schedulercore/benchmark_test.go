@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -128,4 +129,39 @@ func BenchmarkTenfold(b *testing.B) {
 		require.NoError(b, checkpoint.Encode(&output, new(sync.Mutex)))
 		b.ReportMetric(float64(output.Len())/1e6, "file-MB")
 	})
+}
+
+// BenchmarkBatchWithSilentWorkers times a batch without reports while a third of 20,000 workers are silent.
+func BenchmarkBatchWithSilentWorkers(b *testing.B) {
+	const workerCount, schedulerCount = 20_000, 3
+	for name, isSilent := range map[string]func(workerID uint32) bool{
+		"none":           func(uint32) bool { return false },
+		"overdue":        func(workerID uint32) bool { return workerID <= workerCount/3 },
+		"lost_scheduler": func(workerID uint32) bool { return workerID%schedulerCount == 0 },
+	} {
+		b.Run(name, func(b *testing.B) {
+			machine := buildPlacedMachine(b, workerCount, 0)
+			core := schedulercore.New(schedulercore.Config{}, machine, &harness{}, 0)
+			core.BecomeLeader(1, 0)
+			workers := slices.Collect(machine.State().Workers())
+			rand.New(rand.NewPCG(1, 1)).Shuffle(len(workers), func(i, j int) { workers[i], workers[j] = workers[j], workers[i] })
+			const silentFrom, measuredAt = 20 * time.Second, 23 * time.Second
+			for now := time.Second; now <= measuredAt; now += time.Second {
+				reports := map[uint64][]*pb.WorkerReport{}
+				for _, worker := range workers {
+					if session := uint64(1 + worker.ID%schedulerCount); now < silentFrom || !isSilent(worker.ID) {
+						reports[session] = append(reports[session], &pb.WorkerReport{Name: worker.Name, Session: worker.Session, Sequence: uint64(now)})
+					}
+				}
+				for session := range reports {
+					core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: session}, Workers: reports[session]}, now)
+				}
+			}
+			batch := &pb.ReportBatch{Id: &pb.BatchID{Session: schedulerCount}}
+			b.ReportAllocs()
+			for b.Loop() {
+				core.ReceiveBatch(batch, measuredAt)
+			}
+		})
+	}
 }

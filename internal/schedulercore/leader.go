@@ -1,6 +1,7 @@
 package schedulercore
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -56,6 +57,8 @@ type batchSource struct {
 	workerReportAt time.Duration
 	// After a gap between batches, its workers have until caughtUpAt to be heard again.
 	caughtUpAt time.Duration
+	// responsive holds the trackers of its alive workers that are not overdue, longest silent first.
+	responsive list.List
 }
 
 func newLeader(core *Core, term uint64, now time.Duration) *leader {

@@ -24,6 +24,8 @@ type workerTable struct {
 	byName map[string]*workerTracker
 	// byLiveness holds the trackers of each verdict, longest silent first.
 	byLiveness [state.Dead + 1]list.List
+	// overdue holds the trackers that are alive and overdue.
+	overdue list.List
 	// registrations holds the reports of unregistered sessions.
 	registrations []*pb.WorkerReport
 	// changed holds the trackers that may need operations, and proposed those
@@ -44,6 +46,9 @@ type workerTracker struct {
 	// jitter is a decaying maximum of how late its reports have been.
 	jitter    time.Duration
 	isOverdue bool
+	// queue is source.responsive or workerTable.overdue. It is nil unless the worker is alive and has a source.
+	queue        *list.List
+	queueElement *list.Element
 	// isRemovable means that it has been dead for removalDelays.
 	isRemovable bool
 
@@ -96,6 +101,9 @@ func (t *workerTable) addTracker(worker *state.Worker, heardAt time.Duration) *w
 }
 
 func (t *workerTable) setVerdict(tracker *workerTracker, liveness pb.Liveness) {
+	if liveness != state.Alive {
+		tracker.leaveQueue()
+	}
 	if tracker.liveness == liveness {
 		t.byLiveness[liveness].MoveToBack(tracker.element)
 		return
@@ -129,6 +137,7 @@ func (l *leader) observeWorkerStatus(worker *state.Worker, now time.Duration) {
 	switch {
 	case l.state.Worker(worker.ID) == nil:
 		t.byLiveness[tracker.liveness].Remove(tracker.element)
+		tracker.leaveQueue()
 		if t.byName[worker.Name] == tracker {
 			delete(t.byName, worker.Name)
 		}

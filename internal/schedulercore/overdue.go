@@ -1,6 +1,7 @@
 package schedulercore
 
 import (
+	"container/list"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/state"
@@ -28,6 +29,7 @@ func (l *leader) recordArrival(tracker *workerTracker, source *batchSource, now 
 		tracker.jitter += min(max(excess, 0), l.settings.HeartbeatInterval/jitterStepsPerHeartbeat)
 	}
 	tracker.heardAt, tracker.source = now, source
+	tracker.moveToQueue(&source.responsive)
 	l.setOverdue(tracker, false)
 }
 
@@ -37,31 +39,48 @@ func (l *leader) markOverdueWorkers(now time.Duration) {
 	if now < l.graceUntil {
 		return
 	}
-	alive, overdueCount := &l.workers.byLiveness[state.Alive], 0
-	var candidates []*workerTracker
-	for element := alive.Front(); element != nil; element = element.Next() {
-		tracker := element.Value.(*workerTracker)
-		silence := now - tracker.heardAt
-		if silence < l.settings.OverdueTimeout() {
-			break
+	t := &l.workers
+	isWidespread := float64(t.overdue.Len()) >= widespreadShare*float64(t.byLiveness[state.Alive].Len())
+	for _, source := range l.sources {
+		if now < source.caughtUpAt {
+			continue
 		}
-		if tracker.isOverdue {
-			overdueCount++
-		} else if tracker.source != nil && now >= tracker.source.caughtUpAt && silence >= l.settings.HeartbeatInterval+jitterFactor*tracker.jitter {
-			candidates = append(candidates, tracker)
-		}
-	}
-	for _, tracker := range candidates {
 		// The fault may be its scheduler's, unless that has forwarded another worker's report
 		// since this one was due. Once many workers are overdue, any batch suffices.
-		evidenceAt := tracker.source.workerReportAt
-		if float64(overdueCount) >= widespreadShare*float64(alive.Len()) {
-			evidenceAt = tracker.source.receivedAt
+		evidenceAt := source.workerReportAt
+		if isWidespread {
+			evidenceAt = source.receivedAt
 		}
-		if evidenceAt > tracker.heardAt+l.settings.HeartbeatInterval+getBatchDelay(l.settings) {
-			l.setOverdue(tracker, true)
-			l.requestCycle(now)
+		for element := source.responsive.Front(); element != nil; {
+			tracker := element.Value.(*workerTracker)
+			element = element.Next()
+			dueAt := tracker.heardAt + l.settings.HeartbeatInterval
+			if now-tracker.heardAt < l.settings.OverdueTimeout() || evidenceAt <= dueAt+getBatchDelay(l.settings) {
+				break
+			}
+			if now >= dueAt+jitterFactor*tracker.jitter {
+				tracker.moveToQueue(&t.overdue)
+				l.setOverdue(tracker, true)
+				l.requestCycle(now)
+			}
 		}
+	}
+}
+
+// moveToQueue makes the tracker the last element of queue.
+func (t *workerTracker) moveToQueue(queue *list.List) {
+	if t.queue == queue {
+		queue.MoveToBack(t.queueElement)
+		return
+	}
+	t.leaveQueue()
+	t.queue, t.queueElement = queue, queue.PushBack(t)
+}
+
+func (t *workerTracker) leaveQueue() {
+	if t.queue != nil {
+		t.queue.Remove(t.queueElement)
+		t.queue, t.queueElement = nil, nil
 	}
 }
 

@@ -84,16 +84,48 @@ func TestSchedulerFaultMakesNoWorkerOverdue(t *testing.T) {
 	}
 }
 
+// silenceRemoteWorker forwards one report of workers[0] from another scheduler, and
+// then only empty batches, for 5 s in which all of workers are silent.
+func (h *harness) silenceRemoteWorker(workers ...*scriptedWorker) {
+	remote := workers[0]
+	reports := []*pb.WorkerReport{{Name: remote.name, Session: remote.session, Sequence: remote.sequence + 1}}
+	for sequence := range uint64(5) {
+		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2, Sequence: sequence}, Workers: reports}, h.now)
+		h.silenceWorkers(time.Second, workers...)
+		reports = nil
+	}
+}
+
 func TestLastWorkerOfASchedulerIsOverdueOnlyInAWidespreadFault(t *testing.T) {
 	for silentCount, expected := range map[int][]string{1: nil, 2: {"worker-0", "worker-1"}} {
 		h := newHarness(t, 4)
-		remote := h.workers[0]
-		reports := []*pb.WorkerReport{{Name: remote.name, Session: remote.session, Sequence: remote.sequence + 1}}
-		for sequence := range uint64(5) {
-			h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2, Sequence: sequence}, Workers: reports}, h.now)
-			h.silenceWorkers(time.Second, h.workers[:silentCount]...)
-			reports = nil
-		}
+		h.silenceRemoteWorker(h.workers[:silentCount]...)
 		assert.ElementsMatch(t, expected, h.overdueNames)
 	}
+}
+
+func TestFormerlyOverdueWorkersAreNoWidespreadFault(t *testing.T) {
+	t.Run("suspect", func(t *testing.T) {
+		h := newHarness(t, 4)
+		h.silenceWorkers(8*time.Second, h.workers[1])
+		h.silenceRemoteWorker(h.workers[0], h.workers[1])
+		assert.Equal(t, []string{"worker-1"}, h.overdueNames)
+	})
+	t.Run("reporting again", func(t *testing.T) {
+		h := newHarness(t, 4)
+		h.silenceWorkers(4*time.Second, h.workers[1])
+		h.silenceRemoteWorker(h.workers[0])
+		assert.Equal(t, []string{"worker-1"}, h.overdueNames)
+	})
+}
+
+func TestWorkerWithJitterDoesNotDelayTheDetectionOfAnother(t *testing.T) {
+	h := newHarness(t, 4)
+	for range 10 {
+		h.silenceWorkers(3500*time.Millisecond, h.workers[0])
+		h.runFor(4500 * time.Millisecond)
+	}
+	h.overdueNames = nil
+	h.silenceWorkers(3500*time.Millisecond, h.workers[0], h.workers[1])
+	assert.Equal(t, []string{"worker-1"}, h.overdueNames)
 }
