@@ -42,10 +42,7 @@ func (s *store) adoptSnapshot(snapshot position, size int64) error {
 	if getPosition(&entry) == snapshot {
 		return nil
 	}
-	if err := s.BoltStore.DeleteRange(0, snapshot.Index); err != nil {
-		return err
-	}
-	return s.reloadLastEntry()
+	return s.deleteEntries(0, snapshot.Index)
 }
 
 func (s *store) getSnapshot() (last position, size int64) {

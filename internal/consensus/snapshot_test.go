@@ -49,6 +49,36 @@ func TestCompactionBoundsTheEntryCountAndAWipedNodeGetsASnapshot(t *testing.T) {
 	})
 }
 
+func TestStorageUsageMatchesTheStoreAfterCompactionsAndRestarts(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.configure = func(config *Config) { config.SnapshotEntryCount = 20 }
+		leader, wiped, restarted := c.startAll()
+		commands := buildCommands("command", 50)
+		c.commit(leader, commands...)
+		c.stop(wiped)
+		c.wipeDisk(wiped)
+		c.start(wiped)
+		c.requireCommands(commands...)
+		c.stop(restarted)
+		c.start(restarted)
+		c.requireCommands(commands...)
+		synctest.Wait()
+
+		for name, process := range c.processes {
+			snapshots, err := process.store.List()
+			require.NoError(t, err)
+			expected := StorageUsage{SnapshotBytes: snapshots[0].Size}
+			for index := range process.store.getLastPosition().Index + 1 {
+				if entry := new(raft.Log); process.store.GetLog(index, entry) == nil {
+					expected.LogEntryCount++
+					expected.LogBytes += int64(len(entry.Data))
+				}
+			}
+			require.Equal(t, expected, process.GetStorageUsage(), name)
+		}
+	})
+}
+
 func TestCompactionBoundsTheFileSize(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const threshold = 512 << 10

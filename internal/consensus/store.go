@@ -30,7 +30,8 @@ const (
 type store struct {
 	*raftboltdb.BoltStore
 	*raft.FileSnapshotStore
-	lock *flock.Flock
+	lock       *flock.Flock
+	entrySizes entrySizes
 
 	// writeMutex serializes changes to the log and the set of snapshots.
 	writeMutex sync.Mutex
@@ -96,9 +97,11 @@ func (s *store) verifyLog() error {
 		return err
 	}
 	for index := min(first, s.snapshot.Index+1); index <= last; index++ {
-		if err := s.GetLog(index, new(raft.Log)); err != nil {
+		var entry raft.Log
+		if err := s.GetLog(index, &entry); err != nil {
 			return fmt.Errorf("read log entry %d: %w", index, err)
 		}
+		s.entrySizes.addEntries(&entry)
 	}
 	return nil
 }
@@ -120,6 +123,7 @@ func (s *store) StoreLogs(entries []*raft.Log) error {
 	if err := s.BoltStore.StoreLogs(entries); err != nil {
 		return err
 	}
+	s.entrySizes.addEntries(entries...)
 	s.setLastEntry(getPosition(entries[len(entries)-1]))
 	return nil
 }
@@ -127,9 +131,15 @@ func (s *store) StoreLogs(entries []*raft.Log) error {
 func (s *store) DeleteRange(first, last uint64) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	return s.deleteEntries(first, last)
+}
+
+// deleteEntries requires writeMutex, once the store is shared.
+func (s *store) deleteEntries(first, last uint64) error {
 	if err := s.BoltStore.DeleteRange(first, last); err != nil {
 		return err
 	}
+	s.entrySizes.deleteRange(first, last)
 	return s.reloadLastEntry()
 }
 

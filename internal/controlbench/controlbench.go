@@ -169,7 +169,7 @@ func (r *run) measurePhase(ctx context.Context, name string, action func(context
 	phase.LeaderCores, phase.LeaderPeakBytes = observed.cpuSeconds/max(observed.coveredSeconds, scrapeInterval.Seconds()), int64(observed.peakResidentBytes)
 	phase.Checkpoints, phase.GatewayDisconnects = observed.checkpointCount, r.gateways.disconnectCount.Load()-disconnectCount
 	if r.realGateway != nil {
-		phase.GatewayPeakBytes = readPeakResidentBytes(r.realGateway.PID())
+		phase.GatewayPeakBytes = int64(readProcessStatus(r.realGateway.PID()).VmHWM)
 	}
 	r.report.Phases, r.commitTimes = append(r.report.Phases, phase), append(r.commitTimes, observed.commitTimes)
 	fmt.Fprintf(r.options.Progress, "%s: %.2f s; timer delay %s ms; leader %.2f cores, %d MB; %d gateway disconnects; load average %.0f\n", name, phase.Seconds,
@@ -184,7 +184,9 @@ func (r *run) finishReport() {
 		var delays []float64
 		for number, committedAt := range commitTimes {
 			if receivedAt, isReceived := r.gateways.lastReceipts[number]; isReceived {
-				delays = append(delays, receivedAt.Sub(committedAt).Seconds())
+				delay := receivedAt.Sub(committedAt).Seconds()
+				delays = append(delays, delay)
+				r.report.recordCommitDelay(committedAt, delay)
 			}
 		}
 		r.report.Phases[index].CommitToLastGateway = report.Summarize(delays)

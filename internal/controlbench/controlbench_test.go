@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -62,7 +63,13 @@ func TestEveryPhaseCompletes(t *testing.T) {
 	assert.Positive(t, result.Changes)
 	assert.Positive(t, result.WorkerEvents)
 	require.NotEmpty(t, result.Series)
-	assert.EqualValues(t, 500, result.Series[len(result.Series)-1].VisibleChunks)
+	last := result.Series[len(result.Series)-1]
+	assert.EqualValues(t, 500, last.VisibleChunks)
+	for name, value := range map[string]int64{"live heap": last.LiveHeapBytes, "log": last.LogBytes, "checkpoint": last.CheckpointBytes, "workers": last.Workers} {
+		assert.Positive(t, value, name)
+	}
+	assert.Less(t, last.LogBytes+last.CheckpointBytes, last.DirectoryBytes)
+	assert.True(t, slices.ContainsFunc(result.Series, func(sample controlbench.Sample) bool { return sample.MaxCommitDelay > 0 }))
 
 	var text strings.Builder
 	require.NoError(t, result.WriteText(&text))

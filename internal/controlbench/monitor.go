@@ -32,6 +32,14 @@ func (s scrape) getValue(name string) float64 {
 	return s.getMetric(name).GetGauge().GetValue() + s.getMetric(name).GetCounter().GetValue()
 }
 
+// sumGauges adds a gauge's values for all labels.
+func (s scrape) sumGauges(name string) (sum float64) {
+	for _, metric := range s[name].GetMetric() {
+		sum += metric.GetGauge().GetValue()
+	}
+	return sum
+}
+
 // observations is what the leader, whichever scheduler it was, did during one phase.
 type observations struct {
 	cpuSeconds, coveredSeconds float64
@@ -105,6 +113,9 @@ func (m *monitor) takeSample() (Sample, bool) {
 	getInteger := func(name string) int64 { return int64(metrics.getValue(name)) }
 	return Sample{
 		Leader: leader.Name, ResidentBytes: getInteger("process_resident_memory_bytes"), HeapGoalBytes: getInteger("go_memstats_next_gc_bytes"),
+		MappedFileBytes: int64(readProcessStatus(leader.PID()).RssFile), LiveHeapBytes: getInteger("chunksched_live_heap_bytes"),
+		LogEntries: getInteger("chunksched_log_entries"), LogBytes: getInteger("chunksched_log_bytes"), CheckpointBytes: getInteger("chunksched_checkpoint_bytes"),
+		Workers:    int64(metrics.sumGauges("chunksched_workers")),
 		Goroutines: getInteger("go_goroutines"), OpenFiles: getInteger("process_open_fds"), Streams: getInteger("chunksched_scheduler_streams"),
 		DirectoryBytes: measureDirectory(leader.DataDirectory), Checkpoints: getInteger("chunksched_checkpoints_total"),
 		VisibleChunks: getInteger("chunksched_visible_chunks"), PendingChanges: getInteger("chunksched_pending_changes"),
@@ -135,12 +146,12 @@ func readLoadAverage() float64 {
 	return 0
 }
 
-// readPeakResidentBytes returns zero on a system without /proc.
-func readPeakResidentBytes(pid int) int64 {
+// readProcessStatus returns the zero value on a system without /proc.
+func readProcessStatus(pid int) procfs.ProcStatus {
 	if process, err := procfs.NewProc(pid); err == nil {
 		if status, err := process.NewStatus(); err == nil {
-			return int64(status.VmHWM)
+			return status
 		}
 	}
-	return 0
+	return procfs.ProcStatus{}
 }

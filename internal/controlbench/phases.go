@@ -98,11 +98,14 @@ func (r *run) waitForGateways(ctx context.Context, isExpected func(*snapshot.Sna
 func (r *run) sampleLeader(ctx context.Context) error {
 	startedAt := time.Now()
 	for index := range sampleCount {
+		intervalStart := time.Now()
 		if err := sleep(ctx, time.Until(startedAt.Add(r.options.Duration*time.Duration(index+1)/sampleCount))); err != nil {
 			return err
 		}
 		if sample, exists := r.monitor.takeSample(); exists {
-			sample.Seconds = time.Since(startedAt).Seconds()
+			sample.intervalStart, sample.intervalEnd = intervalStart, time.Now()
+			sample.Seconds, sample.Changes = time.Since(startedAt).Seconds(), r.changeCount.Load()
+			sample.GatewayResidentBytes = int64(readProcessStatus(r.realGateway.PID()).VmRSS)
 			r.report.Series = append(r.report.Series, sample)
 		}
 	}

@@ -38,14 +38,20 @@ func Run(ctx context.Context, headroomBytes uint64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, defaultPercent
+	percent := defaultPercent
 	for range ctxtime.Tick(ctx, checkInterval) {
-		metrics.Read(samples)
-		if next := selectPercent(samples[0].Value.Uint64(), headroomBytes); next != percent {
+		if next := selectPercent(ReadLiveHeapBytes(), headroomBytes); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}
+}
+
+// ReadLiveHeapBytes returns the heap that the last collection found reachable.
+func ReadLiveHeapBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 func selectPercent(liveBytes, headroomBytes uint64) int {

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/fathom-archive/chunksched/internal/gctuner"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 )
 
@@ -75,6 +76,11 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		emit("scheduler_applied_timestamp_seconds", "Unix time at which this scheduler began to apply that commit.", float64(appliedAt.UnixMicro())/1e6, nil)
 	}
 	emit("scheduler_streams", "Streams of workers and gateways on this scheduler.", float64(streamCount), nil)
+	usage := c.node.GetStorageUsage()
+	emit("log_entries", "Entries in the Raft log.", float64(usage.LogEntryCount), nil)
+	emit("log_bytes", "Bytes of the commands in the Raft log, without the overhead and the free pages of its file.", float64(usage.LogBytes), nil)
+	emit("checkpoint_bytes", "Size of the newest checkpoint.", float64(usage.SnapshotBytes), nil)
+	emit("live_heap_bytes", "Heap that the last garbage collection found reachable.", float64(gctuner.ReadLiveHeapBytes()), nil)
 	if err != nil {
 		return
 	}

@@ -1,0 +1,56 @@
+package consensus
+
+import (
+	"sync"
+
+	"github.com/hashicorp/raft"
+)
+
+// StorageUsage is the data that a node keeps. The log's file is larger than
+// LogBytes: it reuses the pages that a compaction frees, and never shrinks.
+type StorageUsage struct {
+	LogEntryCount int
+	// LogBytes is the size of the entries' commands.
+	LogBytes      int64
+	SnapshotBytes int64
+}
+
+// GetStorageUsage does no I/O.
+func (n *Node) GetStorageUsage() StorageUsage {
+	_, snapshotBytes := n.store.getSnapshot()
+	sizes := &n.store.entrySizes
+	sizes.mutex.Lock()
+	defer sizes.mutex.Unlock()
+	return StorageUsage{LogEntryCount: len(sizes.byIndex), LogBytes: sizes.totalBytes, SnapshotBytes: snapshotBytes}
+}
+
+// entrySizes holds the size of each stored entry. The zero value is empty.
+type entrySizes struct {
+	mutex      sync.Mutex
+	byIndex    map[uint64]int64
+	totalBytes int64
+}
+
+func (s *entrySizes) addEntries(entries ...*raft.Log) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byIndex == nil {
+		s.byIndex = map[uint64]int64{}
+	}
+	for _, entry := range entries {
+		size := int64(len(entry.Data))
+		s.totalBytes += size - s.byIndex[entry.Index]
+		s.byIndex[entry.Index] = size
+	}
+}
+
+func (s *entrySizes) deleteRange(first, last uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, size := range s.byIndex {
+		if first <= index && index <= last {
+			s.totalBytes -= size
+			delete(s.byIndex, index)
+		}
+	}
+}
