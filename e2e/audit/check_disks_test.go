@@ -54,8 +54,8 @@ func (c *checker) checkFiles(worker string, scans []*diskScan) {
 				usedBytes += min(getFileSize(scan, version), getFileSize(previous, version))
 			}
 		}
-		c.checkRule("P7 capacity", usedBytes <= capacityBytes, "%s holds %d bytes at %s", worker, usedBytes, scan.Start)
-		c.counts["peak disk percent"] = max(c.counts["peak disk percent"], int(100*usedBytes/capacityBytes))
+		c.checkRule("P7 capacity", usedBytes <= c.CapacityBytes, "%s holds %d bytes at %s", worker, usedBytes, scan.Start)
+		c.counts["peak disk percent"] = max(c.counts["peak disk percent"], int(100*usedBytes/c.CapacityBytes))
 		previous = scan
 	}
 }

@@ -47,7 +47,11 @@ func (c *checker) checkRead(r *read) {
 		expected = c.content.Bytes()[min(r.From, int64(c.content.Len())):min(r.To, int64(c.content.Len()))]
 	} else {
 		for _, part := range chunks {
-			part.writeRows(&c.content, r.From, r.To)
+			if r.Kind == readEngine {
+				writeEngineAnswer(&c.content, max(r.From, part.Start), min(r.To, part.End), part.Tag, formatParameters(r))
+			} else {
+				part.writeRows(&c.content, r.From, r.To)
+			}
 		}
 		expected = c.content.Bytes()
 	}
@@ -71,7 +75,7 @@ func hasGap(chunks []chunk, r *read) bool {
 // getLowerBounds returns the lowest settings that can have been in force at a time.
 func (c *checker) getLowerBounds(at time.Duration) (graceWindow, maxQuery time.Duration) {
 	if at < c.LoweredAt {
-		return initialGraceWindow, initialMaxQuery
+		return initialGraceWindow, c.MaxQuery
 	}
 	return loweredGraceWindow, loweredMaxQuery
 }
@@ -95,6 +99,9 @@ func (c *checker) checkStaleHeader(r *read) {
 }
 
 func (c *checker) checkProblem(r *read, chunks []chunk) {
+	if r.Status == http.StatusTooManyRequests || r.Status == http.StatusServiceUnavailable {
+		c.checkRule("Retry-After", r.HasRetryAfter, "%+v", r)
+	}
 	switch r.Code {
 	case "range_gap":
 		c.checkRule("P6 gaps", !r.AllowGaps && hasGap(chunks, r), "no gap exists: %+v", r)
@@ -108,7 +115,7 @@ func (c *checker) checkProblem(r *read, chunks []chunk) {
 		_, maxQuery := c.getLowerBounds(r.End)
 		c.checkRule("query timeout", r.End-r.Start >= maxQuery, "%+v", r)
 	default:
-		c.checkRule("error codes", r.Code == "not_ready" || r.Code == "snapshot_behind", "%+v", r)
+		c.checkRule("error codes", r.Code == "not_ready" || r.Code == "snapshot_behind" || r.isShed() && c.Load.End > 0, "%+v", r)
 	}
 }
 
@@ -123,15 +130,8 @@ func (c *checker) checkAvailability(r *read, chunks []chunk) {
 	if _, maxQuery := c.getLowerBounds(r.End); r.End-r.Start >= maxQuery || !c.isCovered(r) || r.IsAbandoned && r.Code == "" {
 		return
 	}
-	failedWorkers := map[string]bool{}
-	for _, f := range c.Faults {
-		switch {
-		case !f.overlaps(r.interval) || f.Kind == faultIsolate:
-		case f.Node == r.Gateway:
-			return
-		case strings.HasPrefix(f.Node, "worker"):
-			failedWorkers[f.Node] = true
-		}
+	if c.hasGatewayFault(r) {
+		return
 	}
 	damagedCount := 0
 	for version, workers := range c.damaged {
@@ -142,7 +142,21 @@ func (c *checker) checkAvailability(r *read, chunks []chunk) {
 	// A replaced version is not repaired, and its URL is promised only for the retention.
 	isReplaced := r.Kind == readBytes && !slices.Contains(c.getCatalog(r.Snapshot), chunks[0])
 	mayBeExpiring := isReplaced && !c.isRetained(r)
-	c.checkRule("P1 availability", mayBeExpiring || len(failedWorkers)+damagedCount >= replicaFloor, "avoidable failure: %+v", r)
+	c.checkRule("P1 availability", mayBeExpiring || c.countFaultyWorkers(r.interval)+damagedCount >= replicaFloor, "avoidable failure: %+v", r)
+}
+
+func (c *checker) hasGatewayFault(r *read) bool {
+	return slices.ContainsFunc(c.Faults, func(f fault) bool { return f.overlaps(r.interval) && f.Node == r.Gateway && f.Kind != faultIsolate })
+}
+
+func (c *checker) countFaultyWorkers(period interval) int {
+	workers := map[string]bool{}
+	for _, f := range c.Faults {
+		if f.overlaps(period) && strings.HasPrefix(f.Node, "worker") {
+			workers[f.Node] = true
+		}
+	}
+	return len(workers)
 }
 
 // isRetained reports whether the read's version was provably visible within the retention.

@@ -9,11 +9,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +28,8 @@ import (
 )
 
 const waitTimeout, pollInterval = 2 * time.Minute, 50 * time.Millisecond
+
+var exitNotice = regexp.MustCompile(`(has exited): its log .*\n`)
 
 // node is an entry of cluster.json. One goroutine at a time injects its faults.
 type node struct {
@@ -63,7 +67,8 @@ type cluster struct {
 
 // startCluster passes flags to dev, where they override those for the parameters of history_test.go.
 func startCluster(t *testing.T, flags string) *cluster {
-	c := &cluster{t: t, directory: t.TempDir(), recorder: recorder{startedAt: time.Now(), history: history{Scans: map[string][]*diskScan{}}}}
+	c := &cluster{t: t, directory: t.TempDir(), recorder: recorder{startedAt: time.Now()}}
+	c.history = history{MaxQuery: initialMaxQuery, CapacityBytes: capacityBytes, Scans: map[string][]*diskScan{}, LoweredAt: math.MaxInt64, LoweredSnapshot: math.MaxUint64}
 	c.ctx, c.abort = context.WithCancel(t.Context())
 	dev := exec.Command(binaryPath, strings.Fields(fmt.Sprintf("dev --dir . --workers %d --gateways %d --capacity %dB --download-budget %dB/s "+
 		"--set cycle=%s --set heartbeat_interval=%s --set repair_delay=3s --set grace_window=%s --set max_query_duration=%s %s",
@@ -82,7 +87,7 @@ func startCluster(t *testing.T, flags string) *cluster {
 		_ = dev.Process.Signal(os.Interrupt)
 		_ = dev.Wait()
 		if t.Failed() {
-			t.Logf("dev: %s", &devOutput)
+			t.Logf("dev: %s", exitNotice.ReplaceAll(devOutput.Bytes(), []byte("$1; ")))
 			_ = os.CopyFS(filepath.Join(t.ArtifactDir(), "logs"), os.DirFS(filepath.Join(c.directory, "logs")))
 		}
 	})

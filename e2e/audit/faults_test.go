@@ -26,6 +26,11 @@ func (c *cluster) recordFault(kind string, nodes []*node, inject func()) {
 	start := c.getTime()
 	inject()
 	c.waitUntilReady(nodes...)
+	c.appendFaults(kind, nodes, start)
+}
+
+// appendFaults records a fault of each node that ends now.
+func (c *cluster) appendFaults(kind string, nodes []*node, start time.Duration) {
 	for _, n := range nodes {
 		c.updateHistory(func(h *history) { h.Faults = append(h.Faults, fault{interval{start, c.getTime()}, n.Name, kind}) })
 	}

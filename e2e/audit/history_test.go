@@ -102,7 +102,7 @@ type listedChunk struct {
 	Replicas []string `json:"replicas"`
 }
 
-const readRows, readListing, readBytes = "rows", "listing", "bytes"
+const readRows, readListing, readBytes, readEngine = "rows", "listing", "bytes", "engine"
 
 // read is one request to a gateway, or a whole paged listing.
 type read struct {
@@ -117,10 +117,13 @@ type read struct {
 	IsAbandoned bool
 	// FramingError describes a response that a client cannot delimit.
 	FramingError string
+	// TransportError is why no response arrived. SendCount is above one if net/http repeated the request after such an error.
+	TransportError string
+	SendCount      int
 
-	HeaderAt time.Duration
-	Snapshot uint64
-	IsStale  bool
+	HeaderAt               time.Duration
+	Snapshot               uint64
+	IsStale, HasRetryAfter bool
 	// Status is zero without a response. Code and Detail are those of a problem document.
 	Status       int
 	Code, Detail string
@@ -162,6 +165,12 @@ type replica struct {
 
 // history is the record of one run. Samples and each worker's scans are in time order.
 type history struct {
+	// MaxQuery is the initial max_query_duration.
+	MaxQuery      time.Duration
+	CapacityBytes int64
+	// Load is when queries arrived in an open loop, so that refusals for overload were possible.
+	Load interval
+
 	Submissions []*submission
 	// ChangeIDs are all changes that the scheduler listed, except those of reruns.
 	ChangeIDs []uint64

@@ -22,6 +22,13 @@ type nodeList struct {
 	}
 }
 
+func (c *cluster) startObservers(ctx context.Context) {
+	c.readers.Go(func() { c.runSampler(ctx) })
+	for _, worker := range c.workers {
+		c.readers.Go(func() { c.runDiskScanner(ctx, worker) })
+	}
+}
+
 // takeSample returns nil if no scheduler answered in time.
 func (c *cluster) takeSample() *sample {
 	var response struct {

@@ -117,7 +117,7 @@ func (c *cluster) runPublisher(ctx context.Context, random *rand.Rand) {
 		switch choice := random.IntN(20); {
 		case choice < 9:
 			from += random.Int64N(groupKeys/slotKeys) * slotKeys
-			p = c.prepareChange(&submission{From: from, To: from + slotKeys}, from+slotKeys)
+			p = c.prepareSlot(from)
 		case choice < 11:
 			p = c.prepareChange(&submission{From: from, To: from + groupKeys, IsReplace: true})
 		default:
@@ -140,14 +140,20 @@ func (c *cluster) runPublisher(ctx context.Context, random *rand.Rand) {
 		}
 		// The timeout lets changes queue up behind one that waits for disk space.
 		waitCtx, cancel := context.WithTimeout(ctx, 3*heartbeatInterval)
-		p.ServedSnapshot = wait(waitCtx, p, id)
-		if cancel(); p.ServedSnapshot != 0 {
-			p.Wait.End = c.getTime()
-			c.updateHistory(func(*history) { c.servedRequests = append(c.servedRequests, p.request) })
-			for _, gateway := range c.gateways {
-				c.readers.Go(func() { c.readRows(&read{Gateway: gateway.Name, From: p.From, To: p.From + 1, AllowGaps: true}, 0) })
-			}
-		}
+		c.recordServed(p, wait(waitCtx, p, id))
+		cancel()
+	}
+}
+
+// recordServed ends a wait, and reads the change from every gateway. A snapshot of zero means that it was not served.
+func (c *cluster) recordServed(p publication, snapshot uint64) {
+	if snapshot == 0 {
+		return
+	}
+	p.ServedSnapshot, p.Wait.End = snapshot, c.getTime()
+	c.updateHistory(func(*history) { c.servedRequests = append(c.servedRequests, p.request) })
+	for _, gateway := range c.gateways {
+		c.readers.Go(func() { c.readRows(&read{Gateway: gateway.Name, From: p.From, To: p.From + 1, AllowGaps: true}, 0) })
 	}
 }
 

@@ -8,8 +8,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,7 +32,11 @@ var slowClient = &http.Client{Transport: &http.Transport{
 }}
 
 func (c *cluster) newRequest(ctx context.Context, r *read, path string) *http.Request {
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, findNode(c.gateways, r.Gateway).URL+path, nil)
+	method, body := http.MethodGet, ""
+	if r.Kind == readEngine {
+		method, body = http.MethodPost, formatParameters(r)
+	}
+	request, _ := http.NewRequestWithContext(ctx, method, findNode(c.gateways, r.Gateway).URL+path, strings.NewReader(body))
 	if r.Kind == readBytes {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", r.From, r.To-1))
 	}
@@ -37,14 +45,18 @@ func (c *cluster) newRequest(ctx context.Context, r *read, path string) *http.Re
 
 // sendRequest fills in the response fields of r, and passes a successful body to consume.
 func (c *cluster) sendRequest(client *http.Client, r *read, path string, consume func(body io.Reader) error) {
-	ctx, cancel := context.WithTimeout(c.ctx, 4*initialMaxQuery)
+	ctx, cancel := context.WithTimeout(c.ctx, 4*c.history.MaxQuery)
 	defer cancel()
+	var sendCount atomic.Int32
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sendCount.Add(1) }})
 	r.Start = c.getTime()
 	if response, err := client.Do(c.newRequest(ctx, r, path)); err == nil {
 		defer response.Body.Close()
 		c.recordResponse(r, response, consume)
+	} else {
+		r.TransportError = err.Error()
 	}
-	r.End = c.getTime()
+	r.End, r.SendCount = c.getTime(), int(sendCount.Load())
 }
 
 func (c *cluster) recordResponse(r *read, response *http.Response, consume func(body io.Reader) error) {
@@ -61,7 +73,7 @@ func (c *cluster) recordResponse(r *read, response *http.Response, consume func(
 	if json.NewDecoder(response.Body).Decode(&problem) != nil {
 		r.Status = 0
 	}
-	r.Code, r.Detail = problem.Code, problem.Detail
+	r.Code, r.Detail, r.HasRetryAfter = problem.Code, problem.Detail, response.Header.Get("Retry-After") != ""
 }
 
 // readBody records the read, and pauses after its first bytes.
@@ -70,6 +82,10 @@ func (c *cluster) readBody(r *read, path string, pause time.Duration) {
 	if pause > 0 {
 		client = slowClient
 	}
+	c.readBodyWith(client, r, path, pause)
+}
+
+func (c *cluster) readBodyWith(client *http.Client, r *read, path string, pause time.Duration) {
 	c.sendRequest(client, r, path, func(body io.Reader) error {
 		sleepFor(c.ctx, pause)
 		return r.digestBody(body)
@@ -77,9 +93,12 @@ func (c *cluster) readBody(r *read, path string, pause time.Duration) {
 	c.updateHistory(func(h *history) { h.Reads = append(h.Reads, r) })
 }
 
+var copyBuffers = sync.Pool{New: func() any { return new([64 << 10]byte) }}
+
 func (r *read) digestBody(body io.Reader) (err error) {
-	digest := xxhash.New()
-	r.Length, err = io.Copy(digest, body)
+	digest, buffer := xxhash.New(), copyBuffers.Get().(*[64 << 10]byte)
+	defer copyBuffers.Put(buffer)
+	r.Length, err = io.CopyBuffer(digest, body, buffer[:])
 	r.Digest = digest.Sum64()
 	return err
 }

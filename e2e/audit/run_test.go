@@ -21,10 +21,7 @@ func recordRun(t *testing.T, seed uint64, roundCount int) *history {
 	c.runCommand("dataset create events --replicas %d", replicaFloor)
 	c.startProxy()
 	ctx, stopReaders := context.WithCancel(c.ctx)
-	c.readers.Go(func() { c.runSampler(ctx) })
-	for _, worker := range c.workers {
-		c.readers.Go(func() { c.runDiskScanner(ctx, worker) })
-	}
+	c.startObservers(ctx)
 	for from := int64(0); from < datasetKeys; from += groupKeys {
 		c.submitChange(c.prepareGroup(random, from, false), time.Second)
 	}

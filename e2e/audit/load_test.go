@@ -1,0 +1,105 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+)
+
+// The parameters of a cluster under open-loop load. Its capacity does not bind.
+const (
+	loadWorkerCount, loadCapacityBytes = 12, 200_000_000
+	loadMaxQuery                       = 10 * time.Second
+	chunkCount                         = datasetKeys / slotKeys
+)
+
+// startLoadCluster returns a cluster with engines and one chunk in each slot.
+func startLoadCluster(t *testing.T) *cluster {
+	c := startCluster(t, fmt.Sprintf("--workers %d --capacity %dB --set max_query_duration=%s", loadWorkerCount, loadCapacityBytes, loadMaxQuery))
+	c.history.MaxQuery, c.history.CapacityBytes = loadMaxQuery, loadCapacityBytes
+	engine := httptest.NewServer(http.HandlerFunc(serveEngineQuery))
+	t.Cleanup(engine.Close)
+	for _, worker := range c.workers {
+		worker.Command = append(worker.Command, "--engine-url", engine.URL)
+	}
+	c.injectFault(faultKill, 0, c.workers...)
+	if *gatewayCPUs != "" {
+		for _, gateway := range c.gateways {
+			gateway.Command = append([]string{"taskset", "-c", *gatewayCPUs}, gateway.Command...)
+		}
+		c.injectFault(faultKill, 0, c.gateways...)
+	}
+	c.runCommand("dataset create events --replicas %d", replicaFloor)
+	for from := int64(0); from < datasetKeys; from += slotKeys {
+		c.submitChange(c.prepareSlot(from), time.Second)
+	}
+	c.resolveChanges()
+	c.correctSlot(c.ctx, 0)
+	return c
+}
+
+func (c *cluster) prepareSlot(from int64) publication {
+	return c.prepareChange(&submission{From: from, To: from + slotKeys}, from+slotKeys)
+}
+
+func (c *cluster) correctSlot(ctx context.Context, from int64) {
+	p := c.prepareSlot(from)
+	c.recordServed(p, c.waitWithAPI(ctx, p, c.submitChange(p, time.Second)))
+}
+
+// recordLoad returns the history of a cluster that gets queries and corrections while injectFaults runs.
+func recordLoad(t *testing.T, seed uint64, queriesPerSecond float64, injectFaults func(*cluster, *rand.Rand)) *history {
+	const publisherCount = 4
+	c, random := startLoadCluster(t), rand.New(rand.NewPCG(seed, 2))
+	observerCtx, stopObservers := context.WithCancel(c.ctx)
+	c.startObservers(observerCtx)
+	ctx, stopClients := context.WithCancel(c.ctx)
+	var clients sync.WaitGroup
+	for range publisherCount {
+		random := forkRandom(random)
+		clients.Go(func() {
+			for sleepFor(ctx, time.Duration(random.IntN(1000))*time.Millisecond) {
+				c.correctSlot(ctx, random.Int64N(chunkCount)*slotKeys)
+			}
+		})
+	}
+	start, queryRandom := c.getTime(), forkRandom(random)
+	clients.Go(func() { c.runOpenLoop(ctx, queryRandom, queriesPerSecond) })
+	injectFaults(c, random)
+	stopClients()
+	end := c.getTime()
+	clients.Wait()
+	c.resolveChanges()
+	stopObservers()
+	c.readers.Wait()
+	c.history.Load = interval{start, end}
+	return &c.history
+}
+
+// runOpenLoop starts queries at Poisson times, however many are unanswered. It returns when all have ended.
+func (c *cluster) runOpenLoop(ctx context.Context, random *rand.Rand, queriesPerSecond float64) {
+	transport := &http.Transport{MaxIdleConnsPerHost: 4096}
+	defer transport.CloseIdleConnections()
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	popularity := rand.NewZipf(random, 1.1, 1, chunkCount-1)
+	for next := c.getTime(); sleepFor(ctx, next-c.getTime()); next += time.Duration(random.ExpFloat64() / queriesPerSecond * float64(time.Second)) {
+		r := &read{Kind: readRows, Gateway: c.gateways[random.IntN(gatewayCount)].Name, From: int64(popularity.Uint64())*slotKeys + random.Int64N(slotKeys)}
+		client, endpoint, keyCount := &http.Client{Transport: transport}, "rows", 1+random.Int64N(8)
+		switch percentile := random.IntN(100); {
+		case percentile < 10:
+			keyCount = slotKeys + random.Int64N(15*slotKeys)
+		case percentile < 15:
+			r.Kind, endpoint, keyCount = readEngine, "query", 1+random.Int64N(6*slotKeys)
+		case percentile < 20:
+			r.IsAbandoned, client.Timeout, keyCount = true, time.Duration(1+random.IntN(2<<random.IntN(20)))*time.Microsecond, 1+random.Int64N(6*slotKeys)
+		}
+		r.To = min(datasetKeys, r.From+keyCount)
+		queries.Go(func() { c.readBodyWith(client, r, "/v1/datasets/events/"+endpoint+"?"+formatParameters(r), 0) })
+	}
+}
