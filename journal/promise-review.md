@@ -108,7 +108,7 @@ Not checked here: a gateway's HTTPS listener, engine queries, a scheduler at a n
 | | finding | state |
 | --- | --- | --- |
 | 7 | No metric told a migration from a pause switch. | added `chunksched_migrating` |
-| 8 | The docs said that a newer version ends the reruns of a failed change. That holds only while the range has that version: after a deletion, the rerun is accepted. | docs corrected. Refusing it needs a history for each range |
+| 8 | The docs said that a newer version ends the reruns of a failed change. That holds only while the range has that version: after a deletion, the rerun is accepted. | fixed: the rerun is [refused](reruns.md#a-failed-change-and-a-later-deletion) |
 | 9 | `TestRevokedNodeIsCutOff` got `internal` in 3 runs under load. A follower that applies a revocation during a call resets its HTTP/2 stream, so the call fails all the same. | the test now repeats such a call once, and requires `permission_denied` |
 | 10 | A deletion followed by the same import skips every chunk, with exit status 0. The output says so, and `--force` reloads them. | as designed |
 

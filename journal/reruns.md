@@ -20,3 +20,21 @@ A deletion has no contents, so a rerun and a deliberate second deletion of a ran
 The simulator's and the audit's random deletions set `force` for that reason.
 
 Not solvable here: a job whose first submission comes after a newer correction. Only the job knows what it started from, which is what `--expect` is for.
+
+## A failed change and a later deletion
+
+Problem: a correction fails, its range is deleted, and the job runs again. The range was refilled, because only a newer version in the head made failed contents outdated, and a deletion leaves none.
+
+| option | why not |
+| --- | --- |
+| A tombstone for the range of each deleted chunk | It misses a failed append, and a failed chunk with other bounds |
+| Index failed chunks by range, and give them a tombstone at each deletion | Existing tombstones have no range, so earlier failures would stay unprotected |
+| Remember the keys that each request left empty | Chosen. It costs 64 bytes for each such request and 16 for each range, forever |
+
+Only contents that were submitted before are compared with these records, and only with the deletions since then. New bytes cost nothing.
+
+A job that deletes and then adds must stay retryable, although its second deletion is later than its failed addition. So a repeated deletion that removes nothing is not recorded,
+and the retry of an aborted deletion does not count against the chunks that were submitted while that one was pending.
+
+The log entry says whether deletions are recorded (`records_deletions`). Otherwise a scheduler that replays an old deletion would refuse a rerun that a scheduler which starts from a later checkpoint accepts.
+So a deletion that an earlier release committed still permits the rerun.

@@ -57,6 +57,7 @@ func (s *State) dispatchCommand(command *pb.Command) error {
 	if s.clusterID == "" {
 		return Errorf(Unavailable, "the cluster is not yet initialized")
 	}
+	recordsDeletions := command.GetRecordsDeletions()
 	switch command := command.GetCommand().(type) {
 	case *pb.Command_Cycle:
 		return s.applyCycle(command.Cycle)
@@ -64,7 +65,7 @@ func (s *State) dispatchCommand(command *pb.Command) error {
 		s.applyBarrier(command.Barrier)
 		return nil
 	case *pb.Command_SubmitChanges:
-		return s.applySubmitChanges(command.SubmitChanges)
+		return s.applySubmitChanges(command.SubmitChanges, recordsDeletions)
 	case *pb.Command_StageChunks:
 		s.applyStageChunks(command.StageChunks)
 		return nil

@@ -31,8 +31,9 @@ type Change struct {
 	// skippedCount additions of the request were outdated, the first for skipReason.
 	skippedCount uint32
 	skipReason   string
-	// replacementKey is set during the submission of a request with ranges to replace.
+	// replacementKey and replacedRanges are set during the submission of a request with ranges to replace.
 	replacementKey *contentKey
+	replacedRanges []*pb.KeyRange
 }
 
 // IsPending reports whether the change has not ended.
@@ -135,6 +136,7 @@ func (s *State) abortChange(root *Change, ending pb.ChangeState, message string)
 		for _, version := range change.Removes {
 			change.Dataset.head.Set(version.Start, version)
 		}
+		s.abortDeletion(id)
 		outcome := &pb.Change{State: ending, Error: message}
 		if change != root {
 			outcome.State = pb.ChangeState_CHANGE_STATE_FAILED

@@ -150,6 +150,9 @@ func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*p
 			record := &pb.TombstoneRecord{Key: entry.key[:], Change: entry.change, Version: entry.version}
 			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Tombstone{Tombstone: record}})
 		})
+		c.history.deletions.Scan(func(changeID uint64, entry deletion) bool {
+			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Deletion{Deletion: entry.toRecord(changeID)}})
+		})
 		c.staged.Scan(func(id uint64, parts []*pb.ChangeRequest) bool {
 			for _, part := range parts {
 				emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Staged{Staged: &pb.StageChunks{StagingId: id, Part: part}}})

@@ -121,6 +121,8 @@ func (s *State) loadRecord(record *pb.CheckpointRecord) error {
 		entry := tombstone{change: record.Tombstone.GetChange(), version: record.Tombstone.GetVersion()}
 		copy(entry.key[:], record.Tombstone.GetKey())
 		s.history.tombstones.Set(entry)
+	case *pb.CheckpointRecord_Deletion:
+		return s.loadDeletion(record.Deletion)
 	case *pb.CheckpointRecord_Staged:
 		s.applyStageChunks(record.Staged)
 	default:

@@ -17,7 +17,7 @@ import (
 // maxRecentChanges is the number of ended changes whose full status is kept.
 const maxRecentChanges = 10_000
 
-// changeHistory remembers ended changes. Receipts, outcomes and tombstones are never
+// changeHistory remembers ended changes. Receipts, outcomes, tombstones and deletions are never
 // removed, because a retry may come at any time. The first two take about 100 bytes
 // a change, and a tombstone has 32 bytes.
 type changeHistory struct {
@@ -25,6 +25,8 @@ type changeHistory struct {
 	outcomes   *btree.Map[uint64, outcome]
 	recent     *btree.Map[uint64, *pb.Change]
 	tombstones *btree.BTreeG[tombstone]
+	// deletions is by change ID.
+	deletions *btree.Map[uint64, deletion]
 }
 
 // receipt maps a hash of the dataset and the idempotency key to a change.
@@ -49,13 +51,14 @@ func newChangeHistory() changeHistory {
 		receipts:   btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
 		outcomes:   &btree.Map[uint64, outcome]{},
 		recent:     &btree.Map[uint64, *pb.Change]{},
+		deletions:  &btree.Map[uint64, deletion]{},
 		tombstones: btree.NewBTreeGOptions(func(a, b tombstone) bool { return bytes.Compare(a.key[:], b.key[:]) < 0 }, btree.Options{NoLocks: true}),
 	}
 }
 
 // clone is copy-on-write, and takes constant time.
 func (h changeHistory) clone() changeHistory {
-	return changeHistory{h.receipts.Copy(), h.outcomes.Copy(), h.recent.Copy(), h.tombstones.Copy()}
+	return changeHistory{h.receipts.Copy(), h.outcomes.Copy(), h.recent.Copy(), h.tombstones.Copy(), h.deletions.Copy()}
 }
 
 func (h changeHistory) recordOutcome(dataset *Dataset, status *pb.Change) {

@@ -56,10 +56,7 @@ func getReplacementKey(dataset *Dataset, adds []*Version, replace []*pb.KeyRange
 	for _, version := range adds {
 		data = version.appendContents(data)
 	}
-	compareRanges := func(a, b *pb.KeyRange) int {
-		return cmp.Or(cmp.Compare(a.GetStart(), b.GetStart()), cmp.Compare(a.GetEnd(), b.GetEnd()))
-	}
-	for _, keys := range slices.SortedFunc(slices.Values(replace), compareRanges) {
+	for _, keys := range sortRanges(replace) {
 		data = appendRange(data, keys.GetStart(), keys.GetEnd())
 	}
 	return hashContents("replacement", dataset, data)
@@ -117,6 +114,10 @@ func (s *State) explainOutdated(version *Version) string {
 				version.Start, version.End, entry.version, newer.ID)
 		}
 	}
+	if changeID := s.findLaterDeletion(version, entry.version); changeID != 0 {
+		return fmt.Sprintf("chunk %d:%d is outdated: it was submitted before, as version %d, and change %d deleted keys of its range",
+			version.Start, version.End, entry.version, changeID)
+	}
 	return ""
 }
 
@@ -153,13 +154,20 @@ func (s *State) findEarlierReplacement(change *Change) (tombstone, bool) {
 // refuseRepeatedReplacement refuses a repeated request that would remove a chunk submitted after its first run.
 func (s *State) refuseRepeatedReplacement(change *Change) error {
 	earlier, found := s.findEarlierReplacement(change)
-	index := slices.IndexFunc(change.Removes, func(version *Version) bool { return version.ID > earlier.version })
-	if !found || index < 0 {
+	newer := change.findNewerRemoval(earlier.version)
+	if !found || newer == nil {
 		return nil
 	}
-	newer := change.Removes[index]
 	return Errorf(Conflict, "the request repeats change %d, and would remove chunk %d:%d (version %d), which was submitted after it. "+
 		"Nothing was changed; to remove it deliberately, set force (--force)", earlier.change, newer.Start, newer.End, newer.ID)
+}
+
+// findNewerRemoval returns a removed version with an ID above versionID, or nil.
+func (c *Change) findNewerRemoval(versionID uint64) *Version {
+	if index := slices.IndexFunc(c.Removes, func(version *Version) bool { return version.ID > versionID }); index >= 0 {
+		return c.Removes[index]
+	}
+	return nil
 }
 
 // isDeliberate reports whether the request may undo later changes. A caller that

@@ -55,6 +55,14 @@ func (f rerunFixture) failChange(change *state.Change) {
 	f.RunCycle(&pb.Operation{Kind: state.OpFailChange, Change: change.ID, Message: "object is missing"})
 }
 
+func (f rerunFixture) reloadCheckpoint() {
+	var buffer bytes.Buffer
+	require.NoError(f.T, f.BeginCheckpoint().Encode(&buffer, new(sync.Mutex)))
+	var err error
+	f.State, err = state.Decode(&buffer)
+	require.NoError(f.T, err)
+}
+
 func TestReplacedContentsNeedForceOrTheCurrentVersion(t *testing.T) {
 	f := newRerunFixture(t)
 	original, correction := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
@@ -150,10 +158,7 @@ func TestCheckpointKeepsTombstonesAndSkippedCounts(t *testing.T) {
 	pending, err := f.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{original, f.NewChunk(10, 20, 1)}, SkipOutdated: true})
 	require.NoError(t, err)
 
-	var buffer bytes.Buffer
-	require.NoError(t, f.BeginCheckpoint().Encode(&buffer, new(sync.Mutex)))
-	f.State, err = state.Decode(&buffer)
-	require.NoError(t, err)
+	f.reloadCheckpoint()
 	f.requireRefusal(newAddition(original), "outdated")
 	decoded, err := f.GetChange(pending.GetId())
 	require.NoError(t, err)

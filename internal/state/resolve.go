@@ -46,6 +46,7 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 	change := &Change{Dataset: dataset, Priority: request.GetPriority(), NewObjects: request.GetNewObjects(), State: pb.ChangeState_CHANGE_STATE_PENDING}
 	if len(request.GetReplace()) > 0 {
 		change.replacementKey = new(getReplacementKey(dataset, adds, request.GetReplace()))
+		change.replacedRanges = request.GetReplace()
 	}
 	isGuarded := !isDeliberate(request)
 	if isGuarded && request.GetSkipOutdated() {

@@ -36,6 +36,9 @@ func BuildSubmitCommands(requests []*pb.ChangeRequest, stagingID uint64) []*pb.C
 		}
 		batch.Requests = append(batch.Requests, request)
 		batchBytes += size + 4
+		if len(request.GetReplace()) > 0 {
+			commands[len(commands)-1].RecordsDeletions = true
+		}
 	}
 	return commands
 }
@@ -68,7 +71,7 @@ func buildStagedCommands(request *pb.ChangeRequest, stagingID uint64) []*pb.Comm
 		Force: request.GetForce(), SkipOutdated: request.GetSkipOutdated(), NewObjects: request.GetNewObjects(),
 	}
 	submit := &pb.SubmitChanges{Requests: []*pb.ChangeRequest{header}, StagingId: stagingID, StagedPartCount: uint32(len(commands))}
-	return append(commands, &pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: submit}})
+	return append(commands, &pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: submit}, RecordsDeletions: len(request.GetReplace()) > 0})
 }
 
 func (s *State) applyStageChunks(command *pb.StageChunks) {
@@ -76,7 +79,7 @@ func (s *State) applyStageChunks(command *pb.StageChunks) {
 	s.staged.Set(command.GetStagingId(), append(parts, command.GetPart()))
 }
 
-func (s *State) applySubmitChanges(command *pb.SubmitChanges) error {
+func (s *State) applySubmitChanges(command *pb.SubmitChanges, recordsDeletions bool) error {
 	requests := command.GetRequests()
 	if command.GetStagingId() != 0 {
 		parts, _ := s.staged.Delete(command.GetStagingId())
@@ -91,7 +94,9 @@ func (s *State) applySubmitChanges(command *pb.SubmitChanges) error {
 		}
 		requests = []*pb.ChangeRequest{whole}
 	}
-	s.transaction.result.Submissions = s.processRequests(requests, s.acceptChange)
+	s.transaction.result.Submissions = s.processRequests(requests, func(change *Change, requestReceipt *receipt) (*pb.Change, error) {
+		return s.acceptChange(change, requestReceipt, recordsDeletions)
+	})
 	return nil
 }
 
@@ -132,7 +137,7 @@ func (s *State) processRequest(request *pb.ChangeRequest, accept acceptFunc) (*p
 	return accept(change, requestReceipt)
 }
 
-func (s *State) acceptChange(change *Change, requestReceipt *receipt) (*pb.Change, error) {
+func (s *State) acceptChange(change *Change, requestReceipt *receipt, recordsDeletion bool) (*pb.Change, error) {
 	s.lastChange++
 	change.ID = s.lastChange
 	if requestReceipt != nil {
@@ -147,6 +152,9 @@ func (s *State) acceptChange(change *Change, requestReceipt *receipt) (*pb.Chang
 		version.ID = s.lastVersion
 		s.versions.Set(version.ID, version)
 		change.Dataset.head.Set(version.Start, version)
+	}
+	if recordsDeletion {
+		s.recordDeletion(change)
 	}
 	s.recordRemovals(change)
 	s.supersedeDependencies(change)

@@ -38,6 +38,7 @@ type CheckpointRecord struct {
 	//	*CheckpointRecord_Staged
 	//	*CheckpointRecord_End
 	//	*CheckpointRecord_Tombstone
+	//	*CheckpointRecord_Deletion
 	Record        isCheckpointRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -170,6 +171,15 @@ func (x *CheckpointRecord) GetTombstone() *TombstoneRecord {
 	return nil
 }
 
+func (x *CheckpointRecord) GetDeletion() *DeletionRecord {
+	if x != nil {
+		if x, ok := x.Record.(*CheckpointRecord_Deletion); ok {
+			return x.Deletion
+		}
+	}
+	return nil
+}
+
 type isCheckpointRecord_Record interface {
 	isCheckpointRecord_Record()
 }
@@ -217,6 +227,10 @@ type CheckpointRecord_Tombstone struct {
 	Tombstone *TombstoneRecord `protobuf:"bytes,10,opt,name=tombstone,proto3,oneof"`
 }
 
+type CheckpointRecord_Deletion struct {
+	Deletion *DeletionRecord `protobuf:"bytes,11,opt,name=deletion,proto3,oneof"`
+}
+
 func (*CheckpointRecord_Header) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Worker) isCheckpointRecord_Record() {}
@@ -236,6 +250,8 @@ func (*CheckpointRecord_Staged) isCheckpointRecord_Record() {}
 func (*CheckpointRecord_End) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Tombstone) isCheckpointRecord_Record() {}
+
+func (*CheckpointRecord_Deletion) isCheckpointRecord_Record() {}
 
 type CheckpointHeader struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -856,6 +872,93 @@ func (x *TombstoneRecord) GetVersion() uint64 {
 	return 0
 }
 
+// DeletionRecord holds the key ranges that a change emptied.
+type DeletionRecord struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Change  uint64                 `protobuf:"varint,1,opt,name=change,proto3" json:"change,omitempty"`
+	Dataset string                 `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Ranges  []*KeyRange            `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The last version issued at the submission and at the abort, if there was one.
+	SubmittedAt uint64 `protobuf:"varint,4,opt,name=submitted_at,json=submittedAt,proto3" json:"submitted_at,omitempty"`
+	AbortedAt   uint64 `protobuf:"varint,5,opt,name=aborted_at,json=abortedAt,proto3" json:"aborted_at,omitempty"`
+	// The aborted change that this one retries, or zero.
+	PreviousRun   uint64 `protobuf:"varint,6,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletionRecord) Reset() {
+	*x = DeletionRecord{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionRecord) ProtoMessage() {}
+
+func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
+func (*DeletionRecord) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeletionRecord) GetChange() uint64 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
+}
+
+func (x *DeletionRecord) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *DeletionRecord) GetRanges() []*KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *DeletionRecord) GetSubmittedAt() uint64 {
+	if x != nil {
+		return x.SubmittedAt
+	}
+	return 0
+}
+
+func (x *DeletionRecord) GetAbortedAt() uint64 {
+	if x != nil {
+		return x.AbortedAt
+	}
+	return 0
+}
+
+func (x *DeletionRecord) GetPreviousRun() uint64 {
+	if x != nil {
+		return x.PreviousRun
+	}
+	return 0
+}
+
 type ReceiptRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KeyHigh       uint64                 `protobuf:"fixed64,1,opt,name=key_high,json=keyHigh,proto3" json:"key_high,omitempty"`
@@ -868,7 +971,7 @@ type ReceiptRecord struct {
 
 func (x *ReceiptRecord) Reset() {
 	*x = ReceiptRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +983,7 @@ func (x *ReceiptRecord) String() string {
 func (*ReceiptRecord) ProtoMessage() {}
 
 func (x *ReceiptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +996,7 @@ func (x *ReceiptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRecord.ProtoReflect.Descriptor instead.
 func (*ReceiptRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReceiptRecord) GetKeyHigh() uint64 {
@@ -928,7 +1031,7 @@ var File_chunksched_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xca\x04\n" +
+	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\x87\x05\n" +
 	"\x10CheckpointRecord\x129\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.chunksched.v1.CheckpointHeaderH\x00R\x06header\x125\n" +
 	"\x06worker\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerRecordH\x00R\x06worker\x128\n" +
@@ -940,7 +1043,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x06staged\x18\b \x01(\v2\x1a.chunksched.v1.StageChunksH\x00R\x06staged\x12\x12\n" +
 	"\x03end\x18\t \x01(\bH\x00R\x03end\x12>\n" +
 	"\ttombstone\x18\n" +
-	" \x01(\v2\x1e.chunksched.v1.TombstoneRecordH\x00R\ttombstoneB\b\n" +
+	" \x01(\v2\x1e.chunksched.v1.TombstoneRecordH\x00R\ttombstone\x12;\n" +
+	"\bdeletion\x18\v \x01(\v2\x1d.chunksched.v1.DeletionRecordH\x00R\bdeletionB\b\n" +
 	"\x06record\"\xaa\x04\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
@@ -1007,7 +1111,15 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0fTombstoneRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"~\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xd8\x01\n" +
+	"\x0eDeletionRecord\x12\x16\n" +
+	"\x06change\x18\x01 \x01(\x04R\x06change\x12\x18\n" +
+	"\adataset\x18\x02 \x01(\tR\adataset\x12/\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x17.chunksched.v1.KeyRangeR\x06ranges\x12!\n" +
+	"\fsubmitted_at\x18\x04 \x01(\x04R\vsubmittedAt\x12\x1d\n" +
+	"\n" +
+	"aborted_at\x18\x05 \x01(\x04R\tabortedAt\x12!\n" +
+	"\fprevious_run\x18\x06 \x01(\x04R\vpreviousRun\"~\n" +
 	"\rReceiptRecord\x12\x19\n" +
 	"\bkey_high\x18\x01 \x01(\x06R\akeyHigh\x12\x17\n" +
 	"\akey_low\x18\x02 \x01(\x06R\x06keyLow\x12!\n" +
@@ -1026,7 +1138,7 @@ func file_chunksched_v1_checkpoint_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_checkpoint_proto_rawDescData
 }
 
-var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*CheckpointRecord)(nil),    // 0: chunksched.v1.CheckpointRecord
 	(*CheckpointHeader)(nil),    // 1: chunksched.v1.CheckpointHeader
@@ -1035,42 +1147,46 @@ var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*ReplicaRecord)(nil),       // 4: chunksched.v1.ReplicaRecord
 	(*PendingChangeRecord)(nil), // 5: chunksched.v1.PendingChangeRecord
 	(*TombstoneRecord)(nil),     // 6: chunksched.v1.TombstoneRecord
-	(*ReceiptRecord)(nil),       // 7: chunksched.v1.ReceiptRecord
-	(*Change)(nil),              // 8: chunksched.v1.Change
-	(*StageChunks)(nil),         // 9: chunksched.v1.StageChunks
-	(*Settings)(nil),            // 10: chunksched.v1.Settings
-	(*Dataset)(nil),             // 11: chunksched.v1.Dataset
-	(*Registration)(nil),        // 12: chunksched.v1.Registration
-	(*WorkerStatus)(nil),        // 13: chunksched.v1.WorkerStatus
-	(ChunkFormat)(0),            // 14: chunksched.v1.ChunkFormat
-	(ReplicaState)(0),           // 15: chunksched.v1.ReplicaState
-	(Reason)(0),                 // 16: chunksched.v1.Reason
-	(ChangePriority)(0),         // 17: chunksched.v1.ChangePriority
+	(*DeletionRecord)(nil),      // 7: chunksched.v1.DeletionRecord
+	(*ReceiptRecord)(nil),       // 8: chunksched.v1.ReceiptRecord
+	(*Change)(nil),              // 9: chunksched.v1.Change
+	(*StageChunks)(nil),         // 10: chunksched.v1.StageChunks
+	(*Settings)(nil),            // 11: chunksched.v1.Settings
+	(*Dataset)(nil),             // 12: chunksched.v1.Dataset
+	(*Registration)(nil),        // 13: chunksched.v1.Registration
+	(*WorkerStatus)(nil),        // 14: chunksched.v1.WorkerStatus
+	(ChunkFormat)(0),            // 15: chunksched.v1.ChunkFormat
+	(ReplicaState)(0),           // 16: chunksched.v1.ReplicaState
+	(Reason)(0),                 // 17: chunksched.v1.Reason
+	(ChangePriority)(0),         // 18: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),            // 19: chunksched.v1.KeyRange
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	1,  // 0: chunksched.v1.CheckpointRecord.header:type_name -> chunksched.v1.CheckpointHeader
 	2,  // 1: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
 	3,  // 2: chunksched.v1.CheckpointRecord.version:type_name -> chunksched.v1.VersionRecord
 	5,  // 3: chunksched.v1.CheckpointRecord.pending_change:type_name -> chunksched.v1.PendingChangeRecord
-	8,  // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
-	8,  // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
-	7,  // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
-	9,  // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
+	9,  // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
+	9,  // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
+	8,  // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
+	10, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
 	6,  // 8: chunksched.v1.CheckpointRecord.tombstone:type_name -> chunksched.v1.TombstoneRecord
-	10, // 9: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
-	11, // 10: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
-	12, // 11: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	13, // 12: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	14, // 13: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
-	4,  // 14: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	15, // 15: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	16, // 16: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	17, // 17: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 9: chunksched.v1.CheckpointRecord.deletion:type_name -> chunksched.v1.DeletionRecord
+	11, // 10: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
+	12, // 11: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
+	13, // 12: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	14, // 13: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	15, // 14: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
+	4,  // 15: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	16, // 16: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	17, // 17: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	18, // 18: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
+	19, // 19: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }
@@ -1091,6 +1207,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 		(*CheckpointRecord_Staged)(nil),
 		(*CheckpointRecord_End)(nil),
 		(*CheckpointRecord_Tombstone)(nil),
+		(*CheckpointRecord_Deletion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1098,7 +1215,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_checkpoint_proto_rawDesc), len(file_chunksched_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -181,9 +181,12 @@ type Command struct {
 	//	*Command_SetDraining
 	//	*Command_MarkDead
 	//	*Command_RevokeNode
-	Command       isCommand_Command `protobuf_oneof:"command"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Command isCommand_Command `protobuf_oneof:"command"`
+	// The ranges that submit_changes empties are remembered. An entry without this
+	// field is replayed with its original results.
+	RecordsDeletions bool `protobuf:"varint,13,opt,name=records_deletions,json=recordsDeletions,proto3" json:"records_deletions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -329,6 +332,13 @@ func (x *Command) GetRevokeNode() *RevokeNode {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetRecordsDeletions() bool {
+	if x != nil {
+		return x.RecordsDeletions
+	}
+	return false
 }
 
 type isCommand_Command interface {
@@ -1160,7 +1170,7 @@ var File_chunksched_v1_log_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\xfc\x05\n" +
+	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\xa9\x06\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -1177,7 +1187,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	" \x01(\v2\x1a.chunksched.v1.SetDrainingH\x00R\vsetDraining\x126\n" +
 	"\tmark_dead\x18\v \x01(\v2\x17.chunksched.v1.MarkDeadH\x00R\bmarkDead\x12<\n" +
 	"\vrevoke_node\x18\f \x01(\v2\x19.chunksched.v1.RevokeNodeH\x00R\n" +
-	"revokeNodeB\t\n" +
+	"revokeNode\x12+\n" +
+	"\x11records_deletions\x18\r \x01(\bR\x10recordsDeletionsB\t\n" +
 	"\acommand\"`\n" +
 	"\n" +
 	"Initialize\x12\x1d\n" +

@@ -1,0 +1,133 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file remembers the key ranges that changes emptied. The chunks of a failed
+// change are not in the head, so a later deletion gives them no tombstone of its own.
+
+// deletion records a request that left part of its replaced ranges empty.
+type deletion struct {
+	dataset *Dataset
+	// ranges are disjoint, in key order and never modified.
+	ranges []keyRange
+	// submittedAt and abortedAt are the last version issued at the submission and at
+	// the abort, if there was one.
+	submittedAt, abortedAt uint64
+	// previousRun is the aborted change that this one retries, or zero.
+	previousRun uint64
+}
+
+type keyRange struct{ start, end int64 }
+
+// recordDeletion follows the update of the head by change, and precedes recordRemovals.
+func (s *State) recordDeletion(change *Change) {
+	entry := deletion{dataset: change.Dataset, submittedAt: s.lastVersion}
+	if earlier, isRepeated := s.findEarlierReplacement(change); isRepeated && change.findNewerRemoval(earlier.version) == nil {
+		if s.isInEffect(earlier.change) {
+			return
+		}
+		entry.previousRun = earlier.change
+	}
+	if entry.ranges = change.Dataset.findEmptyRanges(change.replacedRanges); len(entry.ranges) > 0 {
+		s.history.deletions.Set(change.ID, entry)
+	}
+}
+
+// abortDeletion has no effect on a change that emptied no range.
+func (s *State) abortDeletion(changeID uint64) {
+	if entry, found := s.history.deletions.Get(changeID); found {
+		entry.ranges, entry.abortedAt = nil, s.lastVersion
+		s.history.deletions.Set(changeID, entry)
+	}
+}
+
+// findEmptyRanges returns the parts of ranges that no head version covers, disjoint and in key order.
+func (d *Dataset) findEmptyRanges(ranges []*pb.KeyRange) []keyRange {
+	var empty []keyRange
+	start := int64(math.MinInt64)
+	for _, keys := range sortRanges(ranges) {
+		start = max(start, keys.GetStart())
+		for version := range d.iterateHead(start, keys.GetEnd()) {
+			if start < version.Start {
+				empty = append(empty, keyRange{start, version.Start})
+			}
+			start = version.End
+		}
+		if start < keys.GetEnd() {
+			empty, start = append(empty, keyRange{start, keys.GetEnd()}), keys.GetEnd()
+		}
+	}
+	return empty
+}
+
+// sortRanges returns a copy that is sorted by start, and then by end.
+func sortRanges(ranges []*pb.KeyRange) []*pb.KeyRange {
+	sorted := slices.Clone(ranges)
+	slices.SortFunc(sorted, func(a, b *pb.KeyRange) int {
+		return cmp.Or(cmp.Compare(a.GetStart(), b.GetStart()), cmp.Compare(a.GetEnd(), b.GetEnd()))
+	})
+	return sorted
+}
+
+// findLaterDeletion returns a change in effect that emptied keys of version after
+// its contents were submitted as earlierID, or zero. It visits each deletion since then.
+func (s *State) findLaterDeletion(version *Version, earlierID uint64) uint64 {
+	for changeID, entry := range s.history.deletions.Reverse {
+		if entry.submittedAt < earlierID {
+			break
+		}
+		if entry.overlapsVersion(version) && s.isInEffect(changeID) && !s.followsAbortedRun(entry, earlierID) {
+			return changeID
+		}
+	}
+	return 0
+}
+
+func (d *deletion) overlapsVersion(version *Version) bool {
+	if d.dataset != version.Dataset {
+		return false
+	}
+	index := sort.Search(len(d.ranges), func(i int) bool { return d.ranges[i].end > version.Start })
+	return index < len(d.ranges) && d.ranges[index].start < version.End
+}
+
+// followsAbortedRun reports whether versionID was issued while an aborted run of the
+// same request was pending. A job that deletes and then adds is retried in that order.
+func (s *State) followsAbortedRun(entry deletion, versionID uint64) bool {
+	for entry.submittedAt >= versionID && entry.previousRun != 0 {
+		entry, _ = s.history.deletions.Get(entry.previousRun)
+	}
+	return entry.submittedAt < versionID && versionID <= entry.abortedAt
+}
+
+func (d *deletion) toRecord(changeID uint64) *pb.DeletionRecord {
+	record := &pb.DeletionRecord{Change: changeID, Dataset: d.dataset.Name, SubmittedAt: d.submittedAt, AbortedAt: d.abortedAt, PreviousRun: d.previousRun}
+	for _, keys := range d.ranges {
+		record.Ranges = append(record.Ranges, &pb.KeyRange{Start: keys.start, End: keys.end})
+	}
+	return record
+}
+
+func (s *State) loadDeletion(record *pb.DeletionRecord) error {
+	dataset, err := s.RequireDataset(record.GetDataset())
+	if err != nil {
+		return err
+	}
+	if record.GetPreviousRun() >= record.GetChange() {
+		return fmt.Errorf("change %d repeats change %d, which is not earlier", record.GetChange(), record.GetPreviousRun())
+	}
+	entry := deletion{dataset: dataset, submittedAt: record.GetSubmittedAt(), abortedAt: record.GetAbortedAt(), previousRun: record.GetPreviousRun()}
+	for _, keys := range record.GetRanges() {
+		entry.ranges = append(entry.ranges, keyRange{keys.GetStart(), keys.GetEnd()})
+	}
+	s.history.deletions.Set(record.GetChange(), entry)
+	return nil
+}
