@@ -76,6 +76,6 @@ func auditRandomFaults(t *testing.T, seed uint64) {
 		assert.Positive(t, result.counts[name], "the run has no case of %q", name)
 	}
 	if !t.Failed() {
-		requireMutationsAreDetected(t, encoded)
+		requireMutationsAreDetected(t, shortenHistory(t, encoded, 50, readRows, readListing, readBytes), mutations, checkHistory)
 	}
 }

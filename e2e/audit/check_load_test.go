@@ -2,6 +2,8 @@ package audit
 
 import (
 	"net/http"
+	"slices"
+	"sort"
 	"strings"
 	"time"
 )
@@ -20,7 +22,7 @@ func (r *read) isShed() bool {
 func (r *read) isMultiChunk() bool { return r.From/slotKeys != (r.To-1)/slotKeys }
 
 // checkService has the rules that hold only if the client and the workers have enough CPU for the load.
-func (c *checker) checkService(isOverload bool) {
+func (c *checker) checkService() {
 	for _, r := range c.Reads {
 		if r.IsAbandoned || c.hasGatewayFault(r) {
 			continue
@@ -28,28 +30,44 @@ func (c *checker) checkService(isOverload bool) {
 		c.checkRule("response", r.Status != 0 && r.SendCount <= 1, "a request got no response: %+v", r)
 		c.checkRule("deadline", r.End-r.Start <= c.MaxQuery+recoveryTime, "a query took %s: %+v", r.End-r.Start, r)
 		if !r.IsComplete && r.Status != 0 {
-			c.checkRule("avoidable failure", isOverload && r.isShed() || c.isExcusedByOutage(r), "from %s to %s: %+v", r.Start, r.End, r)
+			c.checkRule("avoidable failure", c.isExcusedByOverload(r) || c.isExcusedByOutage(r), "from %s to %s: %+v", r.Start, r.End, r)
 		}
 	}
-	if isOverload {
-		c.checkGoodput()
-	}
+	c.checkGoodput()
 }
 
-// isExcusedByOutage reports whether a floor of workers was faulty at the end of the read.
+func (c *checker) isExcusedByOverload(r *read) bool {
+	return r.isShed() && c.Overload.End > 0 && r.overlaps(interval{c.Overload.Start, c.Overload.End + recoveryTime})
+}
+
+// isExcusedByOutage reports whether all listed replicas of one of the read's chunks were faulty at its end.
 // A query of several chunks that timed out may have lost its time earlier.
 func (c *checker) isExcusedByOutage(r *read) bool {
 	period := interval{r.End - recoveryTime, r.End}
 	if r.isMultiChunk() && r.End-r.Start >= c.MaxQuery {
 		period.Start = r.Start
 	}
-	return c.countFaultyWorkers(period) >= replicaFloor
+	faulty := c.findFaultyWorkers(period)
+	if len(faulty) == 0 {
+		return false
+	}
+	// The gateway's snapshots in that period lie between these samples.
+	first := sort.Search(len(c.Samples), func(index int) bool { return c.Samples[index].End >= period.Start })
+	last := sort.Search(len(c.Samples), func(index int) bool { return c.Samples[index].Start > period.End })
+	for _, s := range c.Samples[max(0, first-1):min(len(c.Samples), last+1)] {
+		for _, listed := range s.Chunks {
+			if listed.Start < r.To && r.From < listed.End && !slices.ContainsFunc(listed.Replicas, func(name string) bool { return !faulty[name] }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (c *checker) checkGoodput() {
 	var best loadWindow
 	windows := splitLoad(c.history, goodputWindow)
-	windows = windows[:(c.Load.End-c.Load.Start)/goodputWindow]
+	windows = windows[max(0, c.Overload.Start-c.Load.Start)/goodputWindow : max(0, c.Overload.End-c.Load.Start)/goodputWindow]
 	for _, window := range windows {
 		best.completeCount, best.completeBytes = max(best.completeCount, window.completeCount), max(best.completeBytes, window.completeBytes)
 	}

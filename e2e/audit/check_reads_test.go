@@ -142,21 +142,21 @@ func (c *checker) checkAvailability(r *read, chunks []chunk) {
 	// A replaced version is not repaired, and its URL is promised only for the retention.
 	isReplaced := r.Kind == readBytes && !slices.Contains(c.getCatalog(r.Snapshot), chunks[0])
 	mayBeExpiring := isReplaced && !c.isRetained(r)
-	c.checkRule("P1 availability", mayBeExpiring || c.countFaultyWorkers(r.interval)+damagedCount >= replicaFloor, "avoidable failure: %+v", r)
+	c.checkRule("P1 availability", mayBeExpiring || len(c.findFaultyWorkers(r.interval))+damagedCount >= replicaFloor, "avoidable failure: %+v", r)
 }
 
 func (c *checker) hasGatewayFault(r *read) bool {
 	return slices.ContainsFunc(c.Faults, func(f fault) bool { return f.overlaps(r.interval) && f.Node == r.Gateway && f.Kind != faultIsolate })
 }
 
-func (c *checker) countFaultyWorkers(period interval) int {
+func (c *checker) findFaultyWorkers(period interval) map[string]bool {
 	workers := map[string]bool{}
 	for _, f := range c.Faults {
 		if f.overlaps(period) && strings.HasPrefix(f.Node, "worker") {
 			workers[f.Node] = true
 		}
 	}
-	return len(workers)
+	return workers
 }
 
 // isRetained reports whether the read's version was provably visible within the retention.

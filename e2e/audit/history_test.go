@@ -169,7 +169,8 @@ type history struct {
 	MaxQuery      time.Duration
 	CapacityBytes int64
 	// Load is when queries arrived in an open loop, so that refusals for overload were possible.
-	Load interval
+	// Overload is the part of it in which they exceeded the gateways' capacity.
+	Load, Overload interval
 
 	Submissions []*submission
 	// ChangeIDs are all changes that the scheduler listed, except those of reruns.

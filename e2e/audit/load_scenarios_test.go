@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -19,8 +20,8 @@ var (
 type loadScenario struct {
 	name         string
 	injectFaults func(*cluster, *rand.Rand)
-	// isDefault runs it without -rate. isOverload means that -rate exceeds the capacity of -gateway-cpus.
-	isDefault, isOverload bool
+	// isDefault runs it without -rate.
+	isDefault, needsGatewayCPUs bool
 }
 
 var loadScenarios = []loadScenario{
@@ -30,7 +31,90 @@ var loadScenarios = []loadScenario{
 	{name: "pauses", injectFaults: func(c *cluster, _ *rand.Rand) {
 		c.repeatOutage(func(duration time.Duration) { c.injectFault(faultPause, duration, c.workers...) })
 	}},
-	{name: "overload", isOverload: true, injectFaults: func(c *cluster, _ *rand.Rand) { sleepFor(c.ctx, 4*loadMaxQuery) }},
+	// -rate must exceed the capacity of -gateway-cpus.
+	{name: "overload", needsGatewayCPUs: true, injectFaults: func(c *cluster, _ *rand.Rand) {
+		c.recordOverload(func() { sleepFor(c.ctx, 4*loadMaxQuery) })
+	}},
+	{name: "surge", needsGatewayCPUs: true, injectFaults: (*cluster).injectSurge},
+	{name: "restarts", injectFaults: (*cluster).injectRestarts},
+	{name: "partitions", injectFaults: (*cluster).injectPartitions},
+	{name: "stalls", injectFaults: (*cluster).injectStalls},
+}
+
+func (c *cluster) recordOverload(run func()) {
+	start := c.getTime()
+	run()
+	c.updateHistory(func(h *history) { h.Overload = interval{start, c.getTime()} })
+}
+
+func (c *cluster) drawWorkers(random *rand.Rand, count int) (workers []*node) {
+	for _, index := range random.Perm(len(c.workers))[:count] {
+		workers = append(workers, c.workers[index])
+	}
+	return workers
+}
+
+// injectSurge multiplies the load by eight, while two workers and the leader are killed. Refusals must end with the surge.
+func (c *cluster) injectSurge(random *rand.Rand) {
+	sleepFor(c.ctx, goodputWindow)
+	c.recordOverload(func() {
+		ctx, cancel := context.WithTimeout(c.ctx, 3*goodputWindow)
+		defer cancel()
+		queryRandom := forkRandom(random)
+		c.readers.Go(func() { c.runOpenLoop(ctx, queryRandom, 7**queryRate) })
+		sleepFor(ctx, drawDuration(random))
+		c.injectFault(faultKill, drawDuration(random), append(c.drawWorkers(random, replicaFloor-1), c.findLeader())...)
+		<-ctx.Done()
+	})
+	sleepFor(c.ctx, loadMaxQuery)
+}
+
+// injectRestarts kills or silences fewer workers than the floor, so that no query may fail. Then it kills all of them twice.
+func (c *cluster) injectRestarts(random *rand.Rand) {
+	for _, kind := range shuffleKinds(random, faultKill, faultKill, faultKill, faultKill, faultPause, faultDrop, faultEmptyDisk) {
+		sleepFor(c.ctx, 2*recoveryTime)
+		switch workers := c.drawWorkers(random, replicaFloor-1); kind {
+		case faultDrop:
+			c.silenceNodes(drawDuration(random), workers...)
+		case faultEmptyDisk:
+			c.injectFault(kind, drawDuration(random)/10, workers...)
+		default:
+			c.injectFault(kind, drawDuration(random)>>random.IntN(6), append(workers, c.findLeader())...)
+		}
+	}
+	for range 2 {
+		sleepFor(c.ctx, 2*recoveryTime)
+		c.injectFault(faultKill, drawDuration(random)/2, c.workers...)
+	}
+	sleepFor(c.ctx, 3*recoveryTime)
+}
+
+// injectPartitions silences half of the workers at a time. Queries that wait for them must not fail those of other chunks.
+func (c *cluster) injectPartitions(random *rand.Rand) {
+	for _, kind := range shuffleKinds(random, faultPause, faultPause, faultDrop, faultDrop) {
+		sleepFor(c.ctx, 2*recoveryTime)
+		if workers, duration := c.drawWorkers(random, loadWorkerCount/2), 2*time.Second+drawDuration(random); kind == faultDrop {
+			c.silenceNodes(duration, workers...)
+		} else {
+			c.injectFault(kind, duration, workers...)
+		}
+	}
+	sleepFor(c.ctx, 3*recoveryTime)
+}
+
+// injectStalls delays queries without a lack of CPU: clients stop reading, and gateways are paused. Neither is a reason to refuse later queries.
+func (c *cluster) injectStalls(random *rand.Rand) {
+	const slowReadCount, pauseCount = 600, 8
+	for range slowReadCount {
+		r := &read{Gateway: c.gateways[0].Name, To: datasetKeys}
+		c.readers.Go(func() { c.readRows(r, loadMaxQuery*6/10) })
+		sleepFor(c.ctx, 20*time.Millisecond)
+	}
+	for range pauseCount {
+		sleepFor(c.ctx, 2*recoveryTime)
+		c.injectFault(faultPause, drawDuration(random)>>(1+random.IntN(4)), c.gateways[1+random.IntN(gatewayCount-1)])
+	}
+	sleepFor(c.ctx, 2*recoveryTime)
 }
 
 // repeatOutage injects two outages that a query can outlast. The second meets the backlog of the first.
@@ -56,15 +140,18 @@ func auditLoad(t *testing.T, scenario loadScenario, seed uint64) {
 	if *queryRate == 0 && !scenario.isDefault {
 		t.Skip("the scenario needs -rate")
 	}
-	if scenario.isOverload && *gatewayCPUs == "" {
+	if scenario.needsGatewayCPUs && *gatewayCPUs == "" {
 		t.Skip("the scenario needs -gateway-cpus")
 	}
 	h := recordLoad(t, seed, cmp.Or(*queryRate, lightQueriesPerSecond), scenario.injectFaults)
-	saveHistory(t, h)
+	encoded := saveHistory(t, h)
 	t.Log(formatLoadReport(h))
 	result := checkHistory(h)
 	if *queryRate > 0 {
-		result.checkService(scenario.isOverload)
+		result.checkService()
 	}
 	reportViolations(t, result)
+	if !t.Failed() {
+		requireLoadMutationsAreDetected(t, encoded)
+	}
 }

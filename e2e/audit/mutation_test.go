@@ -67,23 +67,50 @@ func findRead(h *history, kind string) *read {
 
 func failRead(r *read, code string) { r.Status, r.Code, r.IsComplete = 503, code, false }
 
+// loadMutations holds the edits for the rules of a run under open-loop load.
+var loadMutations = map[string]func(h *history){
+	"P6 engine":         func(h *history) { findRead(h, readEngine).Digest++ },
+	"Retry-After":       func(h *history) { failRead(findRead(h, readRows), "not_ready") },
+	"response":          func(h *history) { findRead(h, readRows).SendCount = 2 },
+	"deadline":          func(h *history) { findRead(h, readRows).End += 2 * loadMaxQuery },
+	"avoidable failure": func(h *history) { failRead(findRead(h, readRows), "workers_overloaded") },
+	"goodput":           func(h *history) { h.Overload = h.Load },
+}
+
+// shortenHistory keeps the last complete read of each kind, after the first readCount reads.
+// The mutations edit only the end of the history, and a short one is quicker to check.
+func shortenHistory(t *testing.T, encoded []byte, readCount int, kinds ...string) *history {
+	h := &history{}
+	require.NoError(t, json.Unmarshal(encoded, h))
+	reads := slices.Clone(h.Reads[:readCount])
+	for _, kind := range kinds {
+		reads = append(reads, findRead(h, kind))
+	}
+	h.Reads, h.Samples = reads, slices.Delete(h.Samples, 20, max(20, len(h.Samples)-20))
+	scans := h.Scans["worker-1"]
+	h.Scans = map[string][]*diskScan{"worker-1": scans[max(0, len(scans)-20):]}
+	return h
+}
+
+func requireLoadMutationsAreDetected(t *testing.T, encoded []byte) {
+	original := shortenHistory(t, encoded, 0, readRows, readEngine)
+	original.Faults, original.Overload = nil, interval{}
+	requireMutationsAreDetected(t, original, loadMutations, func(h *history) *checker {
+		result := checkHistory(h)
+		result.checkService()
+		return result
+	})
+}
+
 // requireMutationsAreDetected shows that the checker can fail.
-func requireMutationsAreDetected(t *testing.T, encoded []byte) {
-	var original history
-	require.NoError(t, json.Unmarshal(encoded, &original))
-	// The mutations edit only the end of the history, and a short one is quicker to check.
-	keepLast := func(kind string) *read { return findRead(&original, kind) }
-	original.Reads = append(original.Reads[:50:50], keepLast(readRows), keepLast(readListing), keepLast(readBytes))
-	original.Samples = slices.Delete(original.Samples, 20, max(20, len(original.Samples)-20))
-	scans := original.Scans["worker-1"]
-	original.Scans = map[string][]*diskScan{"worker-1": scans[max(0, len(scans)-20):]}
+func requireMutationsAreDetected(t *testing.T, original *history, edits map[string]func(*history), check func(*history) *checker) {
 	encoded, err := json.Marshal(original)
 	require.NoError(t, err)
-	require.Empty(t, checkHistory(&original).violations)
-	for rule, mutate := range mutations {
+	require.Empty(t, check(original).violations)
+	for rule, mutate := range edits {
 		var mutated history
 		require.NoError(t, json.Unmarshal(encoded, &mutated))
 		mutate(&mutated)
-		assert.Contains(t, checkHistory(&mutated).violations, rule)
+		assert.Contains(t, check(&mutated).violations, rule)
 	}
 }
