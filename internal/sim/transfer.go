@@ -134,7 +134,7 @@ func (t *transfer) writeBytes(object uint32, byteCount int64) {
 		return
 	}
 	offset := t.request.Offset + t.received
-	previous := p.host.disk.files[version]
+	previous := p.host.disk.files.Get(version)
 	if previous.isIntact() {
 		// Overwriting a complete copy destroys it as a deletion does.
 		p.s.checker.checkDeletion(p.host, version)
