@@ -119,8 +119,7 @@ func (l *replicatedLog) crashScheduler(host *schedulerHost, event scenario.Event
 func (l *replicatedLog) startScheduler(host *schedulerHost) {
 	s := l.s
 	p := &schedulerProcess{
-		process: s.newProcess("scheduler-" + strconv.Itoa(host.index+1)), host: host,
-		streams: map[schedulercore.StreamID]*stream{}, startCount: l.committedCount,
+		process: s.newProcess("scheduler-" + strconv.Itoa(host.index+1)), host: host, startCount: l.committedCount,
 	}
 	switch {
 	case l.shared != nil:

@@ -30,6 +30,7 @@ type process struct {
 	lastTickAt time.Duration
 	tickCount  int32
 	hasCrashed bool
+	workingSet workingSet
 }
 
 func (s *simulation) newProcess(name string) process {

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/prefetch"
 )
 
 // receiver is the target of an event. Messages are pointers, so scheduling one
@@ -38,30 +40,65 @@ type heapEntry struct {
 	slot int32
 }
 
-const heapArity = 4
+const (
+	heapArity = 4
+	// lookaheadLength must be a power of two above prefetchDistance.
+	lookaheadLength = 8
+	// prefetchDistance is the number of events that run while a working set loads.
+	prefetchDistance = 3
+)
 
-// eventQueue is a priority queue with a fast path. Most events are messages with
-// the same latency, which are scheduled in time order and need only a ring buffer.
-type eventQueue struct {
-	// ring has a power-of-two length. head and tail are not reduced modulo it.
-	ring       []event
+// eventRing is a FIFO buffer of events in ascending order.
+type eventRing struct {
+	// events has a power-of-two length. head and tail are not reduced modulo it.
+	events     []event
 	head, tail int
-	heap       []heapEntry
-	slots      []event
-	freeSlots  []int32
 }
 
-// pushOrdered adds an event that no earlier pushOrdered event follows.
-func (q *eventQueue) pushOrdered(e event) {
-	if q.tail-q.head == len(q.ring) {
-		grown := make([]event, max(1024, 2*len(q.ring)))
-		for index := q.head; index < q.tail; index++ {
-			grown[index&(len(grown)-1)] = q.ring[index&(len(q.ring)-1)]
+func (r *eventRing) getLength() int { return r.tail - r.head }
+
+// getEvent returns the event at offset from the head.
+func (r *eventRing) getEvent(offset int) *event { return &r.events[(r.head+offset)&(len(r.events)-1)] }
+
+func (r *eventRing) push(e event) {
+	if r.getLength() == len(r.events) {
+		grown := make([]event, max(lookaheadLength, 2*len(r.events)))
+		for offset := range r.events {
+			grown[offset] = *r.getEvent(offset)
 		}
-		q.ring = grown
+		*r = eventRing{events: grown, tail: len(r.events)}
 	}
-	q.ring[q.tail&(len(q.ring)-1)] = e
-	q.tail++
+	*r.getEvent(r.getLength()) = e
+	r.tail++
+}
+
+// pop also prefetches for later events: first the owner, and then its working set.
+func (r *eventRing) pop() (e event) {
+	first := r.getEvent(0)
+	e, *first = *first, event{}
+	if r.getLength() >= lookaheadLength {
+		prefetch.LoadRanges(prefetch.LocateValue(r.getEvent(lookaheadLength - 1).owner))
+	}
+	if r.getLength() > prefetchDistance {
+		r.getEvent(prefetchDistance).owner.prefetchWorkingSet()
+	}
+	if r.head++; r.head == r.tail {
+		// The start of the buffer is more likely to be in the cache.
+		r.head, r.tail = 0, 0
+	}
+	return e
+}
+
+// eventQueue is a priority queue that knows its next few events.
+type eventQueue struct {
+	// messages holds the events with the common latency, which are most events and
+	// are scheduled in time order.
+	messages eventRing
+	// lookahead holds events that have left the heap early. A later push can precede them.
+	lookahead eventRing
+	heap      []heapEntry
+	slots     []event
+	freeSlots []int32
 }
 
 func (q *eventQueue) push(e event) {
@@ -82,18 +119,30 @@ func (q *eventQueue) push(e event) {
 }
 
 // pop removes the earliest event. The queue must not be empty.
-func (q *eventQueue) pop() (e event) {
-	if q.head < q.tail {
-		if first := &q.ring[q.head&(len(q.ring)-1)]; len(q.heap) == 0 || first.precedes(q.heap[0].eventKey) {
-			e, *first = *first, event{}
-			q.head++
-			return e
+func (q *eventQueue) pop() event {
+	ring := &q.lookahead
+	for length := ring.getLength(); length < lookaheadLength && len(q.heap) > 0; length++ {
+		if length > 0 && q.heap[0].precedes(ring.getEvent(length-1).eventKey) {
+			break
 		}
+		ring.push(q.popHeap())
 	}
+	if q.messages.getLength() > 0 && (ring.getLength() == 0 || q.messages.getEvent(0).precedes(ring.getEvent(0).eventKey)) {
+		ring = &q.messages
+	}
+	if len(q.heap) > 0 && q.heap[0].precedes(ring.getEvent(0).eventKey) {
+		return q.popHeap()
+	}
+	return ring.pop()
+}
+
+func (q *eventQueue) popHeap() (e event) {
 	slot := q.heap[0].slot
 	e, q.slots[slot] = q.slots[slot], event{}
 	q.freeSlots = append(q.freeSlots, slot)
-	q.removeRoot()
+	if q.removeRoot(); len(q.heap) > 0 {
+		prefetch.LoadRanges(prefetch.LocateValue(&q.slots[q.heap[0].slot]))
+	}
 	return e
 }
 

@@ -27,5 +27,6 @@ func TestEventQueuePopsInOrder(t *testing.T) {
 		pendingCount--
 	}
 	require.Empty(t, s.queue.heap)
-	require.Equal(t, s.queue.head, s.queue.tail)
+	require.Zero(t, s.queue.messages.getLength())
+	require.Zero(t, s.queue.lookahead.getLength())
 }

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
@@ -28,7 +26,7 @@ type schedulerProcess struct {
 	replica
 	host      *schedulerHost
 	scheduler *schedulercore.Core
-	streams   map[schedulercore.StreamID]*stream
+	streams   streamTable
 	// appliedCount is the number of log entries in replica.
 	appliedCount int
 	// The process serves once it has applied more than startCount entries.
@@ -59,7 +57,7 @@ func (p *schedulerProcess) stepDown() {
 }
 
 func (p *schedulerProcess) crash() {
-	for _, id := range slices.Sorted(maps.Keys(p.streams)) {
+	for id := range p.streams.nextID {
 		p.CloseStream(id, nil)
 	}
 	p.hasCrashed = true
@@ -83,7 +81,6 @@ func (p *schedulerProcess) receiveFromNode(st *stream, message any) {
 		}
 	case streamReset:
 		st.isClosedByScheduler = true
-		delete(p.streams, st.id)
 		p.scheduler.StreamClosed(st.id)
 	}
 }
@@ -106,8 +103,8 @@ func (p *schedulerProcess) Forward(batch *pb.ReportBatch) {
 var contactHeartbeat = &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{}}}
 
 func (p *schedulerProcess) SendToWorker(id schedulercore.StreamID, update *pb.WorkerUpdate) {
-	switch st := p.streams[id]; {
-	case st == nil:
+	switch st := p.streams.getStream(id); {
+	case st.isClosedByScheduler:
 	case !st.isLagging() || update.GetWelcome() != nil:
 		st.sendToNode(update)
 	default:
@@ -123,8 +120,8 @@ func (p *schedulerProcess) SendToGateway(id schedulercore.StreamID, update *pb.G
 }
 
 func (p *schedulerProcess) sendToGateway(id schedulercore.StreamID, message any) {
-	switch st := p.streams[id]; {
-	case st == nil:
+	switch st := p.streams.getStream(id); {
+	case st.isClosedByScheduler:
 	case st.isLagging():
 		st.sendLagged(message)
 	default:
@@ -143,9 +140,8 @@ func (p *schedulerProcess) SendSnapshot(id schedulercore.StreamID, full *snapsho
 }
 
 func (p *schedulerProcess) CloseStream(id schedulercore.StreamID, _ error) {
-	if st := p.streams[id]; st != nil {
+	if st := p.streams.getStream(id); !st.isClosedByScheduler {
 		st.isClosedByScheduler = true
-		delete(p.streams, id)
 		st.sendToNode(streamReset{})
 	}
 }

@@ -50,7 +50,6 @@ type simulation struct {
 	workers       []*workerHost
 	workersByName map[string]*workerHost
 	gateways      []*gatewayHost
-	lastStreamID  uint64
 	// originDownUntil is the end of the current outage.
 	originDownUntil time.Duration
 	// maxDiskAge is how far back any event of the scenario rolls a disk.
@@ -138,7 +137,7 @@ func (s *simulation) schedule(at time.Duration, owner *process, target receiver,
 	s.sequence++
 	e := event{eventKey{at, s.sequence}, owner, target, message}
 	if at == s.now+s.latency {
-		s.queue.pushOrdered(e)
+		s.queue.messages.push(e)
 	} else {
 		s.queue.push(e)
 	}

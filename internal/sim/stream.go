@@ -120,12 +120,10 @@ func (c *streamClient) connect() {
 			c.reconnect()
 			return
 		}
-		c.s.lastStreamID++
-		c.stream = &stream{
-			s: c.s, id: schedulercore.StreamID(c.s.lastStreamID), client: c, scheduler: target, openedAt: c.s.now,
+		c.stream = target.streams.addStream(stream{
+			s: c.s, client: c, scheduler: target, openedAt: c.s.now,
 			hasFaults: c.s.now < max(c.faults.laggingUntil, c.faults.partitionedUntil),
-		}
-		target.streams[c.stream.id] = c.stream
+		})
 		c.node.handleStreamOpened()
 	})
 }

@@ -31,6 +31,7 @@ func (p *workerProcess) Fetch(request workercore.FetchRequest) {
 	s := p.s
 	t := &transfer{process: p, request: request, lastSentAt: s.now}
 	p.transfers = append(p.transfers, t)
+	p.updateWorkingSet()
 	if request.FromPeer {
 		p.runAfter(2*s.latency, t.requestFromPeer)
 	} else if s.now >= p.host.originCutUntil {

@@ -130,7 +130,10 @@ func (p *workerProcess) receiveUpdate(message any) {
 	p.worker.Receive(update, p.readClock())
 }
 
-func (p *workerProcess) handleStreamOpened() { p.worker.StreamOpened(p.readClock()) }
+func (p *workerProcess) handleStreamOpened() {
+	p.updateWorkingSet()
+	p.worker.StreamOpened(p.readClock())
+}
 
 func (p *workerProcess) handleStreamClosed() { p.worker.StreamClosed() }
 
@@ -145,6 +148,7 @@ func (p *workerProcess) SaveCluster(clusterID string, epoch uint64) {
 }
 
 func (p *workerProcess) Verify(request workercore.VerifyRequest) {
+	p.updateWorkingSet()
 	p.runAfter(fsyncTime, func() {
 		host, chunk := p.host, request.Order.Chunk
 		content := host.disk.files.Get(request.Version)
