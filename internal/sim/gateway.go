@@ -93,10 +93,7 @@ func (p *gatewayProcess) receiveUpdate(message any) {
 	}
 }
 
-func (p *gatewayProcess) handleStreamOpened() {
-	p.updateWorkingSet()
-	p.gateway.StreamOpened(p.readClock())
-}
+func (p *gatewayProcess) handleStreamOpened() { p.gateway.StreamOpened(p.readClock()) }
 
 func (p *gatewayProcess) handleStreamClosed() { p.gateway.StreamClosed() }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/prefetch"
@@ -21,8 +22,13 @@ type eventKey struct {
 	sequence uint64
 }
 
-func (k eventKey) precedes(other eventKey) bool {
-	return k.at < other.at || k.at == other.at && k.sequence < other.sequence
+func (k eventKey) precedes(other eventKey) bool { return k.computeBorrow(other) == 1 }
+
+// computeBorrow returns 1 if k precedes other, and else 0, without a branch. No time is negative.
+func (k eventKey) computeBorrow(other eventKey) int {
+	_, borrow := bits.Sub64(k.sequence, other.sequence, 0)
+	_, borrow = bits.Sub64(uint64(k.at), uint64(other.at), borrow)
+	return int(borrow)
 }
 
 type event struct {
@@ -157,9 +163,7 @@ func (q *eventQueue) removeRoot() {
 	for first := 1; first < len(heap); first = index*heapArity + 1 {
 		least := first
 		for child := first + 1; child < min(first+heapArity, len(heap)); child++ {
-			if heap[child].precedes(heap[least].eventKey) {
-				least = child
-			}
+			least += (child - least) & -heap[child].computeBorrow(heap[least].eventKey)
 		}
 		if !heap[least].precedes(entry.eventKey) {
 			break

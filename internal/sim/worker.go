@@ -130,10 +130,7 @@ func (p *workerProcess) receiveUpdate(message any) {
 	p.worker.Receive(update, p.readClock())
 }
 
-func (p *workerProcess) handleStreamOpened() {
-	p.updateWorkingSet()
-	p.worker.StreamOpened(p.readClock())
-}
+func (p *workerProcess) handleStreamOpened() { p.worker.StreamOpened(p.readClock()) }
 
 func (p *workerProcess) handleStreamClosed() { p.worker.StreamClosed() }
 

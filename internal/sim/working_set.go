@@ -7,7 +7,7 @@ import "github.com/fathom-archive/chunksched/internal/prefetch"
 // one after another (journal/simulator.md). An outdated set only costs time.
 type workingSet struct {
 	length int
-	ranges [15]prefetch.Range
+	ranges [16]prefetch.Range
 }
 
 func (w *workingSet) setRanges(ranges ...prefetch.Range) { w.length = copy(w.ranges[:], ranges) }
@@ -19,7 +19,7 @@ func (p *process) prefetchWorkingSet() {
 }
 
 func (p *workerProcess) updateWorkingSet() {
-	ranges := append(p.workingSet.ranges[:0], prefetch.LocateValue(p), prefetch.LocateValue(p.stream), prefetch.LocateValue(p.worker))
+	ranges := append(p.workingSet.ranges[:0], prefetch.LocateValue(p), prefetch.LocateValue(p.stream), p.schedulerRange, prefetch.LocateValue(p.worker))
 	if len(p.transfers) > 0 {
 		ranges = append(ranges, prefetch.LocateValue(p.host), prefetch.LocateSlice(p.transfers), prefetch.LocateSlice(p.host.audit.wire))
 		ranges = p.worker.AppendWorkingSet(ranges)
@@ -28,5 +28,5 @@ func (p *workerProcess) updateWorkingSet() {
 }
 
 func (p *gatewayProcess) updateWorkingSet() {
-	p.workingSet.setRanges(prefetch.LocateValue(p), prefetch.LocateValue(p.stream), prefetch.LocateValue(p.gateway), prefetch.LocateValue(p.host))
+	p.workingSet.setRanges(prefetch.LocateValue(p), prefetch.LocateValue(p.stream), p.schedulerRange, prefetch.LocateValue(p.gateway), prefetch.LocateValue(p.host))
 }
