@@ -29,7 +29,7 @@ type checker struct {
 	// retainedUntil is the latest end of a query on any superseded snapshot, by
 	// that snapshot's own settings.
 	retainedUntil time.Duration
-	workersByID   map[uint32]*workerHost
+	workersByID   []*workerHost
 	// gappedDataset names a dataset whose changes the publisher does not make.
 	gappedDataset string
 
@@ -51,7 +51,7 @@ type publication struct {
 func newChecker(s *simulation) *checker {
 	empty := snapshot.Empty()
 	return &checker{
-		s: s, newestState: state.New(), newest: empty, workersByID: map[uint32]*workerHost{},
+		s: s, newestState: state.New(), newest: empty,
 		publications:  map[uint64]*publication{0: {coveredUntil: timeline.Never, checksum: empty.Checksum()}},
 		changeTracker: newChangeTracker(),
 	}
@@ -113,6 +113,9 @@ func (c *checker) addPublication(delta *pb.SnapshotDelta, published *snapshot.Sn
 
 func (c *checker) observeDelta(delta *pb.SnapshotDelta) {
 	for _, worker := range delta.Workers {
+		for len(c.workersByID) <= int(worker.Id) {
+			c.workersByID = append(c.workersByID, nil)
+		}
 		c.workersByID[worker.Id] = c.s.workersByName[worker.Name]
 	}
 	c.s.recorder.ObserveDelta(delta, c.s.now)

@@ -38,6 +38,8 @@ type loadModel struct {
 	workers []workerLoad
 	// generation ends the query arrivals of an earlier rate.
 	generation int
+	// countSamplers has one element for each counted rank.
+	countSamplers [countedChunkCount]poissonSampler
 }
 
 type hotChunk struct {
@@ -189,14 +191,17 @@ func (m *loadModel) drawResponseTime(host *workerHost) time.Duration {
 // countReads tells a gateway core of its share of the hottest reads during elapsed.
 func (m *loadModel) countReads(gateway *gatewaycore.Core, elapsed time.Duration) {
 	seconds := elapsed.Seconds() / float64(len(m.s.gateways))
-	for _, chunk := range m.hotChunks[:min(len(m.hotChunks), countedChunkCount)] {
-		if count := drawPoisson(m.random, chunk.readRate*seconds); count > 0 {
+	for index, chunk := range m.hotChunks[:min(len(m.hotChunks), countedChunkCount)] {
+		if count := m.countSamplers[index].drawCount(m.random, chunk.readRate*seconds); count > 0 {
 			gateway.CountReads(chunk.version, count)
 		}
 	}
 }
 
-func drawPoisson(random *rand.Rand, mean float64) (count uint32) {
+// poissonSampler keeps exp(-mean) of its last mean, because gateways report together.
+type poissonSampler struct{ mean, zeroProbability float64 }
+
+func (p *poissonSampler) drawCount(random *rand.Rand, mean float64) (count uint32) {
 	const minNormalMean = 20
 	if mean >= minNormalMean {
 		return uint32(max(0, min(mean+math.Sqrt(mean)*random.NormFloat64()+0.5, math.MaxUint32)))
@@ -206,7 +211,10 @@ func drawPoisson(random *rand.Rand, mean float64) (count uint32) {
 	if remainder < 1-mean {
 		return 0
 	}
-	for probability := math.Exp(-mean); remainder > probability && probability > 0; probability *= mean / float64(count) {
+	if mean != p.mean {
+		p.mean, p.zeroProbability = mean, math.Exp(-mean)
+	}
+	for probability := p.zeroProbability; remainder > probability && probability > 0; probability *= mean / float64(count) {
 		remainder -= probability
 		count++
 	}

@@ -40,6 +40,13 @@ type event struct {
 	message  any
 }
 
+// moveFrom copies source and clears its message. A struct assignment would read
+// freshly written fields with wider loads, which stalls the processor.
+func (e *event) moveFrom(source *event) {
+	e.at, e.sequence, e.owner, e.receiver, e.message = source.at, source.sequence, source.owner, source.receiver, source.message
+	source.message = nil
+}
+
 // heapEntry has no pointers, so sifting needs no write barriers.
 type heapEntry struct {
 	eventKey
@@ -66,7 +73,7 @@ func (r *eventRing) getLength() int { return r.tail - r.head }
 // getEvent returns the event at offset from the head.
 func (r *eventRing) getEvent(offset int) *event { return &r.events[(r.head+offset)&(len(r.events)-1)] }
 
-func (r *eventRing) push(e event) {
+func (r *eventRing) push(e *event) {
 	if r.getLength() == len(r.events) {
 		grown := make([]event, max(lookaheadLength, 2*len(r.events)))
 		for offset := range r.events {
@@ -74,14 +81,13 @@ func (r *eventRing) push(e event) {
 		}
 		*r = eventRing{events: grown, tail: len(r.events)}
 	}
-	*r.getEvent(r.getLength()) = e
+	r.getEvent(r.getLength()).moveFrom(e)
 	r.tail++
 }
 
 // pop also prefetches for later events: first the owner, and then its working set.
-func (r *eventRing) pop() (e event) {
-	first := r.getEvent(0)
-	e, *first = *first, event{}
+func (r *eventRing) pop(e *event) {
+	e.moveFrom(r.getEvent(0))
 	if r.getLength() >= lookaheadLength {
 		prefetch.LoadRanges(prefetch.LocateValue(r.getEvent(lookaheadLength - 1).owner))
 	}
@@ -92,7 +98,6 @@ func (r *eventRing) pop() (e event) {
 		// The start of the buffer is more likely to be in the cache.
 		r.head, r.tail = 0, 0
 	}
-	return e
 }
 
 // eventQueue is a priority queue that knows its next few events.
@@ -107,14 +112,14 @@ type eventQueue struct {
 	freeSlots []int32
 }
 
-func (q *eventQueue) push(e event) {
+func (q *eventQueue) push(e *event) {
 	entry := heapEntry{e.eventKey, int32(len(q.slots))}
 	if last := len(q.freeSlots) - 1; last >= 0 {
 		entry.slot, q.freeSlots = q.freeSlots[last], q.freeSlots[:last]
-		q.slots[entry.slot] = e
 	} else {
-		q.slots = append(q.slots, e)
+		q.slots = append(q.slots, event{})
 	}
+	q.slots[entry.slot].moveFrom(e)
 	index := len(q.heap)
 	q.heap = append(q.heap, entry)
 	for index > 0 && entry.precedes(q.heap[(index-1)/heapArity].eventKey) {
@@ -124,32 +129,33 @@ func (q *eventQueue) push(e event) {
 	q.heap[index] = entry
 }
 
-// pop removes the earliest event. The queue must not be empty.
-func (q *eventQueue) pop() event {
+// pop moves the earliest event to e. The queue must not be empty.
+func (q *eventQueue) pop(e *event) {
 	ring := &q.lookahead
 	for length := ring.getLength(); length < lookaheadLength && len(q.heap) > 0; length++ {
 		if length > 0 && q.heap[0].precedes(ring.getEvent(length-1).eventKey) {
 			break
 		}
-		ring.push(q.popHeap())
+		q.popHeap(e)
+		ring.push(e)
 	}
 	if q.messages.getLength() > 0 && (ring.getLength() == 0 || q.messages.getEvent(0).precedes(ring.getEvent(0).eventKey)) {
 		ring = &q.messages
 	}
 	if len(q.heap) > 0 && q.heap[0].precedes(ring.getEvent(0).eventKey) {
-		return q.popHeap()
+		q.popHeap(e)
+	} else {
+		ring.pop(e)
 	}
-	return ring.pop()
 }
 
-func (q *eventQueue) popHeap() (e event) {
+func (q *eventQueue) popHeap(e *event) {
 	slot := q.heap[0].slot
-	e, q.slots[slot] = q.slots[slot], event{}
+	e.moveFrom(&q.slots[slot])
 	q.freeSlots = append(q.freeSlots, slot)
 	if q.removeRoot(); len(q.heap) > 0 {
 		prefetch.LoadRanges(prefetch.LocateValue(&q.slots[q.heap[0].slot]))
 	}
-	return e
 }
 
 func (q *eventQueue) removeRoot() {
@@ -161,14 +167,26 @@ func (q *eventQueue) removeRoot() {
 	}
 	index := 0
 	for first := 1; first < len(heap); first = index*heapArity + 1 {
-		least := first
-		for child := first + 1; child < min(first+heapArity, len(heap)); child++ {
-			least += (child - least) & -heap[child].computeBorrow(heap[least].eventKey)
-		}
+		least := first + findEarliest(heap[first:min(first+heapArity, len(heap))])
 		if !heap[least].precedes(entry.eventKey) {
 			break
 		}
 		heap[index], index = heap[least], least
 	}
 	heap[index] = entry
+}
+
+// findEarliest returns the index of the earliest of up to heapArity entries.
+func findEarliest(entries []heapEntry) (least int) {
+	if len(entries) == heapArity {
+		// A branch on these comparisons would be unpredictable.
+		left, right := entries[1].computeBorrow(entries[0].eventKey), 2+entries[3].computeBorrow(entries[2].eventKey)
+		return left + (right-left)&-entries[right].computeBorrow(entries[left].eventKey)
+	}
+	for index := range entries {
+		if entries[index].precedes(entries[least].eventKey) {
+			least = index
+		}
+	}
+	return least
 }

@@ -21,7 +21,8 @@ func TestEventQueuePopsInOrder(t *testing.T) {
 			pendingCount++
 			continue
 		}
-		e := s.queue.pop()
+		var e event
+		s.queue.pop(&e)
 		require.True(t, previous.precedes(e.eventKey), "%v follows %v", e.eventKey, previous)
 		s.now, previous = e.at, e.eventKey
 		pendingCount--

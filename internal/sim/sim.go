@@ -105,7 +105,8 @@ func newSimulation(spec *scenario.Scenario, options Options) *simulation {
 }
 
 func (s *simulation) runStep() {
-	e := s.queue.pop()
+	var e event
+	s.queue.pop(&e)
 	s.now = e.at
 	switch {
 	case e.owner == nil:
@@ -115,7 +116,7 @@ func (s *simulation) runStep() {
 	case e.owner.isPaused():
 		// The sequence stays, which keeps the messages of each stream in order.
 		e.at = e.owner.pausedUntil
-		s.queue.push(e)
+		s.queue.push(&e)
 		return
 	default:
 		e.receiver.receive(e.message)
@@ -137,9 +138,9 @@ func (s *simulation) schedule(at time.Duration, owner *process, target receiver,
 	s.sequence++
 	e := event{eventKey{at, s.sequence}, owner, target, message}
 	if at == s.now+s.latency {
-		s.queue.messages.push(e)
+		s.queue.messages.push(&e)
 	} else {
-		s.queue.push(e)
+		s.queue.push(&e)
 	}
 }
 

@@ -50,11 +50,13 @@ type streamClient struct {
 // stream is an ordered, reliable connection. A partition delays its messages
 // until the partition ends, as TCP would.
 type stream struct {
-	s         *simulation
-	id        schedulercore.StreamID
-	client    *streamClient
-	scheduler *schedulerProcess
-	openedAt  time.Duration
+	s      *simulation
+	id     schedulercore.StreamID
+	client *streamClient
+	// clientProcess is &client.process, whose nil check would read each node's memory in a broadcast.
+	clientProcess *process
+	scheduler     *schedulerProcess
+	openedAt      time.Duration
 	// The latest arrival times keep each direction in order.
 	upstreamAt, downstreamAt time.Duration
 	isClosedByScheduler      bool
@@ -125,7 +127,7 @@ func (c *streamClient) connect() {
 			return
 		}
 		c.stream = target.streams.addStream(stream{
-			s: c.s, client: c, scheduler: target, openedAt: c.s.now,
+			s: c.s, client: c, clientProcess: &c.process, scheduler: target, openedAt: c.s.now,
 			hasFaults: c.s.now < max(c.faults.laggingUntil, c.faults.partitionedUntil),
 		})
 		c.node.handleStreamOpened()
@@ -171,7 +173,7 @@ func (st *stream) getArrivalTime(previous time.Duration) time.Duration {
 func (st *stream) sendToNode(message any) {
 	if message = st.intercept(message); message != nil {
 		st.downstreamAt = st.getArrivalTime(st.downstreamAt)
-		st.s.schedule(st.downstreamAt, &st.client.process, (*downstream)(st), message)
+		st.s.schedule(st.downstreamAt, st.clientProcess, (*downstream)(st), message)
 	}
 }
 
