@@ -1,8 +1,6 @@
 package snapshot
 
 import (
-	"math"
-	"math/bits"
 	"slices"
 )
 
@@ -19,8 +17,7 @@ const (
 // value. A lookup therefore usually waits for main memory once.
 type chunkBlock struct {
 	chunks []Chunk
-	// bucketScale / 2^64 is the number of buckets for each key.
-	bucketScale uint64
+	scale  bucketScale
 	// firstIndexes has the index of the first chunk that ends in or after each bucket.
 	firstIndexes [bucketCount]uint8
 }
@@ -33,7 +30,7 @@ func newChunkBlock(parts ...[]Chunk) chunkBlock {
 	}
 	start := block.chunks[0].Start
 	keyCount := uint64(block.chunks[len(block.chunks)-1].End - start)
-	block.bucketScale = math.MaxUint64 / max(keyCount, bucketCount) * bucketCount
+	block.scale = newBucketScale(keyCount, bucketCount)
 	bucket := uint64(0)
 	for index := range block.chunks {
 		chunk := &block.chunks[index]
@@ -47,8 +44,7 @@ func newChunkBlock(parts ...[]Chunk) chunkBlock {
 
 // getBucket never decreases as key increases. start is the Start of the first chunk.
 func (b *chunkBlock) getBucket(start, key int64) uint64 {
-	bucket, _ := bits.Mul64(uint64(max(key, start)-start), b.bucketScale)
-	return min(bucket, bucketCount-1)
+	return min(b.scale.getBucket(start, key), bucketCount-1)
 }
 
 // findIndex returns the index of the first chunk that ends above key, or else the
