@@ -89,3 +89,12 @@ func (d *leafDirectory) findLeaf(key int64) *treeNode[chunkBlock] {
 	}
 	return nil
 }
+
+// getNearestBoundary returns the first bucket with most of its keys at or above end, which must exceed start.
+func (s bucketScale) getNearestBoundary(start, end int64) uint64 {
+	bucket, fraction := bits.Mul64(uint64(end-start), uint64(s))
+	if s.getBucket(start, end-1) < bucket {
+		return bucket
+	}
+	return bucket + fraction>>63
+}
