@@ -22,7 +22,7 @@ func (x *chunkIndex) findPosition(key int64) (chunks []Chunk, index int, contain
 		return nil, 0, false
 	}
 	index, contains = block.findIndex(start, key)
-	return block.getChunks(), index, contains
+	return block.chunks, index, contains
 }
 
 // findChunk returns the chunk that contains key, or nil.
@@ -31,7 +31,7 @@ func (x *chunkIndex) findChunk(key int64) *Chunk {
 		position := leaf.findFloorIndex(key)
 		block := &leaf.values[position]
 		if index, contains := block.findIndex(leaf.keys[position], key); contains {
-			return &block.getChunks()[index]
+			return &block.chunks[index]
 		}
 		return nil
 	}
@@ -54,10 +54,9 @@ func (x *chunkIndex) scanRange(from, to int64, yield func(*Chunk) bool) {
 		return
 	}
 	x.blocks.scanFromFloor(from, func(start int64, block chunkBlock) bool {
-		chunks := block.getChunks()
-		for index, _ := block.findIndex(start, from); index < len(chunks); index++ {
+		for index, _ := block.findIndex(start, from); index < len(block.chunks); index++ {
 			// Testing End avoids the cache miss on the chunk after the range.
-			if chunk := &chunks[index]; chunk.Start >= to || !yield(chunk) || chunk.End >= to {
+			if chunk := &block.chunks[index]; chunk.Start >= to || !yield(chunk) || chunk.End >= to {
 				return false
 			}
 		}
@@ -74,14 +73,13 @@ func (x *chunkIndex) scanAll(yield func(*Chunk) bool) {
 func (x *chunkIndex) replaceBlock(owner *treeOwner, old []Chunk, parts ...[]Chunk) {
 	x.directory = leafDirectory{}
 	block := newChunkBlock(parts...)
-	chunks := block.getChunks()
-	if len(chunks) > 0 {
-		x.blocks.putValue(chunks[0].Start, block, owner)
+	if len(block.chunks) > 0 {
+		x.blocks.putValue(block.chunks[0].Start, block, owner)
 	}
-	if len(old) > 0 && (len(chunks) == 0 || chunks[0].Start != old[0].Start) {
+	if len(old) > 0 && (len(block.chunks) == 0 || block.chunks[0].Start != old[0].Start) {
 		x.blocks.deleteKey(old[0].Start, owner)
 	}
-	x.length += len(chunks) - len(old)
+	x.length += len(block.chunks) - len(old)
 }
 
 // insertChunks copies in up to maxBlockLength ascending chunks. No chunk of the
@@ -91,7 +89,7 @@ func (x *chunkIndex) insertChunks(chunks []Chunk, owner *treeOwner) {
 	if index == len(old) && len(old)+len(chunks) > maxBlockLength {
 		// The correction of a block's first chunk returns to that block.
 		next, _ := x.blocks.getValue(chunks[len(chunks)-1].End)
-		old, index = next.getChunks(), 0
+		old, index = next.chunks, 0
 	}
 	switch {
 	case len(old)+len(chunks) <= maxBlockLength:
