@@ -44,11 +44,27 @@ func (c *cluster) runRerunner(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// rerunVisibleChanges repeats every change that has been visible, and imports the initial chunks again with the CLI.
-func (c *cluster) rerunVisibleChanges() {
+// deleteAfterFailedChange returns a change that failed, and whose range was then deleted.
+func (c *cluster) deleteAfterFailedChange() publication {
+	const from = datasetKeys - groupKeys
+	publish := func(s submission, ends ...int64) publication {
+		s.From, s.To = from, datasetKeys
+		p := c.prepareChange(&s, ends...)
+		c.waitWithAPI(c.ctx, p, c.submitChange(p, time.Second))
+		return p
+	}
+	publish(submission{IsReplace: true}, datasetKeys)
+	failed := publish(submission{HasWrongHash: true}, datasetKeys)
+	publish(submission{IsReplace: true})
+	c.resolveChanges()
+	return failed
+}
+
+// rerunChanges repeats the outdated change and every one that has been visible, and imports the initial chunks again with the CLI.
+func (c *cluster) rerunChanges(outdated publication) {
 	var manifest []byte
 	for index, p := range c.publications {
-		if p.Final.State != stateVisible || p.IsLost {
+		if p.Final.State != stateVisible && p.submission != outdated.submission || p.IsLost {
 			continue
 		}
 		c.waitUntil("a rerun is answered", func() bool { return c.sendRerun(p.request, index%2 == 0) })
