@@ -24,6 +24,8 @@ type gatewayTracker struct {
 	sequence, applied uint64
 	// firstHeardAt is the start of the gateway's process or of this term.
 	firstHeardAt, heardAt time.Duration
+	// unreachableWorkers is the last list that was recorded.
+	unreachableWorkers []uint32
 }
 
 func (t *gatewayTable) initialize(current *state.State, now time.Duration) {
@@ -48,7 +50,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	}
 	// A restore reassigns the IDs of the workers that joined after the backup.
 	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
-		l.recordGatewayFailures(report.GetName(), report.GetUnreachableWorkers(), now)
+		l.recordGatewayFailures(report.GetName(), tracker, report.GetUnreachableWorkers(), now)
 	}
 	l.planner.ObserveReads(report, now)
 }

@@ -146,7 +146,8 @@ func (l *leader) observeWorkerStatus(worker *state.Worker, now time.Duration) {
 		tracker = t.addTracker(worker, now)
 	case tracker.session != worker.Session:
 		tracker.formerSession, tracker.session = tracker.session, worker.Session
-		tracker.sequence, tracker.report, tracker.reachability = 0, nil, reachability{}
+		// A restart is no evidence that gateways can reach the worker.
+		tracker.sequence, tracker.report, tracker.reachability = 0, nil, reachability{gatewayFailures: tracker.reachability.gatewayFailures}
 	case worker.Liveness == state.Dead && tracker.liveness != state.Dead && (tracker.liveness == state.Suspect || l.state.IsRevoked(worker.Name)):
 		t.setVerdict(tracker, state.Dead)
 	}

@@ -17,6 +17,20 @@ type reachability struct {
 	probeResult *string
 	// gatewayFailures holds when each gateway last failed to reach the worker.
 	gatewayFailures map[string]time.Duration
+	// deferredSource forwarded the latest report, at deferredAt, if the worker was then unreachable.
+	deferredSource *batchSource
+	deferredAt     time.Duration
+}
+
+// acceptDeferredReport counts a recent report as a heartbeat, once the worker is reachable.
+func (l *leader) acceptDeferredReport(tracker *workerTracker, now time.Duration) {
+	r := &tracker.reachability
+	if r.deferredSource == nil || now-r.deferredAt > l.settings.HeartbeatInterval || l.isDeadAndRevoked(tracker) || l.isUnreachable(tracker, now) {
+		return
+	}
+	l.recordArrival(tracker, r.deferredSource, now)
+	l.workers.setVerdict(tracker, state.Alive)
+	r.deferredSource = nil
 }
 
 // probeWorker probes an address that no scheduler has reached in this incarnation.
@@ -45,21 +59,37 @@ func (c *Core) ProbeFinished(name string, session uint64, err error, now time.Du
 	r := &tracker.reachability
 	r.isProbing, r.nextProbeAt, r.probeResult = false, now+c.leader.settings.HeartbeatInterval, &message
 	c.leader.workers.markChanged(tracker)
+	c.leader.acceptDeferredReport(tracker, now)
 }
 
-func (l *leader) recordGatewayFailures(gateway string, workerIDs []uint32, now time.Duration) {
+// recordGatewayFailures replaces the list of workers that a gateway cannot reach.
+func (l *leader) recordGatewayFailures(name string, gateway *gatewayTracker, workerIDs []uint32, now time.Duration) {
 	// A gateway that reaches less than half of the fleet has a fault of its own.
 	const minSuspiciousCount = 4
 	if len(workerIDs) >= minSuspiciousCount && 2*len(workerIDs) > len(l.workers.byName) {
 		return
 	}
+	var previous []*workerTracker
+	for _, id := range gateway.unreachableWorkers {
+		if worker := l.state.Worker(id); worker != nil {
+			tracker := l.workers.byName[worker.Name]
+			delete(tracker.reachability.gatewayFailures, name)
+			previous = append(previous, tracker)
+		}
+	}
+	gateway.unreachableWorkers = workerIDs
 	for _, id := range workerIDs {
 		if worker := l.state.Worker(id); worker != nil {
 			r := &l.workers.byName[worker.Name].reachability
 			if r.gatewayFailures == nil {
 				r.gatewayFailures = map[string]time.Duration{}
 			}
-			r.gatewayFailures[gateway] = now
+			r.gatewayFailures[name] = now
+		}
+	}
+	for _, tracker := range previous {
+		if _, isListed := tracker.reachability.gatewayFailures[name]; !isListed {
+			l.acceptDeferredReport(tracker, now)
 		}
 	}
 }
@@ -74,6 +104,9 @@ func (l *leader) isUnreachable(tracker *workerTracker, now time.Duration) bool {
 		if len(r.gatewayFailures) >= max(min(gatewayCount, 2), gatewayCount/10, 1) {
 			return true
 		}
+	}
+	if r.probeResult != nil && *r.probeResult == "" {
+		return false
 	}
 	return tracker.worker.ProbeError != "" || (tracker.liveness != state.Alive && !tracker.worker.Reachable)
 }

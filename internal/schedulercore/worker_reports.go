@@ -24,15 +24,13 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		return
 	}
 	worker := tracker.worker
-	if report.GetSequence() <= tracker.sequence || (tracker.liveness == state.Dead && l.state.IsRevoked(worker.Name)) {
+	if report.GetSequence() <= tracker.sequence || l.isDeadAndRevoked(tracker) {
 		return
 	}
 	tracker.sequence = report.GetSequence()
 	l.probeWorker(tracker, now)
-	if !l.isUnreachable(tracker, now) {
-		l.recordArrival(tracker, source, now)
-		t.setVerdict(tracker, state.Alive)
-	}
+	tracker.reachability.deferredSource, tracker.reachability.deferredAt = source, now
+	l.acceptDeferredReport(tracker, now)
 	if report.GetIncarnation() != worker.Incarnation {
 		return
 	}
@@ -58,6 +56,10 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 			l.requestCycle(now)
 		}
 	}
+}
+
+func (l *leader) isDeadAndRevoked(tracker *workerTracker) bool {
+	return tracker.liveness == state.Dead && l.state.IsRevoked(tracker.worker.Name)
 }
 
 func (l *leader) findReplica(worker *state.Worker, versionID uint64) *state.Replica {
