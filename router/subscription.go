@@ -84,7 +84,10 @@ func (s *subscription) Reconnect(reason error) {
 
 // Probe implements gatewaycore.Output.
 func (s *subscription) Probe(worker *Worker) {
-	s.probes.Go(func() { s.selector.ProbeFinished(worker.ID, (*Router)(s).probeWorker(s.runCtx, worker)) })
+	s.probes.Go(func() {
+		isReachable := (*Router)(s).probeWorker(s.runCtx, worker)
+		s.handleEvent(func(now time.Duration) { s.core.ProbeFinished(worker.ID, isReachable, now) })
+	})
 }
 
 // readCounters counts reads by version between events of the core. The shard is

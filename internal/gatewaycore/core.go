@@ -43,7 +43,7 @@ type Output interface {
 	// Reconnect closes the current stream and opens one to another scheduler.
 	Reconnect(reason error)
 	// Probe requests the health endpoint of an ejected worker. The driver answers
-	// with Selector.ProbeFinished, within the silence timeout.
+	// with Core.ProbeFinished, within the silence timeout.
 	Probe(worker *snapshot.Worker)
 }
 
@@ -91,7 +91,11 @@ type Core struct {
 	acknowledgedAt time.Duration
 	contactBackoff int
 
-	reportedAt     time.Duration
+	reportedAt time.Duration
+	// reportedUnreachable holds the workers that the last report listed, sorted by ID.
+	reportedUnreachable []uint32
+	// earlyReportAt is when a report is due before its interval has passed, or never.
+	earlyReportAt  time.Duration
 	reads          ReadCounter
 	readsStartedAt time.Duration
 	// leadingVersions are the most read of the last two windows, the newer first, or zero.
@@ -107,7 +111,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 	return &Core{
 		output: output, apply: config.Apply, selector: NewSelector(empty),
 		settings: empty.Settings(), current: empty, head: empty,
-		freshness: newFreshness(config.Seed), reportedAt: now, readsStartedAt: now,
+		freshness: newFreshness(config.Seed), reportedAt: now, earlyReportAt: timeline.Never, readsStartedAt: now,
 	}
 }
 
@@ -275,7 +279,7 @@ func (c *Core) getContactDeadline() time.Duration {
 
 // NextDeadline returns the time at which Tick is next due.
 func (c *Core) NextDeadline() time.Duration {
-	return min(c.reportedAt+c.settings.HeartbeatInterval, c.getContactDeadline())
+	return min(c.getReportDeadline(), c.getContactDeadline())
 }
 
 // Tick runs the timers that are due.
@@ -285,7 +289,7 @@ func (c *Core) Tick(now time.Duration) {
 		c.reconnect(fmt.Errorf("lost contact: the scheduler's last barrier was %s ago and its last acknowledgement %s ago",
 			(now - c.contactAt).Round(time.Millisecond), (now - c.acknowledgedAt).Round(time.Millisecond)))
 	}
-	if now >= c.reportedAt+c.settings.HeartbeatInterval {
+	if now >= c.getReportDeadline() {
 		c.sendReport(now)
 	}
 }
