@@ -254,6 +254,7 @@ components:
             - range_not_satisfiable
             - not_rows
             - too_many_queries
+            - gateway_overloaded
             - internal
             - no_engine
             - engine_failed

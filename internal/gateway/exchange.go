@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/router"
@@ -19,6 +20,8 @@ const (
 	snapshotHeader = "Chunksched-Snapshot"
 	staleHeader    = "Chunksched-Stale"
 )
+
+const writeGracePeriod = time.Second
 
 // copyBuffer takes eight TLS records. Only the part that an answer uses is ever touched.
 type copyBuffer [128 << 10]byte
@@ -31,6 +34,7 @@ type exchange struct {
 	server     *server
 	writer     http.ResponseWriter
 	request    *http.Request
+	client     httpserver.Client
 	parameters url.Values
 	// minSnapshot is the parameter min_snapshot, or zero.
 	minSnapshot uint64
@@ -41,9 +45,12 @@ type exchange struct {
 	sentBytes  int64
 }
 
-// pinSnapshot starts the query on a snapshot with at least the given number and min_snapshot.
+// pinSnapshot waits for admission, and starts the query on a snapshot with at least the given number and min_snapshot.
 func (e *exchange) pinSnapshot(minNumber uint64) error {
 	ctx := e.request.Context()
+	if err := e.server.gate.Admit(ctx, e.client); err != nil {
+		return err
+	}
 	query, err := e.server.router.Pin(ctx, max(minNumber, e.minSnapshot))
 	if errors.Is(err, router.ErrSnapshotBehind) {
 		// The refusal tells the client how far the gateway is.
@@ -84,8 +91,14 @@ func (e *exchange) sendHeader() {
 	}
 	e.headerSent = true
 	// The deadline ends the query of a client that stops reading. Every writer of net/http supports it.
-	_ = http.NewResponseController(e.writer).SetWriteDeadline(e.query.Deadline())
+	_ = http.NewResponseController(e.writer).SetWriteDeadline(getWriteDeadline(e.query.Deadline(), time.Now()))
 	e.writer.WriteHeader(e.status)
+}
+
+// getWriteDeadline leaves time to send bytes that were read just before queryDeadline.
+// Otherwise the connection would close without any response.
+func getWriteDeadline(queryDeadline, now time.Time) time.Time {
+	return now.Add(max(queryDeadline.Sub(now), 0) + writeGracePeriod)
 }
 
 // Write sends body bytes at once, and before the first ones the header.

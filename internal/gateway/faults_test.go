@@ -185,3 +185,11 @@ func TestConcurrentQueryLimit(t *testing.T) {
 	g.waitUntil(func() bool { return g.hasMetric(`requests_total{code="client_closed",endpoint="rows"} 1`) })
 	assert.Equal(t, http.StatusOK, g.get("/v1/datasets").status)
 }
+
+func TestAnswerThatIsReadyAfterTheDeadlineIsSent(t *testing.T) {
+	// Encoding the listing takes longer than max_query_duration.
+	const chunkCount = 5000
+	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "1ms"})
+	cluster.PutChunks(buildBounds(chunkCount, 1)...)
+	assert.Len(t, startGateway(t, cluster).listChunks(fmt.Sprint("limit=", chunkCount)).Chunks, chunkCount)
+}

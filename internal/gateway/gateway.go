@@ -115,7 +115,8 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	monitoring := httpserver.Monitoring{Registry: registry, CheckReady: chunkRouter.CheckReady}
-	handler := newServer(config, chunkRouter, registry).buildHandler(monitoring)
+	apiServer := newServer(config, chunkRouter, registry)
+	handler := apiServer.buildHandler(monitoring)
 	monitoring.Profiling = config.Profiling
 	config.Logger.Info("listening for clients", "address", listener.Addr().String(), "tls", clientTLS != nil)
 
@@ -125,7 +126,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	group.Go(func() error { return chunkRouter.Run(ctx) })
 	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
+	// The gate outlives ctx, because queued requests are answered during the shutdown.
+	gateCtx, stopGate := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error { return apiServer.gate.Run(gateCtx) })
 	group.Go(func() error {
+		defer stopGate()
 		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: handler, TLS: clientTLS, FastPath: true, Logger: config.Logger})
 	})
 	return group.Wait()

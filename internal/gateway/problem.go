@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/fathom-archive/chunksched/internal/admission"
 	"github.com/fathom-archive/chunksched/router"
 )
 
@@ -37,6 +38,7 @@ const (
 	codeStaleSnapshot       code = "stale_snapshot"
 	codeChunkUnavailable    code = "chunk_unavailable"
 	codeWorkersOverloaded   code = "workers_overloaded"
+	codeGatewayOverloaded   code = "gateway_overloaded"
 	codeQueryTimeout        code = "query_timeout"
 	codeHTTPVersion         code = "http_version_not_supported"
 
@@ -70,6 +72,7 @@ var statusByCode = map[code]int{
 	codeStaleSnapshot:       http.StatusServiceUnavailable,
 	codeChunkUnavailable:    http.StatusServiceUnavailable,
 	codeWorkersOverloaded:   http.StatusServiceUnavailable,
+	codeGatewayOverloaded:   http.StatusServiceUnavailable,
 	codeQueryTimeout:        http.StatusGatewayTimeout,
 	codeHTTPVersion:         http.StatusHTTPVersionNotSupported,
 }
@@ -108,6 +111,9 @@ func newProblem(kind code, format string, arguments ...any) *problem {
 func convertError(err error) *problem {
 	if known, ok := errors.AsType[*problem](err); ok {
 		return known
+	}
+	if _, isOverload := errors.AsType[*admission.OverloadError](err); isOverload {
+		return newProblem(codeGatewayOverloaded, "%v", err)
 	}
 	for cause, kind := range codeByRouterError {
 		if errors.Is(err, cause) {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/fathom-archive/chunksched/internal/admission"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -40,12 +41,13 @@ type server struct {
 	metrics    *metrics
 	queryCount atomic.Int64
 	querySlots *httpserver.ClientLimit
+	gate       *admission.Gate
 	// failureLog keeps an outage from logging every query.
 	failureLog rate.Sometimes
 }
 
 func newServer(config Config, chunkRouter *router.Router, registry prometheus.Registerer) *server {
-	s := &server{config: config, router: chunkRouter, failureLog: rate.Sometimes{Interval: time.Second}}
+	s := &server{config: config, router: chunkRouter, gate: admission.NewGate(), failureLog: rate.Sometimes{Interval: time.Second}}
 	s.querySlots = httpserver.NewClientLimit(config.MaxConcurrentQueries)
 	s.metrics = newMetrics(registry, &s.queryCount)
 	return s
@@ -83,7 +85,7 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 	observe := s.metrics.newObserver(route.name)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		startedAt := time.Now()
-		current := &exchange{server: s, writer: writer, request: request, status: http.StatusOK}
+		current := &exchange{server: s, writer: writer, request: request, client: httpserver.ParseClient(request.RemoteAddr), status: http.StatusOK}
 		err := s.serveExchange(route, current)
 		if err == nil {
 			observe(codeOK, startedAt, current.sentBytes)
@@ -94,7 +96,8 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 			failure = newProblem(codeClientClosed, "the client closed the connection")
 		}
 		observe(failure.Code, startedAt, current.sentBytes)
-		if failure.Status >= http.StatusInternalServerError {
+		// A client can poll for a snapshot with min_snapshot.
+		if failure.Status >= http.StatusInternalServerError && failure.Code != codeSnapshotBehind {
 			s.failureLog.Do(func() {
 				s.config.Logger.Warn("query failed", "path", request.URL.Path, "code", failure.Code, "error", failure.Detail, "sent_bytes", current.sentBytes)
 			})
@@ -113,11 +116,10 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 }
 
 func (s *server) serveExchange(route endpoint, current *exchange) error {
-	client := httpserver.ParseClient(current.request.RemoteAddr)
-	if !s.querySlots.Acquire(client) {
+	if !s.querySlots.Acquire(current.client) {
 		return newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d concurrent queries", s.config.MaxConcurrentQueries)
 	}
-	defer s.querySlots.Release(client)
+	defer s.querySlots.Release(current.client)
 	s.queryCount.Add(1)
 	defer s.queryCount.Add(-1)
 	if err := current.parseParameters(route.parameters); err != nil {
