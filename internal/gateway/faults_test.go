@@ -191,5 +191,5 @@ func TestAnswerThatIsReadyAfterTheDeadlineIsSent(t *testing.T) {
 	const chunkCount = 5000
 	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "1ms"})
 	cluster.PutChunks(buildBounds(chunkCount, 1)...)
-	assert.Len(t, startGateway(t, cluster).listChunks(fmt.Sprint("limit=", chunkCount)).Chunks, chunkCount)
+	assert.Len(t, startGateway(t, cluster).listChunks("limit=5000").Chunks, chunkCount)
 }
