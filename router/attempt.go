@@ -6,14 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"strconv"
-	"sync/atomic"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
@@ -37,8 +34,8 @@ type readTarget struct {
 	engine   *EngineRequest
 }
 
-// attempt is one request to one worker. It starts on the Reader's goroutine or
-// on its own, which sets the result fields and then passes it to the Reader.
+// attempt is one request to one worker. It runs on the Reader's goroutine or
+// in a backgroundRun, which sets the result fields and then passes it to the Reader.
 type attempt struct {
 	worker  *Worker
 	index   int
@@ -49,18 +46,9 @@ type attempt struct {
 	contentRange string
 	// remaining is the expected length of the answer, or negative if unknown.
 	remaining int64
-	// abandon tells the attempt's goroutine that nobody needs its result, and
-	// abort interrupts its I/O. They and cancelled belong to the Reader's goroutine.
-	abandon, abort context.CancelFunc
-	cancelled      bool
-	// isQueued is true while the attempt waits for a connection.
-	isQueued atomic.Bool
-	// rank orders the attempts that wait for a connection.
-	rank time.Duration
-	// spacing is nil for a probe.
-	spacing *sendSpacing
-	// connectTimeout is the time for which a dial that times out is repeated. It is zero for a probe.
-	connectTimeout time.Duration
+	// run is nil while the attempt is on the Reader's goroutine, to which it and cancelled belong.
+	run       *backgroundRun
+	cancelled bool
 
 	// request has been sent on connection, unless that is nil. response is valid until its release.
 	connection *workerclient.Connection
@@ -123,7 +111,7 @@ func (a *attempt) receiveResponse(awaitHeader func(*workerclient.Connection) err
 }
 
 // tryExchange runs the attempt on an idle connection, and reports whether it
-// succeeded before deadline. Otherwise runExchange continues from where it stopped.
+// succeeded before deadline. Otherwise a backgroundRun continues from where it stopped.
 func (a *attempt) tryExchange(pool *workerclient.Pool, deadline time.Time) bool {
 	connection := pool.TakeIdle(getTarget(a.worker))
 	if connection == nil {
@@ -141,69 +129,16 @@ func (a *attempt) tryExchange(pool *workerclient.Pool, deadline time.Time) bool 
 	return err == nil && a.checkResponse()
 }
 
-// acquireConnection returns a connection on which the request is to be sent at once.
-func (a *attempt) acquireConnection(ctx context.Context, pool *workerclient.Pool) (*workerclient.Connection, error) {
-	for waitingSince := time.Now(); ; {
-		connection, err := pool.Acquire(ctx, getTarget(a.worker), a.rank)
-		// Dials are shared, so those to all replicas can time out together, and
-		// would end a read that can still wait for a repair.
-		if cause, ok := errors.AsType[net.Error](err); ok && cause.Timeout() && ctx.Err() == nil && time.Since(waitingSince) < a.connectTimeout {
-			continue
-		}
-		if err != nil || a.spacing == nil {
-			return connection, err
-		}
-		delay := a.spacing.reserveSend(waitingSince)
-		if delay == 0 {
-			return connection, nil
-		}
-		if connection.ReleaseUnused(); !ctxtime.Sleep(ctx, delay) {
-			return nil, ctx.Err()
-		}
-	}
+func (a *attempt) setFailure(outcome gatewaycore.Outcome, err error) {
+	a.outcome, a.cause, a.detail = outcome, ErrUnavailable, err.Error()
 }
 
-// runExchange sets the result fields. The end of needed stops it before the
-// request is sent, and the end of ctx at any time.
-func (a *attempt) runExchange(needed, ctx context.Context, pool *workerclient.Pool) {
-	startedAt, awaitHeader := time.Now(), (*workerclient.Connection).AwaitHeaderOrLoss
-	for mayRepeat := true; ; mayRepeat, awaitHeader = false, (*workerclient.Connection).AwaitHeader {
-		var err error
-		if a.connection == nil {
-			a.isQueued.Store(true)
-			connection, dialErr := a.acquireConnection(needed, pool)
-			a.isQueued.Store(false)
-			if dialErr != nil {
-				a.setUnreachable(dialErr)
-				return
-			}
-			err = a.sendRequest(connection)
-		}
-		if err == nil {
-			a.connection.AbortOnCancel(ctx)
-			err = a.receiveResponse(awaitHeader)
-		}
-		if err == nil {
-			break
-		}
-		mayRepeat = mayRepeat && a.connection.MayBeStale() && needed.Err() == nil
-		if a.releaseConnection(); !mayRepeat {
-			a.outcome, a.cause, a.detail = gatewaycore.Broken, ErrUnavailable, err.Error()
-			return
-		}
-		// The worker has probably restarted, which closed its other connections too.
-		pool.CloseIdle(getTarget(a.worker), startedAt)
-	}
-	if !a.checkResponse() && a.response.StatusCode >= http.StatusBadRequest {
+// readErrorMessage appends the body of an error response to detail.
+func (a *attempt) readErrorMessage() {
+	if a.response.StatusCode >= http.StatusBadRequest {
 		message, _ := io.ReadAll(io.LimitReader(a.connection, maxMessageBytes))
 		a.detail += ": " + string(bytes.TrimSpace(message))
 	}
-	a.connection.StopWatching()
-}
-
-func (a *attempt) setUnreachable(err error) {
-	a.outcome, a.cause, a.detail = gatewaycore.Unreachable, ErrUnavailable, err.Error()
-	a.dialErr, _ = errors.AsType[*workerclient.DialError](err)
 }
 
 // checkResponse sets the result fields from the header, and reports success.

@@ -42,7 +42,7 @@ func TestPartialAnswerMustHaveTheRequestedRange(t *testing.T) {
 	} {
 		contentRange.Store(value)
 		started := reader.newAttempt(0, worker)
-		started.runExchange(t.Context(), t.Context(), pool)
+		require.True(t, started.runExchange(t.Context(), pool))
 		started.releaseConnection()
 		assert.Equal(t, expected, started.outcome, "Content-Range %q", value)
 	}
@@ -59,7 +59,7 @@ func TestClosedIdleConnectionsAreNotAFailure(t *testing.T) {
 	runAttempt := func() *attempt {
 		started := newProbe(worker)
 		if !started.tryExchange(pool, time.Now().Add(time.Minute)) {
-			started.runExchange(t.Context(), t.Context(), pool)
+			require.True(t, started.runExchange(t.Context(), pool))
 		}
 		return started
 	}

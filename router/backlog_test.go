@@ -2,9 +2,11 @@ package router
 
 import (
 	"context"
+	"os"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,40 +58,88 @@ func startUnansweredReads(t *testing.T, query *Query) (stop func()) {
 	return func() { cancel(); reads.Wait() }
 }
 
-// startWaiters queues waiterCount callers at each replica, ahead of every query.
-func startWaiters(t *testing.T, router *Router, waiterCount int) *sync.WaitGroup {
-	current, waiters := router.selector.Snapshot(), new(sync.WaitGroup)
+// greedyReceiver keeps every connection.
+type greedyReceiver struct{}
+
+func (greedyReceiver) TakeConnection(*workerclient.Connection) bool { return true }
+func (greedyReceiver) HandleDialError(*workerclient.DialError)      {}
+
+// addWaiters queues waiterCount waiters at each replica, ahead of every query.
+func addWaiters(router *Router, waiterCount int) (removeWaiters func()) {
+	current := router.selector.Snapshot()
+	var waiters []*workerclient.Waiter
 	for _, id := range current.Lookup(fakecluster.Dataset, 0).Replicas {
 		for range waiterCount {
-			waiters.Go(func() { _, _ = router.pool.Acquire(t.Context(), getTarget(current.Worker(id)), -time.Second) })
+			waiter := &workerclient.Waiter{Receiver: greedyReceiver{}, Rank: -time.Second}
+			router.pool.AddWaiter(getTarget(current.Worker(id)), waiter)
+			waiters = append(waiters, waiter)
 		}
 	}
-	return waiters
+	return func() {
+		for _, waiter := range waiters {
+			router.pool.RemoveWaiter(waiter)
+		}
+	}
 }
 
-func TestOnlyNewQueriesReuseASharedRefusal(t *testing.T) {
+// newSilentRouter returns an offline router whose dials time out at the end of the test.
+func newSilentRouter(t *testing.T, current *Snapshot) *Router {
+	return newOfflineRouter(t, current, func(workerclient.Target) (*workerclient.Connection, error) {
+		<-t.Context().Done()
+		return nil, os.ErrDeadlineExceeded
+	})
+}
+
+func TestQueuedAttemptsHaveNoGoroutines(t *testing.T) {
 	current := buildSnapshot(t)
 	synctest.Test(t, func(t *testing.T) {
-		var dialCount atomic.Int64
-		router := newOfflineRouter(t, current, func(workerclient.Target) (*workerclient.Connection, error) {
-			dialCount.Add(1)
-			time.Sleep(time.Millisecond)
-			return nil, syscall.ECONNREFUSED
+		router, goroutineCount := newSilentRouter(t, current), runtime.NumGoroutine()
+		stop := startUnansweredReads(t, pinQuery(t, router))
+		time.Sleep(3 * current.Settings().HeartbeatInterval)
+		assert.Equal(t, 3*backlogReadCount, router.pool.WaiterCount())
+		assert.Less(t, runtime.NumGoroutine()-goroutineCount, 2*backlogReadCount)
+		stop()
+		assert.Zero(t, router.pool.WaiterCount())
+	})
+}
+
+func TestBacklogSuspendsReadAhead(t *testing.T) {
+	current := buildSnapshot(t)
+	chunks := slices.Repeat([]*Chunk{current.Lookup(fakecluster.Dataset, 0)}, 10)
+	for waiterCount, expectedReads := range map[int]int64{1: readAheadChunks, backlogWaiterCount: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			router, reads := newSilentRouter(t, current), new(counterSpy)
+			router.metrics.attempts[gatewaycore.FirstAttempt] = reads
+			defer addWaiters(router, waiterCount)()
+			query := pinQuery(t, router)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			for _, err := range OpenInOrder(ctx, slices.Values(chunks), func(ctx context.Context, chunk *Chunk) (*Reader, error) {
+				return query.OpenRows(ctx, chunk, 0, 10)
+			}) {
+				assert.ErrorIs(t, err, context.DeadlineExceeded)
+			}
+			assert.Equal(t, expectedReads, reads.count.Load())
 		})
-		// The duration exceeds the pool's redial interval, and twice it is within the refusal's lifetime.
-		countDials := func(query *Query) int64 {
-			dialCount.Store(0)
-			defer startUnansweredReads(t, query)()
-			time.Sleep(55 * time.Millisecond)
-			return dialCount.Load()
+	}
+}
+
+func TestDeferredChunksAreOpenedInOrder(t *testing.T) {
+	current := buildSnapshot(t)
+	synctest.Test(t, func(t *testing.T) {
+		router := newSilentRouter(t, current)
+		defer addWaiters(router, backlogWaiterCount)()
+		openCount, yieldCount := 0, 0
+		for _, err := range OpenInOrder(t.Context(), slices.Values(slices.Repeat([]*Chunk{{}}, 10)), func(ctx context.Context, _ *Chunk) (*Reader, error) {
+			err := router.deferReadAhead(ctx)
+			openCount++
+			return new(Reader), err
+		}) {
+			yieldCount++
+			require.NoError(t, err)
+			require.Equal(t, yieldCount, openCount)
 		}
-		oldQuery := pinQuery(t, router)
-		time.Sleep(refusalReuseHeartbeats * current.Settings().HeartbeatInterval)
-		// After a first refusal, two waiters share the next dial.
-		startWaiters(t, router, 1).Wait()
-		startWaiters(t, router, 2).Wait()
-		assert.Zero(t, countDials(pinQuery(t, router)), "dials of a new query")
-		assert.Positive(t, countDials(oldQuery), "dials of an old query")
+		assert.Equal(t, 10, yieldCount)
 	})
 }
 
@@ -111,7 +161,7 @@ func TestReadQueuedAtALiveWorkerPostponesItsBypass(t *testing.T) {
 		// The last dials must end within the bubble.
 		t.Cleanup(func() { time.Sleep(heartbeat) })
 		// These waiters take every new connection.
-		startWaiters(t, router, 1000)
+		defer addWaiters(router, 1000)()
 		synctest.Wait()
 		defer startUnansweredReads(t, pinQuery(t, router))()
 		bypasses := new(counterSpy)

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -31,42 +30,33 @@ func (d *readDriver) StartAttempt(index int, worker *Worker, kind gatewaycore.At
 }
 
 func (r *Reader) startInBackground(started *attempt) {
-	if r.tryReuseRefusal(started) {
-		return
-	}
-	if r.results == nil {
-		r.results = make(chan *attempt)
-		r.spacing = newSendSpacing(r.query.snapshot.Settings().HeartbeatInterval)
-	}
-	started.rank, started.spacing = r.query.rank, r.spacing
-	started.connectTimeout = r.query.snapshot.Settings().AttemptTimeout()
-	ctx, abort := context.WithCancel(context.Background())
-	needed, abandon := context.WithCancel(ctx)
-	started.abandon, started.abort = abandon, abort
-	go func() {
-		defer abort()
-		started.runExchange(needed, ctx, r.query.router.pool)
-		select {
-		case r.results <- started:
-		case <-needed.Done():
-			started.drainBody(ctx)
-			started.releaseConnection()
+	if r.group.results == nil {
+		settings := r.query.snapshot.Settings()
+		r.group = attemptGroup{
+			pool: r.query.router.pool, rank: r.query.rank, connectTimeout: settings.AttemptTimeout(),
+			spacing: newSendSpacing(settings.HeartbeatInterval), results: make(chan *attempt),
 		}
-	}()
+	}
+	started.run = r.group.startRun(started)
 }
 
-// CancelAttempt implements gatewaycore.ReadOutput. An attempt that has lost to
-// another may finish for one heartbeat interval, to keep its connection: under
-// load, a handshake for each hedge would cause more hedges.
+// CancelAttempt implements gatewaycore.ReadOutput. Unless it occupies an engine, the attempt
+// may finish for one heartbeat interval, to keep its connection: under load, a
+// handshake for each hedge or timeout would cause more of both.
 func (d *readDriver) CancelAttempt(index int) {
-	cancelled := d.attempts[index]
-	cancelled.cancelled = true
-	if d.ctx.Err() != nil || d.target.engine != nil {
-		cancelled.abort()
-		return
+	var gracePeriod time.Duration
+	if d.target.engine == nil {
+		gracePeriod = d.query.router.selector.Snapshot().Settings().HeartbeatInterval
 	}
-	cancelled.abandon()
-	time.AfterFunc(d.query.router.selector.Snapshot().Settings().HeartbeatInterval, cancelled.abort)
+	d.attempts[index].cancelled = true
+	d.attempts[index].run.cancelAfter(gracePeriod)
+}
+
+// isQueuedAtLiveWorker reports whether the newest attempt waits for a connection to a
+// worker that is answering. A bypass would only join another replica's queue.
+func (r *Reader) isQueuedAtLiveWorker() bool {
+	newest, router := r.attempts[len(r.attempts)-1].run, r.query.router
+	return newest != nil && router.pool.IsQueuedAtLiveWorker(&newest.waiter, router.selector.MinBypassDelay())
 }
 
 // TryRestart implements gatewaycore.ReadOutput.
@@ -152,16 +142,10 @@ func (r *Reader) awaitAnswer() {
 				return
 			}
 		}
-		if len(r.refused) > 0 {
-			finished := r.refused[0]
-			r.refused = r.refused[1:]
-			r.handleResult(finished, &reconnects)
-			continue
-		}
 		timer.Reset(r.read.NextDeadline() - getTime())
 		select {
 		case <-viewReplaced:
-		case finished := <-r.results:
+		case finished := <-r.group.results:
 			if r.handleResult(finished, &reconnects) {
 				return
 			}

@@ -25,11 +25,8 @@ type Reader struct {
 
 	read     *gatewaycore.Read
 	attempts []*attempt
-	// results and spacing are created with the first goroutine.
-	spacing *sendSpacing
-	results chan *attempt
-	// refused holds the attempts that have ended without a goroutine, until they are handled.
-	refused  []*attempt
+	// group is set with the first background attempt.
+	group    attemptGroup
 	failures map[string]failure
 	// winner is the attempt being streamed, which started at the offset resumedAt.
 	winner    *attempt
@@ -46,6 +43,9 @@ type Reader struct {
 
 func (q *Query) openReader(ctx context.Context, chunk *Chunk, target readTarget) (*Reader, error) {
 	if err := q.checkChunk(chunk); err != nil {
+		return nil, err
+	}
+	if err := q.router.deferReadAhead(ctx); err != nil {
 		return nil, err
 	}
 	r := &Reader{query: q, chunk: chunk, target: target, size: -1, ctx: ctx}

@@ -85,7 +85,7 @@ type Router struct {
 
 type publishedView struct {
 	gatewaycore.View
-	// replaced is closed when the next view is published.
+	// replaced is closed when a view with another snapshot is published.
 	replaced chan struct{}
 }
 

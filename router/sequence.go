@@ -10,15 +10,38 @@ import (
 // bytes wait in socket buffers, under TCP flow control.
 const readAheadChunks = 4
 
+// backlogWaiterCount is the number of attempts waiting for connections from which read-ahead
+// is suspended. It would hold connections idle until the query's earlier chunks got theirs.
+const backlogWaiterCount = 128
+
+// reachedKey is the context key of pendingOpen.reached.
+type reachedKey struct{}
+
+// deferReadAhead delays an open of OpenInOrder during a backlog, until the loop has reached its chunk.
+func (r *Router) deferReadAhead(ctx context.Context) error {
+	if r.pool.WaiterCount() < backlogWaiterCount {
+		return nil
+	}
+	if reached, isReadAhead := ctx.Value(reachedKey{}).(chan struct{}); isReadAhead {
+		select {
+		case <-reached:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
 // OpenFunc opens one chunk, normally with an Open method of a Query.
 type OpenFunc func(ctx context.Context, chunk *Chunk) (*Reader, error)
 
 // pendingOpen is an OpenFunc call. reader and err are valid once done is closed.
 type pendingOpen struct {
-	chunk  *Chunk
-	done   chan struct{}
-	reader *Reader
-	err    error
+	chunk *Chunk
+	// reached is closed when the loop needs the result.
+	reached chan struct{}
+	done    chan struct{}
+	reader  *Reader
+	err     error
 }
 
 // readAhead is the queue of chunks that are open or being opened.
@@ -32,8 +55,9 @@ type readAhead struct {
 }
 
 // OpenInOrder yields a Reader for each chunk, exactly once and in order, and
-// opens a few chunks ahead concurrently. It closes each Reader when the loop
-// body returns. An error is the last value. A chunk that was unavailable or
+// opens a few chunks ahead concurrently, unless many reads wait for connections.
+// It closes each Reader when the loop body returns.
+// An error is the last value. A chunk that was unavailable or
 // overloaded before the loop reached it is opened a second time.
 func OpenInOrder(ctx context.Context, chunks iter.Seq[*Chunk], open OpenFunc) iter.Seq2[*Reader, error] {
 	return func(yield func(*Reader, error) bool) {
@@ -63,11 +87,11 @@ func OpenInOrder(ctx context.Context, chunks iter.Seq[*Chunk], open OpenFunc) it
 // addChunk starts to open the chunk, and yields the oldest if the queue is full.
 // Like the yield methods, it returns false once the iteration has ended.
 func (w *readAhead) addChunk(chunk *Chunk) bool {
-	pending := &pendingOpen{chunk: chunk, done: make(chan struct{})}
+	pending := &pendingOpen{chunk: chunk, reached: make(chan struct{}), done: make(chan struct{})}
 	if w.cancel == nil {
 		w.ctx, w.cancel = context.WithCancel(w.ctx)
 	}
-	ctx, open := w.ctx, w.open
+	ctx, open := context.WithValue(w.ctx, reachedKey{}, pending.reached), w.open
 	go func() {
 		defer close(pending.done)
 		pending.reader, pending.err = open(ctx, chunk)
@@ -86,6 +110,7 @@ func (w *readAhead) yieldOldest() bool {
 			return w.yieldReader(w.open(w.ctx, oldest.chunk))
 		}
 	default:
+		close(oldest.reached)
 		<-oldest.done
 	}
 	return w.yieldReader(oldest.reader, oldest.err)

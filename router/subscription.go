@@ -32,6 +32,10 @@ func (s *subscription) publishView() {
 	if view == previous.View {
 		return
 	}
+	if view.Snapshot == previous.Snapshot {
+		s.published.Store(&publishedView{view, previous.replaced})
+		return
+	}
 	s.published.Store(&publishedView{view, make(chan struct{})})
 	close(previous.replaced)
 	if previous.Snapshot == nil {

@@ -57,7 +57,9 @@ func (r *Router) probeWorker(ctx context.Context, worker *Worker) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.selector.Snapshot().Settings().SilenceTimeout())
 	defer cancel()
 	probe := newProbe(worker)
-	probe.runExchange(ctx, ctx, r.pool)
+	if !probe.runExchange(ctx, r.pool) {
+		return false
+	}
 	defer probe.releaseConnection()
 	probe.drainBody(ctx)
 	return probe.response != nil && probe.response.StatusCode == http.StatusOK

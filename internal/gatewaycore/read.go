@@ -198,7 +198,7 @@ func (r *Read) startAttempt(entry *candidate, kind AttemptKind, now time.Duratio
 	} else {
 		// The bypass delay grows with the fleet's latency, so that general
 		// overload does not multiply the reads.
-		r.hedgeAt, r.bypassAt = now+hedgeDelay, now+min(max(4*hedgeDelay, heartbeat/4), retryHeartbeats*heartbeat)
+		r.hedgeAt, r.bypassAt = now+hedgeDelay, now+min(max(4*hedgeDelay, r.selector.MinBypassDelay()), retryHeartbeats*heartbeat)
 	}
 	r.output.StartAttempt(entry.attempt, entry.worker, kind)
 }

@@ -83,6 +83,9 @@ func (s *Selector) HedgeDelay() time.Duration {
 	return s.getHeartbeatInterval() / 20
 }
 
+// MinBypassDelay returns the shortest time without an answer after which a worker counts as hung.
+func (s *Selector) MinBypassDelay() time.Duration { return s.getHeartbeatInterval() / 4 }
+
 // updateHealth replaces the worker's health by the result of update, which runs under the shard's lock.
 func (s *Selector) updateHealth(id uint32, update func(workerHealth) workerHealth) {
 	shard := &s.shards[id%shardCount]

@@ -3,8 +3,6 @@ package workerclient
 import (
 	"cmp"
 	"context"
-	"errors"
-	"syscall"
 	"time"
 )
 
@@ -52,9 +50,7 @@ type dialState struct {
 	// reconnected is not nil from a failed dial until a successful one, which calls signalReconnect.
 	reconnected     context.Context
 	signalReconnect context.CancelFunc
-	// sharedRefusal is the last dial's failure, if that was a refusal that several callers shared.
-	sharedRefusal *DialError
-	hasTimer      bool
+	hasTimer        bool
 }
 
 // startDials dials at most once for each waiter, as far as the limits allow.
@@ -137,38 +133,11 @@ func (w *workerPool) recordHandshake(connection *Connection, now time.Time) {
 
 // recordFailure fails every waiter, unless the worker has answered since the dial started.
 func (w *workerPool) recordFailure(err error, startedAt, now time.Time) {
-	if w.failedAt, w.sharedRefusal = now, nil; w.reconnected == nil {
+	if w.failedAt = now; w.reconnected == nil {
 		w.reconnected, w.signalReconnect = context.WithCancel(context.Background())
 	}
 	if w.succeededAt.After(startedAt) {
 		return
 	}
-	failure := &DialError{err, w.reconnected, len(w.waiters) > 1}
-	if failure.IsShared && errors.Is(err, syscall.ECONNREFUSED) {
-		w.sharedRefusal = failure
-	}
-	for _, queued := range w.waiters {
-		queued.result <- dialResult{err: failure}
-	}
-	w.waiters = nil
-}
-
-// GetSharedRefusal returns the failure of the worker's last dial if it was a shared
-// refusal within maxAge, and otherwise nil.
-func (p *Pool) GetSharedRefusal(target Target, maxAge time.Duration) *DialError {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	worker := p.workers[target]
-	if worker == nil || worker.succeededAt.After(worker.failedAt) || time.Since(worker.failedAt) > maxAge {
-		return nil
-	}
-	return worker.sharedRefusal
-}
-
-// HasRecentSuccess reports whether a dial or an exchange with the worker has succeeded within maxAge.
-func (p *Pool) HasRecentSuccess(target Target, maxAge time.Duration) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	worker := p.workers[target]
-	return worker != nil && time.Since(worker.succeededAt) <= maxAge
+	w.failWaiters(&DialError{err, w.reconnected, len(w.waiters) > 1}, now)
 }

@@ -6,11 +6,10 @@
 package workerclient
 
 import (
-	"cmp"
 	"container/list"
-	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,6 +23,8 @@ type Target struct{ Name, Address string }
 type Pool struct {
 	dial    func(Target) (*Connection, error)
 	maxIdle int
+	// waiterCount covers all workers.
+	waiterCount atomic.Int64
 
 	mutex   sync.Mutex
 	workers map[Target]*workerPool
@@ -38,24 +39,15 @@ type Pool struct {
 
 // workerPool never has both idle connections and waiters.
 type workerPool struct {
+	pool   *Pool
 	target Target
 	// idle is a stack, so that the load stays on few connections.
 	idle []*Connection
 	// busyCount is the number of connections that callers hold.
 	busyCount int
-	// waiters are sorted by rank, and served by dials and by released connections alike.
-	waiters []waiter
+	// waiters are served by dials and by released connections alike.
+	waiters waiterHeap
 	dialState
-}
-
-type waiter struct {
-	rank   time.Duration
-	result chan dialResult
-}
-
-type dialResult struct {
-	connection *Connection
-	err        error
 }
 
 // NewPool returns a pool of at most maxIdle idle connections. dial must limit its
@@ -68,10 +60,14 @@ func NewPool(maxIdle int, dial func(Target) (*Connection, error)) *Pool {
 func (p *Pool) TakeIdle(target Target) *Connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.takeIdleLocked(p.workers[target])
+	connection := p.popIdle(p.workers[target])
+	if connection != nil {
+		connection.worker.markBusy(connection)
+	}
+	return connection
 }
 
-func (p *Pool) takeIdleLocked(worker *workerPool) *Connection {
+func (p *Pool) popIdle(worker *workerPool) *Connection {
 	if worker == nil || len(worker.idle) == 0 {
 		return nil
 	}
@@ -79,7 +75,6 @@ func (p *Pool) takeIdleLocked(worker *workerPool) *Connection {
 	connection := worker.idle[last]
 	worker.idle = slices.Delete(worker.idle, last, last+1)
 	p.idle.Remove(connection.idleElement)
-	worker.markBusy(connection)
 	return connection
 }
 
@@ -88,52 +83,6 @@ func (w *workerPool) markBusy(connection *Connection) {
 	if w.busyCount++; w.busyCount == 1 {
 		w.progressAt = connection.busySince
 	}
-}
-
-// Acquire returns an idle connection, or else one that is dialed or released.
-// Callers that wait are served in ascending order of rank, the start time of
-// their query. It fails with a *DialError or the error of ctx.
-func (p *Pool) Acquire(ctx context.Context, target Target, rank time.Duration) (*Connection, error) {
-	p.mutex.Lock()
-	worker := p.getWorker(target)
-	if connection := p.takeIdleLocked(worker); connection != nil {
-		p.mutex.Unlock()
-		return connection, nil
-	}
-	queued := waiter{rank, make(chan dialResult, 1)}
-	worker.waiters = slices.Insert(worker.waiters, worker.findRank(rank+1), queued)
-	p.startDials(worker)
-	p.mutex.Unlock()
-
-	select {
-	case result := <-queued.result:
-		return result.connection, result.err
-	case <-ctx.Done():
-	}
-	if !p.removeWaiter(worker, queued) {
-		if result := <-queued.result; result.connection != nil {
-			result.connection.ReleaseUnused()
-		}
-	}
-	return nil, ctx.Err()
-}
-
-// findRank returns the index of the first waiter with at least that rank.
-func (w *workerPool) findRank(rank time.Duration) int {
-	index, _ := slices.BinarySearchFunc(w.waiters, rank, func(queued waiter, rank time.Duration) int { return cmp.Compare(queued.rank, rank) })
-	return index
-}
-
-// removeWaiter returns false if the waiter has been served.
-func (p *Pool) removeWaiter(worker *workerPool, queued waiter) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	first := worker.findRank(queued.rank)
-	offset := slices.Index(worker.waiters[first:], queued)
-	if offset >= 0 {
-		worker.waiters = slices.Delete(worker.waiters, first+offset, first+offset+1)
-	}
-	return offset >= 0
 }
 
 // IsConnected reports whether the pool has a connection to the worker, idle or not, or is dialing one.
@@ -149,7 +98,7 @@ func (w *workerPool) isConnected() bool { return len(w.idle)+w.busyCount+w.dialC
 func (p *Pool) getWorker(target Target) *workerPool {
 	worker := p.workers[target]
 	if worker == nil {
-		worker = &workerPool{target: target}
+		worker = &workerPool{pool: p, target: target}
 		p.workers[target] = worker
 	}
 	return worker
@@ -181,10 +130,7 @@ func (p *Pool) releaseConnection(connection *Connection, kind releaseKind) {
 
 func (p *Pool) putLocked(connection *Connection, now time.Time) {
 	worker := connection.worker
-	if len(worker.waiters) > 0 {
-		worker.markBusy(connection)
-		worker.waiters[0].result <- dialResult{connection: connection}
-		worker.waiters = slices.Delete(worker.waiters, 0, 1)
+	if worker.offerConnection(connection) {
 		return
 	}
 	connection.idleSince, connection.idleElement = now, p.idle.PushFront(connection)

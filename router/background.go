@@ -1,0 +1,141 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/workerclient"
+)
+
+// attemptGroup is what the background attempts of one read share.
+type attemptGroup struct {
+	pool *workerclient.Pool
+	// rank orders the attempts that wait for a connection.
+	rank time.Duration
+	// connectTimeout is the time for which a dial that times out is repeated. Dials are shared,
+	// so those to all replicas can time out together, while a read can still wait for a repair.
+	connectTimeout time.Duration
+	spacing        *sendSpacing
+	// results is unbuffered. Whoever receives an attempt must release its connection.
+	results chan *attempt
+}
+
+// backgroundRun completes an attempt while its read waits for several events. It has a goroutine
+// only while it has a connection, because thousands wait in an outage (journal/worker-connections.md).
+type backgroundRun struct {
+	*attemptGroup
+	attempt *attempt
+	waiter  workerclient.Waiter
+	// startedAt is the start of the attempt, or of its repetition.
+	startedAt time.Time
+	isRepeat  bool
+	// abandon ends needed once nobody needs the result. abort also ends ctx, which interrupts I/O.
+	needed, ctx    context.Context
+	abandon, abort context.CancelFunc
+}
+
+// startRun continues the attempt from where tryExchange, if it was called, has stopped.
+func (g *attemptGroup) startRun(started *attempt) *backgroundRun {
+	run := &backgroundRun{attemptGroup: g, attempt: started, startedAt: time.Now()}
+	run.ctx, run.abort = context.WithCancel(context.Background())
+	run.needed, run.abandon = context.WithCancel(run.ctx)
+	run.waiter = workerclient.Waiter{Receiver: run, Rank: g.rank, RedialUntil: run.startedAt.Add(g.connectTimeout)}
+	if started.connection == nil {
+		run.requestConnection()
+	} else {
+		go run.finishExchange(nil)
+	}
+	return run
+}
+
+func (b *backgroundRun) requestConnection() {
+	if b.needed.Err() == nil {
+		b.pool.AddWaiter(getTarget(b.attempt.worker), &b.waiter)
+	}
+}
+
+// TakeConnection implements workerclient.Receiver.
+func (b *backgroundRun) TakeConnection(connection *workerclient.Connection) bool {
+	if b.needed.Err() != nil {
+		return false
+	}
+	if delay := b.spacing.reserveSend(b.startedAt); delay > 0 {
+		time.AfterFunc(delay, b.requestConnection)
+		return false
+	}
+	go func() { b.finishExchange(b.attempt.sendRequest(connection)) }()
+	return true
+}
+
+// HandleDialError implements workerclient.Receiver.
+func (b *backgroundRun) HandleDialError(err *workerclient.DialError) {
+	go func() {
+		b.attempt.setFailure(gatewaycore.Unreachable, err)
+		b.attempt.dialErr = err
+		b.deliverResult()
+	}()
+}
+
+// finishExchange takes the result of sending the request.
+func (b *backgroundRun) finishExchange(err error) {
+	a, awaitHeader := b.attempt, (*workerclient.Connection).AwaitHeaderOrLoss
+	if b.isRepeat {
+		awaitHeader = (*workerclient.Connection).AwaitHeader
+	}
+	if err == nil {
+		a.connection.AbortOnCancel(b.ctx)
+		err = a.receiveResponse(awaitHeader)
+	}
+	switch {
+	case err == nil:
+		if !a.checkResponse() {
+			a.readErrorMessage()
+		}
+		a.connection.StopWatching()
+	case !b.isRepeat && a.connection.MayBeStale() && b.needed.Err() == nil:
+		a.releaseConnection()
+		// The worker has probably restarted, which closed its other connections too.
+		b.pool.CloseIdle(getTarget(a.worker), b.startedAt)
+		b.isRepeat, b.startedAt = true, time.Now()
+		b.requestConnection()
+		return
+	default:
+		a.releaseConnection()
+		a.setFailure(gatewaycore.Broken, err)
+	}
+	b.deliverResult()
+}
+
+func (b *backgroundRun) deliverResult() {
+	defer b.abort()
+	select {
+	case b.results <- b.attempt:
+	case <-b.needed.Done():
+		b.attempt.drainBody(b.ctx)
+		b.attempt.releaseConnection()
+	}
+}
+
+// cancelAfter sends no further request, and interrupts one that has been sent after gracePeriod.
+func (b *backgroundRun) cancelAfter(gracePeriod time.Duration) {
+	if b.abandon(); b.pool.RemoveWaiter(&b.waiter) || gracePeriod == 0 {
+		b.abort()
+		return
+	}
+	time.AfterFunc(gracePeriod, b.abort)
+}
+
+// runExchange completes an attempt that belongs to no read. If ctx ends first, it
+// returns false, and the caller must not use the attempt again.
+func (a *attempt) runExchange(ctx context.Context, pool *workerclient.Pool) bool {
+	group := &attemptGroup{pool: pool, spacing: newSendSpacing(0), results: make(chan *attempt)}
+	run := group.startRun(a)
+	select {
+	case <-group.results:
+		return true
+	case <-ctx.Done():
+		run.cancelAfter(0)
+		return false
+	}
+}
