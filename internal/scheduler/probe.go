@@ -54,9 +54,12 @@ func (s *server) probeWorker(name, address string) error {
 	if err != nil {
 		return err
 	}
+	// A cached session would outlive its worker, and a restarted worker cannot resume it.
+	clientTLS := s.credentials.ClientTLS(pki.RoleWorker, name)
+	clientTLS.ClientSessionCache = nil
 	transport := &http.Transport{
 		DialContext:            (&net.Dialer{Timeout: timeout}).DialContext,
-		TLSClientConfig:        s.credentials.ClientTLS(pki.RoleWorker, name),
+		TLSClientConfig:        clientTLS,
 		TLSHandshakeTimeout:    timeout,
 		MaxResponseHeaderBytes: maxProbeHeaderBytes,
 		DisableKeepAlives:      true,

@@ -1,0 +1,27 @@
+package scheduler
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
+	"github.com/fathom-archive/chunksched/internal/settings"
+)
+
+func TestProbeCachesNoTLSSession(t *testing.T) {
+	cluster := pkitest.New(t, "scheduler")
+	s := &server{ctx: t.Context(), credentials: cluster.Issue(pki.RoleScheduler, "scheduler")}
+	s.settings.Store(new(settings.Default()))
+	resumptions := make(chan bool, 1)
+	address := pkitest.Serve(t, cluster.Issue(pki.RoleWorker, "worker").ServerTLS(), http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		resumptions <- request.TLS.DidResume
+	}))
+	for range 2 {
+		require.NoError(t, s.probeWorker("worker", address))
+		assert.False(t, <-resumptions)
+	}
+}
