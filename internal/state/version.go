@@ -139,6 +139,9 @@ func (s *State) addRecord(version *Version, replica Replica) {
 	worker.Versions = append(worker.Versions, version)
 	if version.Replicas == nil && version.Dataset != nil {
 		version.Replicas = make([]Replica, 0, version.Floor())
+	} else if count := len(version.Replicas); count == cap(version.Replicas) {
+		// A move needs one more record. Doubling the capacity would cost memory for every chunk that ever moved.
+		version.Replicas = append(make([]Replica, 0, count+1), version.Replicas...)
 	}
 	version.Replicas = append(version.Replicas, replica)
 	s.accountRecord(version, &replica, +1)
