@@ -21,8 +21,9 @@ type pin struct {
 	router   *Router
 	snapshot *Snapshot
 	stale    bool
+	pinnedAt time.Duration
 	deadline time.Duration
-	// rank is the time of the first Pin, which a restart keeps.
+	// rank is the start of the query, which a restart keeps.
 	rank time.Duration
 }
 
@@ -47,7 +48,12 @@ func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
 		return nil, fmt.Errorf("%w: it has snapshot %d, expected at least %d", ErrSnapshotBehind, number, minSnapshot)
 	}
 	now := r.getTime()
-	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: view.IsStale(now), rank: now, deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil
+	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: view.IsStale(now), pinnedAt: now, rank: now, deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil
+}
+
+// MaxQueryDuration returns the setting max_query_duration of the newest snapshot.
+func (r *Router) MaxQueryDuration() time.Duration {
+	return r.selector.Snapshot().Settings().MaxQueryDuration
 }
 
 // Snapshot returns the pinned snapshot.
@@ -59,12 +65,18 @@ func (q *Query) Snapshot() *Snapshot { return q.snapshot }
 func (q *Query) IsStale() bool { return q.stale }
 
 func (q *Query) describeStaleness() workerapi.StaleQuery {
-	settings := q.snapshot.Settings()
-	startedAt := q.deadline - settings.MaxQueryDuration
-	return workerapi.NewStaleQuery(q.snapshot.Number(), settings, q.router.getTime()-startedAt)
+	return workerapi.NewStaleQuery(q.snapshot.Number(), q.snapshot.Settings(), q.router.getTime()-q.pinnedAt)
 }
 
-// Deadline returns the time of Pin plus max_query_duration. Reads then fail with ErrQueryTimeout.
+// Backdate counts the time for which the query was queued before Pin toward its deadline
+// and its priority. It must precede any concurrent use, and ignores a negative queueTime.
+func (q *Query) Backdate(queueTime time.Duration) {
+	queueTime = max(queueTime, 0)
+	q.deadline -= queueTime
+	q.rank -= queueTime
+}
+
+// Deadline returns the query's start plus max_query_duration. Reads then fail with ErrQueryTimeout.
 func (q *Query) Deadline() time.Time { return q.router.startedAt.Add(q.deadline) }
 
 func (q *Query) newReadRequest(chunk *Chunk) gatewaycore.ReadRequest {

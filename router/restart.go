@@ -27,8 +27,8 @@ func (s *restartState) trySettle(expected int32) bool {
 //
 // The cluster does not repair a replaced version. So if no replica of one answers
 // before any Reader of the query has returned a byte, its Readers fail, and run is
-// called again with a query on the newest snapshot. run must look its chunks up
-// by key, and return the errors of its Readers.
+// called again with a query on the newest snapshot, and no later deadline.
+// run must look its chunks up by key, and return the errors of its Readers.
 func (q *Query) RunWithRestart(ctx context.Context, run func(*Query) error) error {
 	current := &Query{pin: q.pin}
 	for range gatewaycore.MaxRestarts {
@@ -42,7 +42,7 @@ func (q *Query) RunWithRestart(ctx context.Context, run func(*Query) error) erro
 		if current, err = q.router.Pin(ctx, current.snapshot.Number()+1); err != nil {
 			return err
 		}
-		current.rank = q.rank
+		current.rank, current.deadline = q.rank, min(current.deadline, q.deadline)
 	}
 	return run(current)
 }

@@ -39,23 +39,23 @@ func NewGate() *Gate {
 	return &Gate{batchUsed: make(chan struct{}, 1), queue: newQueue()}
 }
 
-// Admit returns nil once the client's query may start. It fails with an
-// *OverloadError or the error of ctx. An admitted query needs no release.
-func (g *Gate) Admit(ctx context.Context, client httpserver.Client) error {
+// Admit returns the time spent in the queue once the client's query may start. It fails
+// with an *OverloadError, before queryTimeout, or the error of ctx. No release is needed.
+func (g *Gate) Admit(ctx context.Context, client httpserver.Client, queryTimeout time.Duration) (time.Duration, error) {
 	g.mutex.Lock()
 	if g.queue.tryAdmit() {
 		g.requestBatchIfUsed()
 		g.mutex.Unlock()
-		return nil
+		return 0, nil
 	}
-	result := make(chan error, 1)
-	g.queue.addWaiter(client, waiter{queuedAt: time.Now(), cancelled: ctx.Done(), result: result})
+	result, queuedAt := make(chan error, 1), time.Now()
+	g.queue.addWaiter(client, waiter{queuedAt: queuedAt, queryTimeout: queryTimeout, cancelled: ctx.Done(), result: result})
 	g.mutex.Unlock()
 	select {
 	case err := <-result:
-		return err
+		return time.Since(queuedAt), err
 	case <-ctx.Done():
-		return ctx.Err()
+		return 0, ctx.Err()
 	}
 }
 

@@ -20,7 +20,8 @@ func startGate(t *testing.T) *Gate {
 func TestCancellationEndsTheWait(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	assert.ErrorIs(t, NewGate().Admit(ctx, lightClient), context.Canceled)
+	_, err := NewGate().Admit(ctx, lightClient, time.Hour)
+	assert.ErrorIs(t, err, context.Canceled)
 }
 
 func TestBlockedQueriesDoNotLimitAdmission(t *testing.T) {
@@ -30,7 +31,8 @@ func TestBlockedQueriesDoNotLimitAdmission(t *testing.T) {
 	unadmitted.Add(queryCount)
 	for range queryCount {
 		queries.Go(func() {
-			assert.NoError(t, gate.Admit(t.Context(), heavyClient))
+			_, err := gate.Admit(t.Context(), heavyClient, time.Hour)
+			assert.NoError(t, err)
 			unadmitted.Done()
 			unadmitted.Wait()
 		})
@@ -47,7 +49,8 @@ func TestRunnableQueriesFinishBeforeNewOnesStart(t *testing.T) {
 	for range queryCount {
 		queries.Go(func() {
 			<-release
-			assert.NoError(t, gate.Admit(t.Context(), heavyClient))
+			_, err := gate.Admit(t.Context(), heavyClient, time.Hour)
+			assert.NoError(t, err)
 			concurrencySum.Add(runningCount.Add(1))
 			for range 20 {
 				runtime.Gosched()

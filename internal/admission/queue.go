@@ -19,7 +19,8 @@ const (
 
 // waiter is a queued query.
 type waiter struct {
-	queuedAt time.Time
+	queuedAt     time.Time
+	queryTimeout time.Duration
 	// cancelled is closed once nobody needs the result.
 	cancelled <-chan struct{}
 	// result has room for its one value.
@@ -80,12 +81,14 @@ func (q *queue) popWaiter() waiter {
 
 // startBatch admits up to size queries, and refuses the expired ones that precede them.
 func (q *queue) startBatch(size int, now time.Time) {
-	waitLimit := burstWaitLimit
+	queueLimit := burstWaitLimit
 	if now.Sub(q.congestedSince) >= sustainedCongestion {
-		waitLimit = sustainedWaitLimit
+		queueLimit = sustainedWaitLimit
 	}
 	for q.freeCount = size; q.freeCount > 0 && len(q.clients) > 0; {
-		switch next := q.popWaiter(); {
+		next := q.popWaiter()
+		// A query that starts just before its timeout only wastes CPU time.
+		switch waitLimit := min(queueLimit, next.queryTimeout*4/5); {
 		case next.isCancelled():
 		case now.Sub(next.queuedAt) > waitLimit:
 			q.refusedAt = now

@@ -20,17 +20,20 @@ const (
 // simulatedQueue has a capacity of testBatchSize queries in each batchInterval.
 type simulatedQueue struct {
 	queue
-	now time.Time
+	now          time.Time
+	queryTimeout time.Duration
 }
 
-func newSimulatedQueue() *simulatedQueue { return &simulatedQueue{newQueue(), time.Unix(0, 0)} }
+func newSimulatedQueue() *simulatedQueue {
+	return &simulatedQueue{newQueue(), time.Unix(0, 0), time.Hour}
+}
 
 func (q *simulatedQueue) submitQuery(client httpserver.Client, cancelled <-chan struct{}) chan error {
 	result := make(chan error, 1)
 	if q.tryAdmit() {
 		result <- nil
 	} else {
-		q.addWaiter(client, waiter{queuedAt: q.now, cancelled: cancelled, result: result})
+		q.addWaiter(client, waiter{queuedAt: q.now, queryTimeout: q.queryTimeout, cancelled: cancelled, result: result})
 	}
 	return result
 }
@@ -88,11 +91,14 @@ func TestSustainedOverloadUsesTheWholeCapacityWithAShortQueue(t *testing.T) {
 }
 
 func TestBurstIsRefusedAtTheWaitLimit(t *testing.T) {
-	q := newSimulatedQueue()
-	capacity := testBatchSize * int(burstWaitLimit/batchInterval)
-	results := q.runLoad(capacity+5, batchInterval)
-	q.runLoad(0, burstWaitLimit)
-	assert.Equal(t, resultCounts{admitted: capacity, refused: 5}, countResults(results))
+	for queryTimeout, waitLimit := range map[time.Duration]time.Duration{time.Hour: burstWaitLimit, 5 * time.Second: 4 * time.Second} {
+		q := newSimulatedQueue()
+		q.queryTimeout = queryTimeout
+		capacity := testBatchSize * int(waitLimit/batchInterval)
+		results := q.runLoad(capacity+5, batchInterval)
+		q.runLoad(0, waitLimit)
+		assert.Equal(t, resultCounts{admitted: capacity, refused: 5}, countResults(results))
+	}
 }
 
 func TestFloodDoesNotDelayAnotherClient(t *testing.T) {

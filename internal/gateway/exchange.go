@@ -48,7 +48,8 @@ type exchange struct {
 // pinSnapshot waits for admission, and starts the query on a snapshot with at least the given number and min_snapshot.
 func (e *exchange) pinSnapshot(minNumber uint64) error {
 	ctx := e.request.Context()
-	if err := e.server.gate.Admit(ctx, e.client); err != nil {
+	queueTime, err := e.server.gate.Admit(ctx, e.client, e.server.router.MaxQueryDuration())
+	if err != nil {
 		return err
 	}
 	query, err := e.server.router.Pin(ctx, max(minNumber, e.minSnapshot))
@@ -57,6 +58,7 @@ func (e *exchange) pinSnapshot(minNumber uint64) error {
 		query, _ = e.server.router.Pin(ctx, 0)
 	}
 	if query != nil {
+		query.Backdate(queueTime)
 		e.setQuery(query)
 	}
 	return err

@@ -1,0 +1,36 @@
+package router
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+)
+
+func TestDeadlineIncludesQueueTimeAndRestarts(t *testing.T) {
+	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "10s"})
+	cluster.PutChunks(0, 10)
+	original := cluster.Snapshot()
+	cluster.PutChunks(0, 10)
+	corrected := cluster.Snapshot()
+	synctest.Test(t, func(t *testing.T) {
+		router, expected := newOfflineRouter(t, original, nil), time.Now().Add(7*time.Second)
+		query := pinQuery(t, router)
+		query.Backdate(3 * time.Second)
+		var deadlines []time.Time
+		require.NoError(t, query.RunWithRestart(t.Context(), func(current *Query) error {
+			if deadlines = append(deadlines, current.Deadline()); current.Snapshot() == corrected {
+				return nil
+			}
+			time.Sleep(time.Second)
+			router.published.Load().Snapshot = corrected
+			return gatewaycore.ErrRestart
+		}))
+		assert.Equal(t, []time.Time{expected, expected}, deadlines)
+	})
+}
