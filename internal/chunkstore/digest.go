@@ -48,6 +48,9 @@ func (d *digest) consumeBytes(data []byte) {
 
 // consumeFile reads file from the current size up to the offset end.
 func (d *digest) consumeFile(file io.ReaderAt, end int64) error {
+	if d.size >= end {
+		return nil
+	}
 	buffer := readBuffers.Get().(*readBuffer)
 	defer readBuffers.Put(buffer)
 	for d.size < end {

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -71,19 +72,18 @@ func (m *metadata) getMemorySize() int {
 
 func (m *metadata) encode() []byte {
 	head := header{Magic: metadataMagic, BlockSize: uint32(m.blockSize), Version: m.Version, Size: m.Size, SHA256: m.sha256}
-	body := slices.Clone(m.checksums)
-	if index := m.index; index != nil {
-		head.HasRows, head.Normalized, head.EntryCount = true, index.Normalized, uint32(len(index.Entries))
-		head.RowCount, head.RowBytes, head.LastKey = index.RowCount, index.End.RowOffset, index.LastKey
-		for _, entry := range index.Entries {
-			for _, value := range [...]int64{entry.Key, entry.FileOffset, entry.RowOffset} {
-				body = binary.LittleEndian.AppendUint64(body, uint64(value))
-			}
+	index := cmp.Or(m.index, &rows.Index{})
+	head.HasRows, head.Normalized, head.EntryCount = m.index != nil, index.Normalized, uint32(len(index.Entries))
+	head.RowCount, head.RowBytes, head.LastKey = index.RowCount, index.End.RowOffset, index.LastKey
+	data := make([]byte, 0, headerSize+m.getMemorySize()+len(index.KeyField)+checksumSize)
+	data = append(append(data, encodeRecord(head)...), m.checksums...)
+	for _, entry := range index.Entries {
+		for _, value := range [...]int64{entry.Key, entry.FileOffset, entry.RowOffset} {
+			data = binary.LittleEndian.AppendUint64(data, uint64(value))
 		}
-		body = append(body, index.KeyField...)
 	}
 	// The body's checksum covers the header too, which binds it to the version.
-	return appendChecksum(append(encodeRecord(head), body...))
+	return appendChecksum(append(data, index.KeyField...))
 }
 
 func decodeHeader(data []byte, version uint64) (header, error) {

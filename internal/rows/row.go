@@ -63,6 +63,14 @@ func trimLine(line []byte) []byte {
 
 // validateRow checks that a trimmed, non-empty line is a JSON object, and returns its key.
 func validateRow(row []byte, keyField string) (int64, error) {
+	if key, isAccepted := scanRow(row, keyField); isAccepted {
+		return key, nil
+	}
+	return parseRow(row, keyField)
+}
+
+// parseRow decides on any row, and names the defect of an invalid one.
+func parseRow(row []byte, keyField string) (int64, error) {
 	// gjson is faster but recurses without a limit, so it gets only rows that
 	// are too short to exceed maxNestingDepth.
 	if len(row) > maxNestingDepth || !gjson.ValidBytes(row) {

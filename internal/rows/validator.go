@@ -32,6 +32,8 @@ type Validator struct {
 	format     pb.ChunkFormat
 	start, end int64
 	interval   int64
+	// maxEntryCount is the size of the index of an object of the declared size, at most.
+	maxEntryCount int64
 	// buffer holds the unfinished line or, until the format is known, the prefix.
 	buffer    []byte
 	lineCount int64
@@ -51,12 +53,14 @@ func Validate(object io.Reader, chunk *pb.ChunkSpec, keyField string) (*Index, e
 // NewValidator returns a validator for the format, key range and size of chunk.
 // An empty keyField selects DefaultKeyField.
 func NewValidator(chunk *pb.ChunkSpec, keyField string) *Validator {
+	interval := max(minIndexInterval, chunk.GetSize()/maxIndexEntries+1)
 	return &Validator{
-		format:   chunk.GetFormat(),
-		start:    chunk.GetStart(),
-		end:      chunk.GetEnd(),
-		interval: max(minIndexInterval, chunk.GetSize()/maxIndexEntries+1),
-		index:    Index{KeyField: cmp.Or(keyField, DefaultKeyField), Normalized: true},
+		format:        chunk.GetFormat(),
+		start:         chunk.GetStart(),
+		end:           chunk.GetEnd(),
+		interval:      interval,
+		maxEntryCount: max(chunk.GetSize(), 0)/interval + 1,
+		index:         Index{KeyField: cmp.Or(keyField, DefaultKeyField), Normalized: true},
 	}
 }
 
@@ -156,6 +160,9 @@ func (v *Validator) addRow(row []byte) error {
 		return fmt.Errorf("key %d is outside the chunk's range [%d, %d)", key, v.start, v.end)
 	case index.RowCount > 0 && key < index.LastKey:
 		return fmt.Errorf("key %d follows key %d: rows must be sorted by %q", key, index.LastKey, index.KeyField)
+	}
+	if index.RowCount == 0 {
+		index.Entries = make([]Entry, 0, v.maxEntryCount)
 	}
 	if index.RowCount == 0 || index.End.FileOffset-index.Entries[len(index.Entries)-1].FileOffset >= v.interval {
 		index.Entries = append(index.Entries, Entry{Key: key, Position: index.End})

@@ -12,9 +12,12 @@ import (
 	"github.com/fathom-archive/chunksched/internal/workercore"
 )
 
+// fetchBufferSize is two TLS records. A read of an HTTPS body returns one at most.
+const fetchBufferSize = 32 << 10
+
 var (
 	errDisk      = errors.New("store the download")
-	fetchBuffers = sync.Pool{New: func() any { return new([128 << 10]byte) }}
+	fetchBuffers = sync.Pool{New: func() any { return new([fetchBufferSize]byte) }}
 )
 
 // Fetch implements workercore.Output.
@@ -78,7 +81,7 @@ func (w *worker) fetchRange(ctx context.Context, request workercore.FetchRequest
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", errDisk, err)
 	}
-	buffer := fetchBuffers.Get().(*[128 << 10]byte)
+	buffer := fetchBuffers.Get().(*[fetchBufferSize]byte)
 	defer fetchBuffers.Put(buffer)
 	for {
 		byteCount, readErr := body.Read(buffer[:])
