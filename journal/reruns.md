@@ -38,3 +38,6 @@ and the retry of an aborted deletion does not count against the chunks that were
 
 The log entry says whether deletions are recorded (`records_deletions`). Otherwise a scheduler that replays an old deletion would refuse a rerun that a scheduler which starts from a later checkpoint accepts.
 So a deletion that an earlier release committed still permits the rerun.
+
+At first every deletion set that field, and one deletion under the first upgraded scheduler stopped both others. Schedulers now announce a command version to each other,
+and the leader sets the field once all three know it.

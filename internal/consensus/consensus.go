@@ -81,6 +81,8 @@ type Config struct {
 	// Directory holds the log and the snapshots. Open creates and locks it.
 	Directory    string
 	StateMachine StateMachine
+	// CommandVersion is the newest format of commands that StateMachine applies. It is announced to the peers.
+	CommandVersion uint32
 	// Dial returns a connection to address on which the named peer is
 	// authenticated. The connection must speak HTTP/1.1: do not offer h2 in ALPN.
 	Dial func(ctx context.Context, name, address string) (net.Conn, error)

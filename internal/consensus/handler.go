@@ -23,6 +23,8 @@ type greeting struct {
 	Members   []string `json:"members"`
 	Address   string   `json:"address"`
 	HistoryID string   `json:"history_id"`
+	// CommandVersion is zero from a release that announces none.
+	CommandVersion uint32 `json:"command_version"`
 	// Awaited is set while the sender needs an entry after this position to become ready.
 	Awaited *position `json:"awaited,omitempty"`
 }
@@ -78,7 +80,10 @@ func (n *Node) checkGreeting(sender *peer, hello *greeting) error {
 
 // buildRequest uses the scheme http because Config.Dial has already secured the connection.
 func (n *Node) buildRequest(ctx context.Context, address, path string) (*http.Request, error) {
-	hello, err := json.Marshal(greeting{Members: n.members, Address: n.config.AdvertiseAddress, HistoryID: n.applier.getHistoryID(), Awaited: n.recovery.getAwaitedPosition()})
+	hello, err := json.Marshal(greeting{
+		Members: n.members, Address: n.config.AdvertiseAddress, HistoryID: n.applier.getHistoryID(),
+		CommandVersion: n.config.CommandVersion, Awaited: n.recovery.getAwaitedPosition(),
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/ctxtime"
@@ -19,6 +20,8 @@ type peer struct {
 	progress    *progress
 	connections *connectionSet
 	tieBreaker  tieBreaker
+	// commandVersion is the one that the peer last announced.
+	commandVersion atomic.Uint32
 
 	mutex sync.Mutex
 	// status is the answer to the latest poll, or nil if that failed.

@@ -40,6 +40,8 @@ type nodeStatus struct {
 	State     MemberState `json:"state"`
 	Term      uint64      `json:"term"`
 	Last      position    `json:"last"`
+	// CommandVersion is as in greeting.
+	CommandVersion uint32 `json:"command_version"`
 }
 
 // ListMembers queries both peers and returns all three members, sorted by name.
@@ -82,6 +84,16 @@ func (n *Node) GetAdvertisedAddresses() (addresses Addresses) {
 	return addresses
 }
 
+// GetCommonCommandVersion returns the lowest Config.CommandVersion of the members, without
+// a query. A ready node knows all three, because each start exchanges them with both peers.
+func (n *Node) GetCommonCommandVersion() uint32 {
+	version := n.config.CommandVersion
+	for _, p := range n.peers {
+		version = min(version, p.commandVersion.Load())
+	}
+	return version
+}
+
 func (n *Node) getState() MemberState {
 	instance := n.raft.Load()
 	switch {
@@ -116,11 +128,13 @@ func (n *Node) queryPeer(ctx context.Context, p *peer, address string) (*nodeSta
 	if status.Name != p.name {
 		return nil, fmt.Errorf("the scheduler at %s is %q, expected %q", address, status.Name, p.name)
 	}
+	p.commandVersion.Store(status.CommandVersion)
 	return &status, nil
 }
 
 // serveStatus answers from the store, so it works before Raft runs.
 func (n *Node) serveStatus(writer http.ResponseWriter, _ *http.Request, sender *peer, hello *greeting) {
+	sender.commandVersion.Store(hello.CommandVersion)
 	last := n.store.getLastPosition()
 	term, err := n.store.getTerm()
 	if err == nil {
@@ -137,5 +151,8 @@ func (n *Node) serveStatus(writer http.ResponseWriter, _ *http.Request, sender *
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	// A failed write appears to the sender as a failed query.
-	_ = json.NewEncoder(writer).Encode(nodeStatus{Name: n.config.Name, Address: n.config.AdvertiseAddress, ProcessID: n.processID, State: n.getState(), Term: term, Last: last})
+	_ = json.NewEncoder(writer).Encode(nodeStatus{
+		Name: n.config.Name, Address: n.config.AdvertiseAddress, ProcessID: n.processID,
+		State: n.getState(), Term: term, Last: last, CommandVersion: n.config.CommandVersion,
+	})
 }

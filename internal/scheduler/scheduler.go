@@ -197,6 +197,7 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 		Peers:            peers,
 		Directory:        config.DataDirectory,
 		StateMachine:     stateMachine{s},
+		CommandVersion:   state.CommandVersion,
 		Dial: func(ctx context.Context, name, address string) (net.Conn, error) {
 			return (&tls.Dialer{Config: s.credentials.ClientTLS(pki.RoleScheduler, name)}).DialContext(ctx, "tcp", address)
 		},

@@ -9,6 +9,13 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
+const (
+	// RecordsDeletionsVersion is the first command version with Command.RecordsDeletions.
+	RecordsDeletionsVersion = 1
+	// CommandVersion is the newest format of commands that this release applies.
+	CommandVersion = RecordsDeletionsVersion
+)
+
 // DecodeCommand decodes a log entry. It refuses one of a newer release, which this
 // replica would apply differently from the others.
 func DecodeCommand(data []byte) (*pb.Command, error) {

@@ -102,7 +102,10 @@ func TestJobThatDeletesAndThenAddsCanBeRetried(t *testing.T) {
 	f.reloadCheckpoint()
 	f.failChange(f.Put(chunk))
 
-	f.publishRequest(newReplacement(0, 10))
+	request := newReplacement(0, 10)
+	f.publishRequest(request)
+	request.Force = true
+	f.publishRequest(request)
 	f.requireAddition(chunk)
 }
 
