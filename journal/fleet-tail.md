@@ -49,4 +49,21 @@ The whole fleet with killed workers at 0ae3c0c, profiled on 32 cores with almost
 | 1,000 | 50 ms, 1.5 s after the kill | thread wake-ups and a few handshakes; not explained |
 | 600 | 100 ms, as the repairs finish | fsync |
 
-Workers on machines of their own would not delay each other in these ways. The first burst could be reduced by validating rows without allocation; that was not tried.
+Workers on machines of their own would not delay each other in these ways.
+
+## The cost of one repair
+
+The guess for the first burst was that row validation allocates. It was wrong: for the scenario's rows that was 17 kB of a download's 424 kB, and only strings with escapes cost an allocation each.
+Two pooled buffers of 128 KiB were most of it, because an idle worker's pools are empty. One was taken to reread a partial file of zero bytes, and a TLS read fills only 16 KiB of the other.
+Validation did take over a third of the CPU time, as it parsed each row twice.
+
+`go test ./internal/worker ./internal/rows -run '^$' -bench . -cpu 1`, for a chunk of 1 MB. Median and range of five alternating runs on a busy machine; the download's CPU time includes the origin's.
+
+| | `Download`, CPU ms | kB allocated | `Validate/flat`, ms | `Validate/nested`, ms | its allocations |
+| --- | --- | --- | --- | --- | --- |
+| before | 10.3 (9.6 to 12.0) | 424 | 4.2 (3.6 to 5.6) | 4.2 (2.9 to 5.2) | 4,545 |
+| + a scanner that makes one pass | 7.8 (7.4 to 8.5) | 424 | | | |
+| + no reread buffer, a fetch buffer of 32 KiB, index and metadata allocated once | 7.8 (7.2 to 9.9; 11.3 in an earlier series) | 164 | 1.7 (1.6 to 2.0) | 2.0 (1.9 to 2.4) | 7 |
+
+The scanner only accepts. Any row that it rejects goes to the former parsers, which decide and write the message.
+Most of the remaining allocations are those of `net/http`, about 5 kB for each range. A worker's first download also allocates 93 kB for the connection to the origin.

@@ -273,5 +273,5 @@ Seconds from the leader's last answer at default settings, over 16 failures a ru
 5. **One failover of run 20 took 3.5 s**, at 80 ms with 1% loss. The election used terms 26 to 30, which suggests four split votes; the other candidate's log was lost with its machine.
    Two followers whose pre-vote requests cross granted each other's. Now the one with the lower name refuses (266b3fa). In virtual time at 80 ms, 200 failovers had 50 extra terms before, and 400 had none after.
 
-Not changed: in 13 of the 16 power losses of one worker machine in runs 16 to 19, at default settings, some of its workers were suspect until 4 to 8 s after their restart. By the code, gateways report such a worker as unreachable until their next probe,
-and the leader keeps each report for two heartbeat intervals. No query failed. Ignoring those reports would let a worker that gateways cannot reach count toward a floor meanwhile.
+In 13 of the 16 power losses of one worker machine in runs 16 to 19, at default settings, some of its workers were suspect until 4 to 8 s after their restart.
+No query failed. [worker-restart.md](worker-restart.md) has the cause and the fix.
