@@ -59,6 +59,7 @@ type cluster struct {
 	servedRequests                []object
 	publications                  []publication
 	readers                       sync.WaitGroup
+	largeChunk                    largeChunk
 	proxy                         schedulerProxy
 	// ctx ends with the test, or at the first failure of the harness.
 	ctx   context.Context

@@ -20,6 +20,8 @@ var (
 type loadScenario struct {
 	name         string
 	injectFaults func(*cluster, *rand.Rand)
+	// prepare is optional, and precedes the load.
+	prepare func(*cluster)
 	// isDefault runs it without -rate.
 	isDefault, needsGatewayCPUs bool
 }
@@ -36,6 +38,7 @@ var loadScenarios = []loadScenario{
 		c.recordOverload(func() { sleepFor(c.ctx, 4*loadMaxQuery) })
 	}},
 	{name: "surge", needsGatewayCPUs: true, injectFaults: (*cluster).injectSurge},
+	{name: "downloads", needsGatewayCPUs: true, prepare: (*cluster).publishLargeChunk, injectFaults: (*cluster).injectDownloads},
 	{name: "restarts", injectFaults: (*cluster).injectRestarts},
 	{name: "partitions", injectFaults: (*cluster).injectPartitions},
 	{name: "stalls", injectFaults: (*cluster).injectStalls},
@@ -143,7 +146,7 @@ func auditLoad(t *testing.T, scenario loadScenario, seed uint64) {
 	if scenario.needsGatewayCPUs && *gatewayCPUs == "" {
 		t.Skip("the scenario needs -gateway-cpus")
 	}
-	h := recordLoad(t, seed, cmp.Or(*queryRate, lightQueriesPerSecond), scenario.injectFaults)
+	h := recordLoad(t, seed, cmp.Or(*queryRate, lightQueriesPerSecond), scenario)
 	encoded := saveHistory(t, h)
 	t.Log(formatLoadReport(h))
 	result := checkHistory(h)

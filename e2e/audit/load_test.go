@@ -52,10 +52,13 @@ func (c *cluster) correctSlot(ctx context.Context, from int64) {
 	c.recordServed(p, c.waitWithAPI(ctx, p, c.submitChange(p, time.Second)))
 }
 
-// recordLoad returns the history of a cluster that gets queries and corrections while injectFaults runs.
-func recordLoad(t *testing.T, seed uint64, queriesPerSecond float64, injectFaults func(*cluster, *rand.Rand)) *history {
+// recordLoad returns the history of a cluster that gets queries and corrections during the scenario.
+func recordLoad(t *testing.T, seed uint64, queriesPerSecond float64, scenario loadScenario) *history {
 	const publisherCount = 4
 	c, random := startLoadCluster(t), rand.New(rand.NewPCG(seed, 2))
+	if scenario.prepare != nil {
+		scenario.prepare(c)
+	}
 	observerCtx, stopObservers := context.WithCancel(c.ctx)
 	c.startObservers(observerCtx)
 	ctx, stopClients := context.WithCancel(c.ctx)
@@ -70,7 +73,7 @@ func recordLoad(t *testing.T, seed uint64, queriesPerSecond float64, injectFault
 	}
 	start, queryRandom := c.getTime(), forkRandom(random)
 	clients.Go(func() { c.runOpenLoop(ctx, queryRandom, queriesPerSecond) })
-	injectFaults(c, random)
+	scenario.injectFaults(c, random)
 	stopClients()
 	end := c.getTime()
 	clients.Wait()

@@ -176,7 +176,7 @@ func (c *cluster) resolveChanges() {
 			Changes      []changeStatus
 			NextBeforeID uint64 `json:"nextBeforeId,string"`
 		}
-		c.callUntilAnswered("ListChanges", object{"beforeId": before}, &page)
+		c.callUntilAnswered("ListChanges", object{"dataset": "events", "beforeId": before}, &page)
 		for _, change := range page.Changes {
 			c.updateHistory(func(h *history) {
 				if change.Priority == rerunPriority {
