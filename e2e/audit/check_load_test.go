@@ -11,8 +11,6 @@ import (
 const (
 	// recoveryTime is how long after a fault a query may still fail of it, and how long after its deadline a query may end.
 	recoveryTime = time.Second
-	// maxAdmissionWait precedes max_query_duration (docs/gateway-api.md).
-	maxAdmissionWait = 8 * time.Second
 	// Under overload, each window must have minGoodputShare of the best one's complete answers and bytes.
 	goodputWindow, minGoodputShare = 5 * time.Second, 0.5
 )
@@ -30,7 +28,7 @@ func (c *checker) checkService() {
 			continue
 		}
 		c.checkRule("response", r.Status != 0 && r.SendCount <= 1, "a request got no response: %+v", r)
-		c.checkRule("deadline", r.End-r.Start <= maxAdmissionWait+c.MaxQuery+recoveryTime, "a query took %s: %+v", r.End-r.Start, r)
+		c.checkRule("deadline", r.End-r.Start <= c.MaxQuery+recoveryTime, "a query took %s: %+v", r.End-r.Start, r)
 		if !r.IsComplete && r.Status != 0 {
 			c.checkRule("avoidable failure", c.isExcusedByOverload(r) || c.isExcusedByOutage(r), "from %s to %s: %+v", r.Start, r.End, r)
 		}
