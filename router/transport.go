@@ -7,6 +7,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/httpcodec"
+	"github.com/fathom-archive/chunksched/internal/pki"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
 	"github.com/fathom-archive/chunksched/internal/workerclient"
 )
@@ -45,11 +46,25 @@ func (r *Router) dialWorker(target workerclient.Target) (*workerclient.Connectio
 	return connection, nil
 }
 
-// sweepConnections closes expired idle connections until ctx ends.
+// sweepConnections closes expired idle connections, and deletes obsolete TLS sessions, until ctx ends.
 func (r *Router) sweepConnections(ctx context.Context) {
 	for ctxtime.Sleep(ctx, sweepInterval) {
 		r.pool.CloseExpired(idleTimeout)
+		r.deleteObsoleteSessions()
 	}
+}
+
+// deleteObsoleteSessions frees the TLS sessions, of about 5 kB each, of the workers that the snapshot no longer has.
+func (r *Router) deleteObsoleteSessions() {
+	current := r.published.Load().Snapshot
+	if current == nil {
+		return
+	}
+	isMember := map[string]bool{}
+	for worker := range current.Workers() {
+		isMember[worker.Name] = true
+	}
+	r.credentials.DeleteSessions(pki.RoleWorker, func(name string) bool { return !isMember[name] })
 }
 
 // probeWorker reports whether the worker answers its health endpoint.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 )
@@ -70,9 +71,22 @@ func (c *Credentials) ClientTLS(role Role, name string) *tls.Config {
 	if name != "" {
 		// ServerName is the session cache key. The default, the host, would be the
 		// same for all nodes of a machine.
-		config.ServerName = name + "." + string(role)
+		config.ServerName = name + getServerNameSuffix(role)
 	}
 	return config
+}
+
+func getServerNameSuffix(role Role) string { return "." + string(role) }
+
+// DeleteSessions removes the cached TLS session of each server that has the role and
+// a name for which isDeleted is true.
+func (c *Credentials) DeleteSessions(role Role, isDeleted func(name string) bool) {
+	suffix := getServerNameSuffix(role)
+	for _, key := range c.sessions.entries.Keys() {
+		if name, hasRole := strings.CutSuffix(key, suffix); hasRole && isDeleted(name) {
+			c.sessions.entries.Remove(key)
+		}
+	}
 }
 
 // QueryTLS is ClientTLS for a gateway's reads from a worker. It selects P-256 instead of
