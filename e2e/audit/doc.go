@@ -5,6 +5,8 @@
 // A second cluster is migrated while nodes fail, and then loses a worker and a gateway
 // by `worker leave` and by revocation.
 //
+// A third gets open-loop load through outages and overload (docs/testing.md).
+//
 // It uses only the binary, HTTP and files, and shares no code with the product or
 // with internal/checker, so that one mistake cannot hide in both.
 //
