@@ -164,8 +164,7 @@ func (p *Planner) refreshFleet() {
 	f := &p.fleet
 	f.slackSeconds = 3 * p.settings.Cycle.Seconds()
 	p.updateReferenceRate()
-	for index, current := range f.stale {
-		prefetchNodes(f.stale[index:])
+	for _, current := range f.stale {
 		if current.hasProposals {
 			current.pruneDownloads()
 		}

@@ -214,7 +214,6 @@ func (p *Planner) reviewVersions() {
 	// A review can mark its task again, for the next step.
 	reviewCount := 0
 	for limit := min(len(p.dirty), maxReviewsPerStep); reviewCount < limit && !p.step.IsFull(); reviewCount++ {
-		prefetchTasks(p.dirty)
 		task := p.dirty[0]
 		p.dirty[0], p.dirty = nil, p.dirty[1:]
 		task.isDirty = false

@@ -25,7 +25,6 @@ func (q *sweepQueue) getLength() int { return len(q.dead) + len(q.suspect) + len
 func (q *sweepQueue) popVersion() (version *state.Version) {
 	for _, queue := range [...]*[]*state.Version{&q.dead, &q.suspect, &q.other} {
 		if versions := *queue; len(versions) > 0 {
-			prefetchVersions(versions)
 			version, versions[0], *queue = versions[0], nil, versions[1:]
 			break
 		}
