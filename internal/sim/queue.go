@@ -3,8 +3,6 @@ package sim
 import (
 	"math/bits"
 	"time"
-
-	"github.com/fathom-archive/chunksched/internal/prefetch"
 )
 
 // receiver is the target of an event. Messages are pointers, so scheduling one
@@ -53,13 +51,7 @@ type heapEntry struct {
 	slot int32
 }
 
-const (
-	heapArity = 4
-	// lookaheadLength must be a power of two above prefetchDistance.
-	lookaheadLength = 8
-	// prefetchDistance is the number of events that run while a working set loads.
-	prefetchDistance = 3
-)
+const heapArity = 4
 
 // eventRing is a FIFO buffer of events in ascending order.
 type eventRing struct {
@@ -75,7 +67,7 @@ func (r *eventRing) getEvent(offset int) *event { return &r.events[(r.head+offse
 
 func (r *eventRing) push(e *event) {
 	if r.getLength() == len(r.events) {
-		grown := make([]event, max(lookaheadLength, 2*len(r.events)))
+		grown := make([]event, max(1024, 2*len(r.events)))
 		for offset := range r.events {
 			grown[offset] = *r.getEvent(offset)
 		}
@@ -85,28 +77,19 @@ func (r *eventRing) push(e *event) {
 	r.tail++
 }
 
-// pop also prefetches for later events: first the owner, and then its working set.
 func (r *eventRing) pop(e *event) {
 	e.moveFrom(r.getEvent(0))
-	if r.getLength() >= lookaheadLength {
-		prefetch.LoadRanges(prefetch.LocateValue(r.getEvent(lookaheadLength - 1).owner))
-	}
-	if r.getLength() > prefetchDistance {
-		r.getEvent(prefetchDistance).owner.prefetchWorkingSet()
-	}
 	if r.head++; r.head == r.tail {
 		// The start of the buffer is more likely to be in the cache.
 		r.head, r.tail = 0, 0
 	}
 }
 
-// eventQueue is a priority queue that knows its next few events.
+// eventQueue is a priority queue with a fast path.
 type eventQueue struct {
 	// messages holds the events with the common latency, which are most events and
 	// are scheduled in time order.
-	messages eventRing
-	// lookahead holds events that have left the heap early. A later push can precede them.
-	lookahead eventRing
+	messages  eventRing
 	heap      []heapEntry
 	slots     []event
 	freeSlots []int32
@@ -131,31 +114,14 @@ func (q *eventQueue) push(e *event) {
 
 // pop moves the earliest event to e. The queue must not be empty.
 func (q *eventQueue) pop(e *event) {
-	ring := &q.lookahead
-	for length := ring.getLength(); length < lookaheadLength && len(q.heap) > 0; length++ {
-		if length > 0 && q.heap[0].precedes(ring.getEvent(length-1).eventKey) {
-			break
-		}
-		q.popHeap(e)
-		ring.push(e)
+	if q.messages.getLength() > 0 && (len(q.heap) == 0 || q.messages.getEvent(0).precedes(q.heap[0].eventKey)) {
+		q.messages.pop(e)
+		return
 	}
-	if q.messages.getLength() > 0 && (ring.getLength() == 0 || q.messages.getEvent(0).precedes(ring.getEvent(0).eventKey)) {
-		ring = &q.messages
-	}
-	if len(q.heap) > 0 && q.heap[0].precedes(ring.getEvent(0).eventKey) {
-		q.popHeap(e)
-	} else {
-		ring.pop(e)
-	}
-}
-
-func (q *eventQueue) popHeap(e *event) {
 	slot := q.heap[0].slot
 	e.moveFrom(&q.slots[slot])
 	q.freeSlots = append(q.freeSlots, slot)
-	if q.removeRoot(); len(q.heap) > 0 {
-		prefetch.LoadRanges(prefetch.LocateValue(&q.slots[q.heap[0].slot]))
-	}
+	q.removeRoot()
 }
 
 func (q *eventQueue) removeRoot() {

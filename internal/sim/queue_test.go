@@ -29,5 +29,4 @@ func TestEventQueuePopsInOrder(t *testing.T) {
 	}
 	require.Empty(t, s.queue.heap)
 	require.Zero(t, s.queue.messages.getLength())
-	require.Zero(t, s.queue.lookahead.getLength())
 }

@@ -119,6 +119,7 @@ func (s *simulation) runStep() {
 		s.queue.push(&e)
 		return
 	default:
+		e.owner.prefetchWorkingSet()
 		e.receiver.receive(e.message)
 		e.owner.armTimer()
 	}

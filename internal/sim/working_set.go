@@ -13,9 +13,7 @@ type workingSet struct {
 func (w *workingSet) setRanges(ranges ...prefetch.Range) { w.length = copy(w.ranges[:], ranges) }
 
 func (p *process) prefetchWorkingSet() {
-	if p != nil {
-		prefetch.LoadRanges(p.workingSet.ranges[:p.workingSet.length]...)
-	}
+	prefetch.LoadRanges(p.workingSet.ranges[:p.workingSet.length]...)
 }
 
 func (p *workerProcess) updateWorkingSet() {
