@@ -17,6 +17,7 @@ type attemptGroup struct {
 	// so those to all replicas can time out together, while a read can still wait for a repair.
 	connectTimeout time.Duration
 	spacing        *sendSpacing
+	pacing         readPacing
 	// results is unbuffered. Whoever receives an attempt must release its connection.
 	results chan *attempt
 }
@@ -57,7 +58,7 @@ func (b *backgroundRun) requestConnection() {
 
 // TakeConnection implements workerclient.Receiver.
 func (b *backgroundRun) TakeConnection(connection *workerclient.Connection) bool {
-	if b.needed.Err() != nil {
+	if b.needed.Err() != nil || !b.pacing.tryContinue(b) {
 		return false
 	}
 	if delay := b.spacing.reserveSend(b.startedAt); delay > 0 {

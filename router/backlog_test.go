@@ -124,22 +124,59 @@ func TestBacklogSuspendsReadAhead(t *testing.T) {
 	}
 }
 
-func TestDeferredChunksAreOpenedInOrder(t *testing.T) {
+func TestDeferredChunksAreOpenedTogetherAfterTheFirst(t *testing.T) {
 	current := buildSnapshot(t)
 	synctest.Test(t, func(t *testing.T) {
-		router := newSilentRouter(t, current)
+		router, startedAt := newSilentRouter(t, current), time.Now()
 		defer addWaiters(router, backlogWaiterCount)()
-		openCount, yieldCount := 0, 0
-		for _, err := range OpenInOrder(t.Context(), slices.Values(slices.Repeat([]*Chunk{{}}, 10)), func(ctx context.Context, _ *Chunk) (*Reader, error) {
+		var openTimes []time.Duration
+		for _, err := range OpenInOrder(t.Context(), slices.Values([]*Chunk{{}, {}, {}}), func(ctx context.Context, _ *Chunk) (*Reader, error) {
 			err := router.deferReadAhead(ctx)
-			openCount++
+			time.Sleep(time.Second)
 			return new(Reader), err
 		}) {
-			yieldCount++
 			require.NoError(t, err)
-			require.Equal(t, yieldCount, openCount)
+			openTimes = append(openTimes, time.Since(startedAt))
 		}
-		assert.Equal(t, 10, yieldCount)
+		assert.Equal(t, []time.Duration{time.Second, 2 * time.Second, 2 * time.Second}, openTimes)
+	})
+}
+
+// channelPacer delays every read, and passes its resume function to the test.
+type channelPacer chan func()
+
+func (p channelPacer) TryContinue(_ time.Duration, resume func()) bool {
+	p <- resume
+	return false
+}
+
+func TestDelayedReadsLeaveConnectionsIdleUntilThePacerResumesThem(t *testing.T) {
+	current := buildSnapshot(t)
+	synctest.Test(t, func(t *testing.T) {
+		outageEnd, pacer := time.Now().Add(3*current.Settings().HeartbeatInterval), make(channelPacer, backlogReadCount)
+		router := newOfflineRouter(t, current, func(workerclient.Target) (*workerclient.Connection, error) {
+			if remaining := time.Until(outageEnd); remaining > 0 {
+				time.Sleep(remaining)
+				return new(workerclient.Connection), nil
+			}
+			<-t.Context().Done()
+			return nil, os.ErrDeadlineExceeded
+		})
+		router.config.Pacer = pacer
+		defer startUnansweredReads(t, pinQuery(t, router))()
+		time.Sleep(time.Until(outageEnd))
+		synctest.Wait()
+		require.Len(t, pacer, backlogReadCount)
+		assert.Zero(t, router.pool.WaiterCount())
+		idleCount := 0
+		for _, id := range current.Lookup(fakecluster.Dataset, 0).Replicas {
+			for router.pool.TakeIdle(getTarget(current.Worker(id))) != nil {
+				idleCount++
+			}
+		}
+		assert.Equal(t, 12, idleCount, "four dials to each replica")
+		(<-pacer)()
+		assert.Equal(t, 3, router.pool.WaiterCount(), "the attempts of one read")
 	})
 }
 

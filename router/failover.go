@@ -35,6 +35,7 @@ func (r *Reader) startInBackground(started *attempt) {
 		r.group = attemptGroup{
 			pool: r.query.router.pool, rank: r.query.rank, connectTimeout: settings.AttemptTimeout(),
 			spacing: newSendSpacing(settings.HeartbeatInterval), results: make(chan *attempt),
+			pacing: readPacing{pacer: r.query.router.config.Pacer, resumedAt: time.Now()},
 		}
 	}
 	started.run = r.group.startRun(started)

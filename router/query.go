@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/controlstream"
 	"github.com/fathom-archive/chunksched/internal/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/workerapi"
 )
@@ -28,13 +29,13 @@ type pin struct {
 }
 
 // Pin starts a query on the router's current snapshot. If minSnapshot is not
-// zero, it first waits for that number, for one cycle plus one heartbeat interval
-// at most. It fails with ErrNotReady, ErrSnapshotBehind or the error of ctx.
+// zero, it first waits for that number, for at most one cycle plus the time to leave
+// a silent scheduler. It fails with ErrNotReady, ErrSnapshotBehind or the error of ctx.
 func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
 	view := r.published.Load()
 	if minSnapshot > 0 && (view.Snapshot == nil || view.Snapshot.Number() < minSnapshot) {
 		settings := r.selector.Snapshot().Settings()
-		waitCtx, cancel := context.WithTimeout(ctx, settings.Cycle+settings.HeartbeatInterval)
+		waitCtx, cancel := context.WithTimeout(ctx, settings.Cycle+max(settings.HeartbeatInterval, controlstream.MinPingInterval))
 		defer cancel()
 		if _, err := r.WaitForSnapshot(waitCtx, minSnapshot); err != nil && ctx.Err() != nil {
 			return nil, ctx.Err()

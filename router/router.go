@@ -53,6 +53,8 @@ type Config struct {
 	// MaxIdleConnections limits the pool of connections to all workers. Zero
 	// selects DefaultMaxIdleConnections.
 	MaxIdleConnections int
+	// Pacer may be nil.
+	Pacer Pacer
 	// Registerer, if not nil, receives the router's metrics.
 	Registerer prometheus.Registerer
 	// Logger may be nil, for slog.Default.

@@ -10,21 +10,18 @@ import (
 // bytes wait in socket buffers, under TCP flow control.
 const readAheadChunks = 4
 
-// backlogWaiterCount is the number of attempts waiting for connections from which read-ahead
-// is suspended. It would hold connections idle until the query's earlier chunks got theirs.
-const backlogWaiterCount = 128
+// firstOpenKey is the context key that gives the later opens of a sequence its first *pendingOpen.
+type firstOpenKey struct{}
 
-// reachedKey is the context key of pendingOpen.reached.
-type reachedKey struct{}
-
-// deferReadAhead delays an open of OpenInOrder during a backlog, until the loop has reached its chunk.
+// deferReadAhead delays an open of OpenInOrder during a backlog, until its first chunk is open.
+// It would hold a connection idle for that long.
 func (r *Router) deferReadAhead(ctx context.Context) error {
-	if r.pool.WaiterCount() < backlogWaiterCount {
+	if !r.hasBacklog() {
 		return nil
 	}
-	if reached, isReadAhead := ctx.Value(reachedKey{}).(chan struct{}); isReadAhead {
+	if first, isReadAhead := ctx.Value(firstOpenKey{}).(*pendingOpen); isReadAhead {
 		select {
-		case <-reached:
+		case <-first.done:
 		case <-ctx.Done():
 		}
 	}
@@ -36,12 +33,10 @@ type OpenFunc func(ctx context.Context, chunk *Chunk) (*Reader, error)
 
 // pendingOpen is an OpenFunc call. reader and err are valid once done is closed.
 type pendingOpen struct {
-	chunk *Chunk
-	// reached is closed when the loop needs the result.
-	reached chan struct{}
-	done    chan struct{}
-	reader  *Reader
-	err     error
+	chunk  *Chunk
+	done   chan struct{}
+	reader *Reader
+	err    error
 }
 
 // readAhead is the queue of chunks that are open or being opened.
@@ -87,11 +82,12 @@ func OpenInOrder(ctx context.Context, chunks iter.Seq[*Chunk], open OpenFunc) it
 // addChunk starts to open the chunk, and yields the oldest if the queue is full.
 // Like the yield methods, it returns false once the iteration has ended.
 func (w *readAhead) addChunk(chunk *Chunk) bool {
-	pending := &pendingOpen{chunk: chunk, reached: make(chan struct{}), done: make(chan struct{})}
+	pending := &pendingOpen{chunk: chunk, done: make(chan struct{})}
+	ctx, open := w.ctx, w.open
 	if w.cancel == nil {
-		w.ctx, w.cancel = context.WithCancel(w.ctx)
+		ctx, w.cancel = context.WithCancel(ctx)
+		w.ctx = context.WithValue(ctx, firstOpenKey{}, pending)
 	}
-	ctx, open := context.WithValue(w.ctx, reachedKey{}, pending.reached), w.open
 	go func() {
 		defer close(pending.done)
 		pending.reader, pending.err = open(ctx, chunk)
@@ -110,7 +106,6 @@ func (w *readAhead) yieldOldest() bool {
 			return w.yieldReader(w.open(w.ctx, oldest.chunk))
 		}
 	default:
-		close(oldest.reached)
 		<-oldest.done
 	}
 	return w.yieldReader(oldest.reader, oldest.err)

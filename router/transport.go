@@ -18,6 +18,8 @@ const (
 	sweepInterval = 10 * time.Second
 	// dialSilenceTimeouts limits a dial.
 	dialSilenceTimeouts = 2
+	// backlogWaiterCount is the threshold of hasBacklog.
+	backlogWaiterCount = 128
 )
 
 func getTarget(worker *Worker) workerclient.Target {
@@ -25,6 +27,9 @@ func getTarget(worker *Worker) workerclient.Target {
 }
 
 func (r *Router) isConnected(worker *Worker) bool { return r.pool.IsConnected(getTarget(worker)) }
+
+// hasBacklog reports whether many reads are waiting for connections to workers.
+func (r *Router) hasBacklog() bool { return r.pool.WaiterCount() >= backlogWaiterCount }
 
 // newProbe returns an attempt that asks for the worker's health endpoint.
 func newProbe(worker *Worker) *attempt {

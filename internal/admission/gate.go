@@ -16,7 +16,15 @@ import (
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 )
 
-const queriesPerProcessor = 8
+const (
+	queriesPerProcessor = 8
+	// An answer loses its priority over new queries after longAnswerBytes. Suspending
+	// shorter ones would keep their connections to workers busy, and cause handshakes.
+	longAnswerBytes = 16 << 20
+)
+
+// QuantumBytes is the part of an answer that a query may send between calls of Yield.
+const QuantumBytes = 256 << 10
 
 // OverloadError refuses a query that has waited too long.
 type OverloadError struct{ waitLimit time.Duration }
@@ -36,27 +44,71 @@ type Gate struct {
 
 // NewGate returns a gate without waiting queries.
 func NewGate() *Gate {
-	return &Gate{batchUsed: make(chan struct{}, 1), queue: newQueue()}
+	return &Gate{batchUsed: make(chan struct{}, 1)}
 }
 
-// Admit returns the time spent in the queue once the client's query may start. It fails
-// with an *OverloadError, before queryTimeout, or the error of ctx. No release is needed.
+// Admit waits until the client's query may start, and returns the time spent in the queue.
+// It fails with an *OverloadError, before queryTimeout, or the error of ctx. No release is needed.
 func (g *Gate) Admit(ctx context.Context, client httpserver.Client, queryTimeout time.Duration) (time.Duration, error) {
-	g.mutex.Lock()
-	if g.queue.tryAdmit() {
-		g.requestBatchIfUsed()
-		g.mutex.Unlock()
+	var result chan error
+	var queuedAt time.Time
+	if g.takeSlot(func() {
+		result, queuedAt = make(chan error, 1), time.Now()
+		g.queue.addWaiter(client, waiter{queuedAt: queuedAt, queryTimeout: queryTimeout, cancelled: ctx.Done(), result: result})
+	}) {
 		return 0, nil
 	}
-	result, queuedAt := make(chan error, 1), time.Now()
-	g.queue.addWaiter(client, waiter{queuedAt: queuedAt, queryTimeout: queryTimeout, cancelled: ctx.Done(), result: result})
-	g.mutex.Unlock()
 	select {
 	case err := <-result:
 		return time.Since(queuedAt), err
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return time.Since(queuedAt), ctx.Err()
 	}
+}
+
+// RecordCancellation reports that a client has left, during or after the queueTime that Admit returned.
+func (g *Gate) RecordCancellation(queueTime time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.queue.recordCancellation(queueTime)
+}
+
+// Yield charges the client for a quantum, and waits until its query, which has sent
+// sentBytes, may continue. It fails only with the error of ctx.
+func (g *Gate) Yield(ctx context.Context, client httpserver.Client, sentBytes int64) error {
+	g.mutex.Lock()
+	g.queue.waiters.chargeClient(client)
+	g.mutex.Unlock()
+	var resumed chan struct{}
+	if sentBytes < longAnswerBytes || g.takeSlot(func() {
+		resumed = make(chan struct{})
+		g.queue.suspended = append(g.queue.suspended, resumed)
+	}) {
+		return nil
+	}
+	select {
+	case <-resumed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// TryContinue implements router.Pacer.
+func (g *Gate) TryContinue(rank time.Duration, resume func()) bool {
+	return g.takeSlot(func() { g.queue.addDelayed(delayedRead{rank, resume}) })
+}
+
+// takeSlot reports whether the batch had a free slot. Otherwise it calls enqueue under the mutex.
+func (g *Gate) takeSlot(enqueue func()) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.queue.tryAdmit() {
+		enqueue()
+		return false
+	}
+	g.requestBatchIfUsed()
+	return true
 }
 
 // requestBatchIfUsed does not block, because each batch reaches zero only once.
@@ -76,9 +128,12 @@ func (g *Gate) Run(ctx context.Context) error {
 	for {
 		size := queriesPerProcessor * runtime.GOMAXPROCS(0)
 		g.mutex.Lock()
-		g.queue.startBatch(size, time.Now())
+		resumed := g.queue.startBatch(size, time.Now())
 		g.requestBatchIfUsed()
 		g.mutex.Unlock()
+		for _, read := range resumed {
+			read.resume()
+		}
 		select {
 		case <-ctx.Done():
 			return nil

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/httpserver"
@@ -17,38 +19,37 @@ const (
 	recoveryInterval = time.Second
 )
 
-// waiter is a queued query.
-type waiter struct {
-	queuedAt     time.Time
-	queryTimeout time.Duration
-	// cancelled is closed once nobody needs the result.
-	cancelled <-chan struct{}
-	// result has room for its one value.
-	result chan<- error
+const (
+	// Each batch resumes at least one in resumeDivisor of the suspended queries. So a few long
+	// answers cannot starve new queries, and admission slows down as long answers accumulate.
+	resumeDivisor = 8
+	// Clients whose timeout is below the wait limit would only ever get late answers. So congestion
+	// also counts as sustained once over one in cancellationWeight waiters is cancelled.
+	cancellationWeight   = 7
+	maxCancellationScore = 32 * cancellationWeight
+)
+
+// delayedRead belongs to an admitted query that has waited long for a worker.
+type delayedRead struct {
+	rank   time.Duration
+	resume func()
 }
 
-func (w waiter) isCancelled() bool {
-	select {
-	case <-w.cancelled:
-		return true
-	default:
-		return false
-	}
-}
-
-// queue decides which queries start in each batch. It serves clients in
-// round-robin order, and each client's queries in FIFO order. It has no clock or lock.
+// queue decides which queries run in each batch. It has no clock or lock.
 type queue struct {
-	// freeCount is the unused part of the batch. It is zero while a query waits.
+	// freeCount is the unused part of the batch. It is zero while anything waits.
 	freeCount int
-	// clients holds the keys of waiters, the next to be served first.
-	clients []httpserver.Client
-	waiters map[httpserver.Client][]waiter
+	waiters   fairQueue
+	// suspended holds a channel for each running query that waits to continue, in FIFO order.
+	suspended []chan<- struct{}
+	// delayed is sorted by rank unless hasNewDelayed is set.
+	delayed       []delayedRead
+	hasNewDelayed bool
 
 	congestedSince, refusedAt time.Time
+	cancellationScore         int
+	isSustained               bool
 }
-
-func newQueue() queue { return queue{waiters: map[httpserver.Client][]waiter{}} }
 
 func (q *queue) tryAdmit() bool {
 	if q.freeCount == 0 {
@@ -59,43 +60,69 @@ func (q *queue) tryAdmit() bool {
 }
 
 func (q *queue) addWaiter(client httpserver.Client, added waiter) {
-	if len(q.clients) == 0 && added.queuedAt.Sub(q.refusedAt) >= recoveryInterval {
-		q.congestedSince = added.queuedAt
+	if q.waiters.isEmpty() && added.queuedAt.Sub(q.refusedAt) >= recoveryInterval {
+		q.congestedSince, q.cancellationScore, q.isSustained = added.queuedAt, 0, false
 	}
-	if len(q.waiters[client]) == 0 {
-		q.clients = append(q.clients, client)
-	}
-	q.waiters[client] = append(q.waiters[client], added)
+	q.cancellationScore = max(q.cancellationScore-1, 0)
+	q.waiters.pushWaiter(client, added)
 }
 
-func (q *queue) popWaiter() waiter {
-	client := q.clients[0]
-	waiters := q.waiters[client]
-	if q.clients = q.clients[1:]; len(waiters) == 1 {
-		delete(q.waiters, client)
-	} else {
-		q.clients, q.waiters[client] = append(q.clients, client), waiters[1:]
+func (q *queue) recordCancellation(queueTime time.Duration) {
+	if queueTime > sustainedWaitLimit {
+		q.cancellationScore += cancellationWeight
 	}
-	return waiters[0]
 }
 
-// startBatch admits up to size queries, and refuses the expired ones that precede them.
-func (q *queue) startBatch(size int, now time.Time) {
-	queueLimit := burstWaitLimit
-	if now.Sub(q.congestedSince) >= sustainedCongestion {
-		queueLimit = sustainedWaitLimit
+func (q *queue) addDelayed(added delayedRead) {
+	q.delayed, q.hasNewDelayed = append(q.delayed, added), true
+}
+
+func (q *queue) popDelayed(maxCount int) (oldest []delayedRead) {
+	if q.hasNewDelayed {
+		slices.SortFunc(q.delayed, func(a, b delayedRead) int { return cmp.Compare(a.rank, b.rank) })
 	}
-	for q.freeCount = size; q.freeCount > 0 && len(q.clients) > 0; {
-		next := q.popWaiter()
-		// A query that starts just before its timeout only wastes CPU time.
-		switch waitLimit := min(queueLimit, next.queryTimeout*4/5); {
-		case next.isCancelled():
-		case now.Sub(next.queuedAt) > waitLimit:
-			q.refusedAt = now
-			next.result <- &OverloadError{waitLimit}
-		default:
-			q.freeCount--
-			next.result <- nil
-		}
+	count := min(maxCount, len(q.delayed))
+	oldest = slices.Clone(q.delayed[:count])
+	clear(q.delayed[:count])
+	q.delayed, q.hasNewDelayed = q.delayed[count:], false
+	return oldest
+}
+
+// startBatch gives size slots to delayed reads, then to new queries, then to suspended
+// ones, which also have a share of their own. The caller resumes the returned reads.
+func (q *queue) startBatch(size int, now time.Time) []delayedRead {
+	q.resumeQueries((len(q.suspended) + resumeDivisor - 1) / resumeDivisor)
+	resumed := q.popDelayed(size)
+	for q.freeCount = size - len(resumed); q.freeCount > 0 && !q.waiters.isEmpty(); {
+		q.serveWaiter(q.waiters.popWaiter(), now)
+	}
+	spareCount := min(q.freeCount, len(q.suspended))
+	q.freeCount -= spareCount
+	q.resumeQueries(spareCount)
+	return resumed
+}
+
+func (q *queue) resumeQueries(count int) {
+	for _, resumed := range q.suspended[:count] {
+		close(resumed)
+	}
+	q.suspended = q.suspended[count:]
+}
+
+func (q *queue) serveWaiter(next waiter, now time.Time) {
+	// A query that starts just before its timeout only wastes CPU time.
+	waitLimit := min(burstWaitLimit, next.queryTimeout*4/5)
+	q.isSustained = q.isSustained || now.Sub(q.congestedSince) >= sustainedCongestion || q.cancellationScore >= maxCancellationScore
+	if q.isSustained {
+		waitLimit = min(waitLimit, sustainedWaitLimit)
+	}
+	switch {
+	case next.isCancelled():
+	case now.Sub(next.queuedAt) > waitLimit:
+		q.refusedAt = now
+		next.result <- &OverloadError{waitLimit}
+	default:
+		q.freeCount--
+		next.result <- nil
 	}
 }

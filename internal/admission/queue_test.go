@@ -25,7 +25,7 @@ type simulatedQueue struct {
 }
 
 func newSimulatedQueue() *simulatedQueue {
-	return &simulatedQueue{newQueue(), time.Unix(0, 0), time.Hour}
+	return &simulatedQueue{queue{}, time.Unix(0, 0), time.Hour}
 }
 
 func (q *simulatedQueue) submitQuery(client httpserver.Client, cancelled <-chan struct{}) chan error {
@@ -83,7 +83,7 @@ func TestSustainedOverloadUsesTheWholeCapacityWithAShortQueue(t *testing.T) {
 		assert.LessOrEqual(t, counts.waiting, arrivalCount*int(sustainedWaitLimit/batchInterval))
 
 		q.runLoad(0, recoveryInterval*9/10)
-		require.Empty(t, q.waiters)
+		require.Empty(t, q.waiters.byClient)
 		assert.Positive(t, countResults(q.runLoad(3*testBatchSize, time.Second)).refused, "after a short interruption")
 		q.runLoad(0, recoveryInterval*2)
 		assert.Zero(t, countResults(q.runLoad(3*testBatchSize, time.Second)).refused, "after the recovery")
@@ -118,4 +118,59 @@ func TestCancelledQueriesUseNoCapacity(t *testing.T) {
 	}
 	close(cancelled)
 	assert.Equal(t, resultCounts{admitted: testBatchSize}, countResults(q.runLoad(testBatchSize, batchInterval)))
+}
+
+func TestLargeAnswersCostTheirClientRounds(t *testing.T) {
+	q := newSimulatedQueue()
+	var heavy, light []chan error
+	for range 100 {
+		heavy, light = append(heavy, q.submitQuery(heavyClient, nil)), append(light, q.submitQuery(lightClient, nil))
+	}
+	for range 60 {
+		q.waiters.chargeClient(heavyClient)
+	}
+	q.startBatch(80, q.now)
+	assert.Equal(t, 10, countResults(heavy).admitted)
+	assert.Equal(t, 70, countResults(light).admitted)
+}
+
+func TestOnlyFrequentLateCancellationsShortenTheQueue(t *testing.T) {
+	for _, test := range []struct {
+		cancelledCount int
+		queueTime      time.Duration
+		isShortened    bool
+	}{{10, time.Second, true}, {2, time.Second, false}, {10, sustainedWaitLimit, false}} {
+		q := newSimulatedQueue()
+		var results []chan error
+		for range 200 {
+			results = append(results, q.runLoad(2*testBatchSize, batchInterval)...)
+			for range test.cancelledCount {
+				q.recordCancellation(test.queueTime)
+			}
+		}
+		assert.Equal(t, test.isShortened, countResults(results).refused > 0, "%+v", test)
+	}
+}
+
+func TestDelayedReadsPrecedeNewQueriesInOrderOfRank(t *testing.T) {
+	q := newSimulatedQueue()
+	result := q.submitQuery(lightClient, nil)
+	for _, rank := range []time.Duration{3, 1, 2} {
+		q.addDelayed(delayedRead{rank: rank})
+	}
+	assert.Equal(t, []delayedRead{{rank: 1}, {rank: 2}}, q.startBatch(2, q.now))
+	assert.Empty(t, result)
+	assert.Equal(t, []delayedRead{{rank: 3}}, q.startBatch(2, q.now))
+	assert.Len(t, result, 1)
+}
+
+func TestLongAnswersAndNewQueriesBothProgress(t *testing.T) {
+	q := newSimulatedQueue()
+	for range 4 * resumeDivisor {
+		q.suspended = append(q.suspended, make(chan struct{}))
+	}
+	assert.Equal(t, testBatchSize, countResults(q.runLoad(testBatchSize, batchInterval)).admitted)
+	assert.Len(t, q.suspended, 4*resumeDivisor-4)
+	q.runLoad(0, batchInterval)
+	assert.Len(t, q.suspended, 4*resumeDivisor-8-testBatchSize, "they also get the unused slots")
 }

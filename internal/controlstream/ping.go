@@ -20,6 +20,9 @@ import (
 
 var errPingTimeout = errors.New("connection lost: the scheduler answered no ping")
 
+// MinPingInterval replaces a shorter heartbeat interval in the timeouts of pings.
+const MinPingInterval = 2 * minTimeout
+
 // recheckTimeout is the deadline of a read that only collects bytes that have arrived.
 const recheckTimeout = 50 * time.Millisecond
 
@@ -57,7 +60,7 @@ func (c *monitoredConn) getIdleTime() time.Duration {
 // between heartbeats too, because no change is served until they have reconnected.
 // phase, from 0 to 1, spreads the pings of workers whose heartbeats stop together.
 func getPingTimeouts(role pki.Role, heartbeatInterval time.Duration, phase float64) (idleTimeout, answerTimeout time.Duration) {
-	interval := max(heartbeatInterval, 2*minTimeout)
+	interval := max(heartbeatInterval, MinPingInterval)
 	if role == pki.RoleGateway {
 		return interval/2 + interval/16, interval / 2
 	}

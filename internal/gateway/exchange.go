@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/admission"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -38,18 +39,21 @@ type exchange struct {
 	parameters url.Values
 	// minSnapshot is the parameter min_snapshot, or zero.
 	minSnapshot uint64
+	queueTime   time.Duration
 	query       *router.Query
 
 	status     int
 	headerSent bool
 	sentBytes  int64
+	// yieldedBytes is sentBytes at the last call of Yield.
+	yieldedBytes int64
 }
 
 // pinSnapshot waits for admission, and starts the query on a snapshot with at least the given number and min_snapshot.
 func (e *exchange) pinSnapshot(minNumber uint64) error {
 	ctx := e.request.Context()
 	queueTime, err := e.server.gate.Admit(ctx, e.client, e.server.router.MaxQueryDuration())
-	if err != nil {
+	if e.queueTime = queueTime; err != nil {
 		return err
 	}
 	query, err := e.server.router.Pin(ctx, max(minNumber, e.minSnapshot))
@@ -105,6 +109,12 @@ func getWriteDeadline(queryDeadline, now time.Time) time.Time {
 
 // Write sends body bytes at once, and before the first ones the header.
 func (e *exchange) Write(data []byte) (int, error) {
+	if e.sentBytes-e.yieldedBytes >= admission.QuantumBytes {
+		e.yieldedBytes = e.sentBytes
+		if err := e.server.gate.Yield(e.request.Context(), e.client, e.sentBytes); err != nil {
+			return 0, err
+		}
+	}
 	e.sendHeader()
 	byteCount, err := httpserver.WriteAndFlush(e.writer, e.request, data)
 	e.sentBytes += int64(byteCount)

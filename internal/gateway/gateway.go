@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fathom-archive/chunksched/internal/admission"
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -100,10 +101,10 @@ func Run(ctx context.Context, config Config) error {
 		}
 		clientTLS = certificate.newTLSConfig()
 	}
-	registry := httpserver.NewRegistry()
+	registry, gate := httpserver.NewRegistry(), admission.NewGate()
 	chunkRouter, err := router.New(router.Config{
 		JoinToken: config.JoinToken, DataDirectory: config.DataDirectory, Schedulers: config.Schedulers,
-		MaxIdleConnections: config.MaxIdleConnections, Registerer: registry, Logger: config.Logger,
+		MaxIdleConnections: config.MaxIdleConnections, Pacer: gate, Registerer: registry, Logger: config.Logger,
 	})
 	if err != nil {
 		return err
@@ -115,8 +116,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	monitoring := httpserver.Monitoring{Registry: registry, CheckReady: chunkRouter.CheckReady}
-	apiServer := newServer(config, chunkRouter, registry)
-	handler := apiServer.buildHandler(monitoring)
+	handler := newServer(config, chunkRouter, gate, registry).buildHandler(monitoring)
 	monitoring.Profiling = config.Profiling
 	config.Logger.Info("listening for clients", "address", listener.Addr().String(), "tls", clientTLS != nil)
 
@@ -128,7 +128,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
 	// The gate outlives ctx, because queued requests are answered during the shutdown.
 	gateCtx, stopGate := context.WithCancel(context.WithoutCancel(ctx))
-	group.Go(func() error { return apiServer.gate.Run(gateCtx) })
+	group.Go(func() error { return gate.Run(gateCtx) })
 	group.Go(func() error {
 		defer stopGate()
 		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: handler, TLS: clientTLS, FastPath: true, Logger: config.Logger})

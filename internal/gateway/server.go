@@ -46,8 +46,8 @@ type server struct {
 	failureLog rate.Sometimes
 }
 
-func newServer(config Config, chunkRouter *router.Router, registry prometheus.Registerer) *server {
-	s := &server{config: config, router: chunkRouter, gate: admission.NewGate(), failureLog: rate.Sometimes{Interval: time.Second}}
+func newServer(config Config, chunkRouter *router.Router, gate *admission.Gate, registry prometheus.Registerer) *server {
+	s := &server{config: config, router: chunkRouter, gate: gate, failureLog: rate.Sometimes{Interval: time.Second}}
 	s.querySlots = httpserver.NewClientLimit(config.MaxConcurrentQueries)
 	s.metrics = newMetrics(registry, &s.queryCount)
 	return s
@@ -94,6 +94,9 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 		failure := convertError(err)
 		if request.Context().Err() != nil && failure.Code != codeQueryTimeout {
 			failure = newProblem(codeClientClosed, "the client closed the connection")
+		}
+		if failure.Code == codeClientClosed {
+			s.gate.RecordCancellation(current.queueTime)
 		}
 		observe(failure.Code, startedAt, current.sentBytes)
 		// A client can poll for a snapshot with min_snapshot.

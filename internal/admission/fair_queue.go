@@ -1,0 +1,79 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/httpserver"
+)
+
+// maxDebt bounds how long a client's downloads delay its own new queries.
+const maxDebt = queriesPerProcessor * longAnswerBytes / QuantumBytes
+
+// waiter is a queued query.
+type waiter struct {
+	queuedAt     time.Time
+	queryTimeout time.Duration
+	// cancelled is closed once nobody needs the result.
+	cancelled <-chan struct{}
+	// result has room for its one value.
+	result chan<- error
+}
+
+func (w waiter) isCancelled() bool {
+	select {
+	case <-w.cancelled:
+		return true
+	default:
+		return false
+	}
+}
+
+type clientQueue struct {
+	client httpserver.Client
+	// waiters is in FIFO order, and never empty.
+	waiters []waiter
+	// debt is the number of rounds that the client skips.
+	debt int
+}
+
+// fairQueue serves clients in round-robin order. A quantum of an answer counts as much as a query.
+type fairQueue struct {
+	byClient map[httpserver.Client]*clientQueue
+	// order starts with the next to be served.
+	order []*clientQueue
+}
+
+func (f *fairQueue) isEmpty() bool { return len(f.order) == 0 }
+
+func (f *fairQueue) pushWaiter(client httpserver.Client, added waiter) {
+	if f.byClient == nil {
+		f.byClient = map[httpserver.Client]*clientQueue{}
+	}
+	entry := f.byClient[client]
+	if entry == nil {
+		entry = &clientQueue{client: client}
+		f.byClient[client], f.order = entry, append(f.order, entry)
+	}
+	entry.waiters = append(entry.waiters, added)
+}
+
+func (f *fairQueue) chargeClient(client httpserver.Client) {
+	if entry := f.byClient[client]; entry != nil {
+		entry.debt = min(entry.debt+1, maxDebt)
+	}
+}
+
+func (f *fairQueue) popWaiter() waiter {
+	for f.order[0].debt > 0 {
+		f.order[0].debt--
+		f.order = append(f.order[1:], f.order[0])
+	}
+	entry := f.order[0]
+	next := entry.waiters[0]
+	if f.order, entry.waiters = f.order[1:], entry.waiters[1:]; len(entry.waiters) == 0 {
+		delete(f.byClient, entry.client)
+	} else {
+		f.order = append(f.order, entry)
+	}
+	return next
+}
