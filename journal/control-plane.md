@@ -89,3 +89,44 @@ Commit to last gateway needed no change: the earlier 104 ms was the maximum of 7
 
 - When a worker's condition changes, the planner queues all of its versions, and reviews 4,096 in a cycle. Those of dead workers now go first, and then those of suspects. A chunk of a new suspect still waits behind those of earlier ones, which is unmeasured at the full size.
 - Loading a 5-million checkpoint takes a minute, and over half of its CPU time is garbage collection.
+
+# Third round: what grows
+
+## Problem
+
+In 45 minutes of soak.yaml, the leader's resident memory rose from 467 to 514 MB and its data directory from 25 to 55 MB. Commit to last gateway had a p99 of 121 ms, on cores that other benchmarks shared. Two compactions cannot tell a plateau from a leak, and neither figure measures data in use.
+
+## Method
+
+The driver now reports the live heap, the mapped files and the log's contents. turnover.yaml has a small state and 60 corrections a second, so a leak stands out; the difference of two heap profiles then names it. A second run had soak.yaml's fleet and catalog, 10 gateways, a 100 ms cycle, 10 s of retention and five times its worker events. In 18 minutes it made 108,000 corrections and 14 compactions, before the changes below.
+
+| what grew | verdict | change, and its gain by itself |
+| --- | --- | --- |
+| The data directory | Bounded. The log's commands oscillated between 1.6 and 7.2 MB in the second run. bbolt's file reached 34 MB at the fifth compaction and stayed there for nine more. So 55 MB was that file and a 21 MB checkpoint. | none |
+| Resident memory at a compaction | Bounded. Deleting entries touches the pages of the mapped file: 9 MB at once, and 45 MB of mapped files in the end. | none |
+| TLS sessions of probes | A leak of about 5 kB for each worker ever probed, up to the cache's 32,768 entries. Only the leader's profile had it. | Probes cache no session. From minute 4 to 10 of turnover.yaml the live heap went from 23 to 31 MB before, and from 19 to 23 MB after; one run each. |
+| TLS sessions of a gateway | The same cache. Inferred, since this driver sends no queries. | The sweep of idle connections deletes the sessions of removed workers. Not measured. |
+| `Version.Replicas` | Bounded, but `append` doubled 96 bytes to 192 at a chunk's first move. | It grows by one record, to 128 bytes. Computed: 13 MB less at 200,000 chunks and 320 MB at 5 million, once all have moved. |
+| The snapshot's index of versions | Bounded by the tree's merging. A full snapshot fills its leaves, and random replacements thin them out. The gateway's resident memory went from 87 to 97 MB in the second run, and it peaked at 101 MB during a scheduler's restart. That run did not reach the plateau. | none |
+| Outcomes, receipts and tombstones | Unbounded: 68, 48 and 48 bytes each, measured on a million entries. That explains the slope that is left: 3.6 MB for those 22,000 corrections. | none |
+
+Expiring the history would flatten the line, but a late retry would then be applied twice. Each record has 32 bytes, so denser pages would save at most 40% and leave the slope. Only an index on disk removes it from memory, at the price of I/O in the state machine. Neither was built.
+
+A wrong guess: from a coarse heap profile, I took the B-tree's shared arrays for the cause of 360 bytes for each correction. Half of that was the TLS sessions.
+
+## Commit to last gateway
+
+On 7 cores of its own, soak.yaml had 9 / 28 / 76 ms (p50 / p99 / max) in 3,254 commits with one compaction, without a change to that path. The second run above had 17 / 116 / 337 ms, at 36 times the corrections and on 5 cores that it shared with builds, tests and another cluster.
+
+## The scan for overdue workers
+
+Each report batch visited every alive worker that had been silent for 1.5 heartbeats. Now each forwarding scheduler has a queue of its workers that are not overdue, in the order of their last reports. The scan stops at the first that is too recent, or for which that scheduler gives no evidence. Only late workers within their jitter allowance are visited again; a heap by deadline would avoid that, but would cost log n for every report.
+
+`BenchmarkBatchWithSilentWorkers`, with 20,000 workers, in three alternations:
+
+| a third of the workers are | before | after |
+| --- | --- | --- |
+| overdue | 45-64 µs | 43-75 ns |
+| silent, because their scheduler forwards no report | 252-402 µs, 220 kB | 29-61 ns, no allocation |
+
+At 30 batches a second, the old scan took at most 1.2% of a core, so no target depended on it.
