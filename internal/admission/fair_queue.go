@@ -33,7 +33,8 @@ type clientQueue struct {
 	// waiters is in FIFO order, and never empty.
 	waiters []waiter
 	// debt is the number of rounds that the client skips.
-	debt int
+	debt          int
+	cancellations cancellationMeter
 }
 
 // fairQueue serves clients in round-robin order. A quantum of an answer counts as much as a query.
@@ -63,7 +64,7 @@ func (f *fairQueue) chargeClient(client httpserver.Client) {
 	}
 }
 
-func (f *fairQueue) popWaiter() waiter {
+func (f *fairQueue) popWaiter() (waiter, *clientQueue) {
 	for f.order[0].debt > 0 {
 		f.order[0].debt--
 		f.order = append(f.order[1:], f.order[0])
@@ -75,5 +76,5 @@ func (f *fairQueue) popWaiter() waiter {
 	} else {
 		f.order = append(f.order, entry)
 	}
-	return next
+	return next, entry
 }

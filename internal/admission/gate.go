@@ -8,6 +8,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -16,22 +17,10 @@ import (
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 )
 
-const (
-	queriesPerProcessor = 8
-	// An answer loses its priority over new queries after longAnswerBytes. Suspending
-	// shorter ones would keep their connections to workers busy, and cause handshakes.
-	longAnswerBytes = 16 << 20
-)
+const queriesPerProcessor = 8
 
-// QuantumBytes is the part of an answer that a query may send between calls of Yield.
-const QuantumBytes = 256 << 10
-
-// OverloadError refuses a query that has waited too long.
-type OverloadError struct{ waitLimit time.Duration }
-
-func (e *OverloadError) Error() string {
-	return fmt.Sprintf("the gateway had no CPU time to start the query within %s", e.waitLimit)
-}
+// ErrOverloaded is wrapped by every refusal.
+var ErrOverloaded = errors.New("the gateway is short of CPU time")
 
 // Gate is safe for concurrent use. It admits queries only during Run.
 type Gate struct {
@@ -48,7 +37,7 @@ func NewGate() *Gate {
 }
 
 // Admit waits until the client's query may start, and returns the time spent in the queue.
-// It fails with an *OverloadError, before queryTimeout, or the error of ctx. No release is needed.
+// It fails with ErrOverloaded, before queryTimeout, or the error of ctx. No release is needed.
 func (g *Gate) Admit(ctx context.Context, client httpserver.Client, queryTimeout time.Duration) (time.Duration, error) {
 	var result chan error
 	var queuedAt time.Time
@@ -67,31 +56,10 @@ func (g *Gate) Admit(ctx context.Context, client httpserver.Client, queryTimeout
 }
 
 // RecordCancellation reports that a client has left, during or after the queueTime that Admit returned.
-func (g *Gate) RecordCancellation(queueTime time.Duration) {
+func (g *Gate) RecordCancellation(client httpserver.Client, queueTime time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.queue.recordCancellation(queueTime)
-}
-
-// Yield charges the client for a quantum, and waits until its query, which has sent
-// sentBytes, may continue. It fails only with the error of ctx.
-func (g *Gate) Yield(ctx context.Context, client httpserver.Client, sentBytes int64) error {
-	g.mutex.Lock()
-	g.queue.waiters.chargeClient(client)
-	g.mutex.Unlock()
-	var resumed chan struct{}
-	if sentBytes < longAnswerBytes || g.takeSlot(func() {
-		resumed = make(chan struct{})
-		g.queue.suspended = append(g.queue.suspended, resumed)
-	}) {
-		return nil
-	}
-	select {
-	case <-resumed:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	g.queue.recordCancellation(client, queueTime)
 }
 
 // TryContinue implements router.Pacer.

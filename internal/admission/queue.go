@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,15 +20,9 @@ const (
 	recoveryInterval = time.Second
 )
 
-const (
-	// Each batch resumes at least one in resumeDivisor of the suspended queries. So a few long
-	// answers cannot starve new queries, and admission slows down as long answers accumulate.
-	resumeDivisor = 8
-	// Clients whose timeout is below the wait limit would only ever get late answers. So congestion
-	// also counts as sustained once over one in cancellationWeight waiters is cancelled.
-	cancellationWeight   = 7
-	maxCancellationScore = 32 * cancellationWeight
-)
+// Each batch resumes at least one in resumeDivisor of the suspended queries. So a few long
+// answers cannot starve new queries, and admission slows down as long answers accumulate.
+const resumeDivisor = 8
 
 // delayedRead belongs to an admitted query that has waited long for a worker.
 type delayedRead struct {
@@ -47,8 +42,8 @@ type queue struct {
 	hasNewDelayed bool
 
 	congestedSince, refusedAt time.Time
-	cancellationScore         int
-	isSustained               bool
+	// cancellations covers the clients that have no other queued query.
+	cancellations cancellationMeter
 }
 
 func (q *queue) tryAdmit() bool {
@@ -61,15 +56,23 @@ func (q *queue) tryAdmit() bool {
 
 func (q *queue) addWaiter(client httpserver.Client, added waiter) {
 	if q.waiters.isEmpty() && added.queuedAt.Sub(q.refusedAt) >= recoveryInterval {
-		q.congestedSince, q.cancellationScore, q.isSustained = added.queuedAt, 0, false
+		q.congestedSince, q.cancellations = added.queuedAt, cancellationMeter{}
 	}
-	q.cancellationScore = max(q.cancellationScore-1, 0)
+	q.getMeter(client).recordArrival()
 	q.waiters.pushWaiter(client, added)
 }
 
-func (q *queue) recordCancellation(queueTime time.Duration) {
+// getMeter keeps one busy client from shortening the queue of the others.
+func (q *queue) getMeter(client httpserver.Client) *cancellationMeter {
+	if entry := q.waiters.byClient[client]; entry != nil {
+		return &entry.cancellations
+	}
+	return &q.cancellations
+}
+
+func (q *queue) recordCancellation(client httpserver.Client, queueTime time.Duration) {
 	if queueTime > sustainedWaitLimit {
-		q.cancellationScore += cancellationWeight
+		q.getMeter(client).recordCancellation()
 	}
 }
 
@@ -94,7 +97,7 @@ func (q *queue) startBatch(size int, now time.Time) []delayedRead {
 	q.resumeQueries((len(q.suspended) + resumeDivisor - 1) / resumeDivisor)
 	resumed := q.popDelayed(size)
 	for q.freeCount = size - len(resumed); q.freeCount > 0 && !q.waiters.isEmpty(); {
-		q.serveWaiter(q.waiters.popWaiter(), now)
+		q.serveNextWaiter(now)
 	}
 	spareCount := min(q.freeCount, len(q.suspended))
 	q.freeCount -= spareCount
@@ -109,18 +112,18 @@ func (q *queue) resumeQueries(count int) {
 	q.suspended = q.suspended[count:]
 }
 
-func (q *queue) serveWaiter(next waiter, now time.Time) {
+func (q *queue) serveNextWaiter(now time.Time) {
+	next, owner := q.waiters.popWaiter()
 	// A query that starts just before its timeout only wastes CPU time.
 	waitLimit := min(burstWaitLimit, next.queryTimeout*4/5)
-	q.isSustained = q.isSustained || now.Sub(q.congestedSince) >= sustainedCongestion || q.cancellationScore >= maxCancellationScore
-	if q.isSustained {
+	if now.Sub(q.congestedSince) >= sustainedCongestion || q.cancellations.hasShortTimeout || owner.cancellations.hasShortTimeout {
 		waitLimit = min(waitLimit, sustainedWaitLimit)
 	}
 	switch {
 	case next.isCancelled():
 	case now.Sub(next.queuedAt) > waitLimit:
 		q.refusedAt = now
-		next.result <- &OverloadError{waitLimit}
+		next.result <- fmt.Errorf("%w: the query could not start within %s", ErrOverloaded, waitLimit)
 	default:
 		q.freeCount--
 		next.result <- nil

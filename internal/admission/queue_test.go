@@ -135,17 +135,28 @@ func TestLargeAnswersCostTheirClientRounds(t *testing.T) {
 }
 
 func TestOnlyFrequentLateCancellationsShortenTheQueue(t *testing.T) {
+	idleClient := httpserver.ParseClient("192.0.2.3:1")
 	for _, test := range []struct {
+		client         httpserver.Client
 		cancelledCount int
 		queueTime      time.Duration
 		isShortened    bool
-	}{{10, time.Second, true}, {2, time.Second, false}, {10, sustainedWaitLimit, false}} {
+	}{
+		{heavyClient, 10, time.Second, true},
+		{heavyClient, 2, time.Second, false},
+		{heavyClient, 10, sustainedWaitLimit, false},
+		{lightClient, 10, time.Second, false},
+		{idleClient, 10, time.Second, true},
+	} {
 		q := newSimulatedQueue()
 		var results []chan error
 		for range 200 {
+			for range testBatchSize {
+				q.submitQuery(lightClient, nil)
+			}
 			results = append(results, q.runLoad(2*testBatchSize, batchInterval)...)
 			for range test.cancelledCount {
-				q.recordCancellation(test.queueTime)
+				q.recordCancellation(test.client, test.queueTime)
 			}
 		}
 		assert.Equal(t, test.isShortened, countResults(results).refused > 0, "%+v", test)

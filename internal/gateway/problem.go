@@ -77,7 +77,8 @@ var statusByCode = map[code]int{
 	codeHTTPVersion:         http.StatusHTTPVersionNotSupported,
 }
 
-var codeByRouterError = map[error]code{
+var codeByError = map[error]code{
+	admission.ErrOverloaded:  codeGatewayOverloaded,
 	router.ErrNotReady:       codeNotReady,
 	router.ErrSnapshotBehind: codeSnapshotBehind,
 	router.ErrUnavailable:    codeChunkUnavailable,
@@ -112,10 +113,7 @@ func convertError(err error) *problem {
 	if known, ok := errors.AsType[*problem](err); ok {
 		return known
 	}
-	if _, isOverload := errors.AsType[*admission.OverloadError](err); isOverload {
-		return newProblem(codeGatewayOverloaded, "%v", err)
-	}
-	for cause, kind := range codeByRouterError {
+	for cause, kind := range codeByError {
 		if errors.Is(err, cause) {
 			return newProblem(kind, "%v", err)
 		}

@@ -96,7 +96,7 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 			failure = newProblem(codeClientClosed, "the client closed the connection")
 		}
 		if failure.Code == codeClientClosed {
-			s.gate.RecordCancellation(current.queueTime)
+			s.gate.RecordCancellation(current.client, current.queueTime)
 		}
 		observe(failure.Code, startedAt, current.sentBytes)
 		// A client can poll for a snapshot with min_snapshot.

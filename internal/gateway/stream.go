@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"net/http"
 	"time"
 
@@ -36,9 +37,13 @@ func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
 	if e.request.Method == http.MethodHead {
 		return nil
 	}
+	chunks := e.query.Snapshot().Chunks(dataset.Name, keys.Start, keys.End)
+	if err := e.server.gate.CheckAnswerSize(func() int64 { return estimateRowsSize(chunks, keys) }); err != nil {
+		return err
+	}
 	first := dataset.Lookup(keys.Start)
 	isSingleChunk := first != nil && keys.End <= first.End
-	readers := router.OpenInOrder(e.request.Context(), e.query.Snapshot().Chunks(dataset.Name, keys.Start, keys.End),
+	readers := router.OpenInOrder(e.request.Context(), chunks,
 		func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {
 			return e.query.OpenRows(ctx, chunk, max(keys.Start, chunk.Start), min(keys.End, chunk.End))
 		})
@@ -54,6 +59,16 @@ func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
 		}
 	}
 	return nil
+}
+
+// estimateRowsSize assumes that each chunk's bytes are spread evenly over its keys.
+func estimateRowsSize(chunks iter.Seq[*router.Chunk], keys keyRange) (size int64) {
+	for chunk := range chunks {
+		// The unsigned differences cannot overflow.
+		share := float64(uint64(min(keys.End, chunk.End)-max(keys.Start, chunk.Start))) / float64(uint64(chunk.End-chunk.Start))
+		size += int64(share * float64(chunk.Size))
+	}
+	return size
 }
 
 // serveEngineQuery concatenates the engines' answers in key order.
