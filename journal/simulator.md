@@ -35,8 +35,40 @@ and bound by memory latency: each heartbeat touches each worker in five phases, 
 | a fault flag on the stream, so that a broadcast reads no node memory | | 3.6% of the profile | not measured by itself |
 | all three, under a lower load | fathom.yaml | 656 s | 378 s, 0.8 GB |
 
-The 5-minute target for fathom.yaml is not met under this load, and has not been measured on an idle machine.
-The largest costs in the cores are the leader's handling of reports (11%), building worker reports (7%), and `Planner.Plan` (5%).
+### Cache misses
+
+fathom.yaml once took 4.3 minutes, and later over 5.7. Load explains most of that: bce6cc7 took 402 s on four shared cores, and 223 to 304 s on an idle machine.
+On a copy of 56 minutes, it took 42, 44 and 40 s against 35, 43 and 38 s for the tag `baseline`, so a regression of about 10% is possible.
+
+Each worker's memory leaves the cache between its events. Lookups in maps with 64-bit keys alone took 14% of the profile, half of it for the three lookups of one version in each range of a download.
+The gains below are in virtual time for each second of fathom.yaml, in one to three side-by-side runs of 20 or 30 s on a busy machine, where a miss costs most.
+
+| change | gain by itself | kept |
+| --- | --- | --- |
+| `cachedmap`: the last written entry is inline, for a worker's replicas, downloads and files | 5% | yes |
+| `PREFETCHT0` of a process's working set, three events ahead; contiguous streams | 21% | the streams |
+| `PREFETCHT0` of the leader's records for 32 reports, and along the planner's queues; the planner's nodes in a slice | 25% | the slice |
+| events copied by field, a heap search without branches, no nil check of the node in a broadcast, a cached `exp` | 10% | yes |
+| plain loads in Go: the working set at its event, and the leader's records for 32 reports | 12%, 32% | yes |
+| plain loads for eight events at once | 0% | no |
+
+The prefetch instruction needs assembly, which the project does not use; 01799fa has that form. It was 37 to 44% faster than plain loads on the busy machine, because a load
+blocks retirement and a prefetch does not. The plain loads are now 23% of the profile. Alternating runs:
+
+| input, machine | figure | bce6cc7 | 01799fa, assembly | d5f1050, plain loads |
+| --- | --- | --- | --- | --- |
+| fathom.yaml, idle | wall time, s | 223, 234, 304 | 165, 166, 192 | |
+| | cycle p99, ms | 2.9, 3.0, 3.4 | 2.7, 2.7, 3.2 | |
+| fathom.yaml cut to 4 h 20 min, idle | wall time, s | 78, 91, 76 | | 75, 66, 68 |
+| | cycle p99, ms | 2.6, 3.1, 2.7 | | 2.7, 2.5, 2.5 |
+| tenfold.yaml, four cores of a busy one | wall time, s | 410, 384 | 309, 297 | 335, not alternated |
+| | cycle p99, ms | 25, 26 | 28, 27 | 26 |
+
+The first two builds give identical reports, apart from times. With several runs sharing the four cores, bce6cc7 had a cycle p99 of 6.7 ms on fathom.yaml and 53 ms on tenfold.yaml.
+
+**Wrong guess.** I expected prefetching in the planner to shorten the cycle p99. It did not, and was removed. A long cycle is about half planning and half applying, and no function has over 6% of it.
+
+Not tried: a `ReadCounter` without a map, which is about 8% of the profile.
 
 ## What it found
 

@@ -62,3 +62,18 @@ took 12.3 to 15.9 s of CPU time and 932 to 969 MB before (five runs), and 3.1 to
 
 `Lookup` returns a `*Chunk`, whose public fields alone take 72 bytes. An entry of 24 bytes needs another API, and a search plus its one load would still have exceeded 200 ns in four of these six runs.
 A lookup is under 1% of a request's CPU time, so that layout was not built.
+
+## On an idle machine
+
+One random load within 19 MB takes 127 to 157 ns there, and a search of cached keys took 71 ns. So 200 ns allow one miss and a search of about 60 ns, with no miss in the index or the TLB.
+Independent and dependent lookups in three runs, in ns; the rows of one series alternated:
+
+| series | layout | 64 chunks | Zipf | uniform | one load |
+| --- | --- | --- | --- | --- | --- |
+| 1 | a directory that finds the leaf by interpolation, and each chunk's end rounded to a byte, so that a lookup reads one chunk | 53 to 79 | 120 to 182 | 218 to 251 | 139 to 153 |
+| 1 | the same with a bitmap of ends, 32 bytes for each block (d523674) | 51 | 112 to 133 | 209 to 250 | 145 to 151 |
+| 2 | before | 71 to 92 | 139 to 186 | 225 to 312 | 127 to 141 |
+| 2 | directory and bytes | 52 to 54 | 147 to 178 | 252 to 285 | 134 to 143 |
+
+The search is 18 ns shorter, but for uncached keys no layout differs by more than the noise, and uniform keys still miss the target. On a busy machine the directory alone gave the whole gain for cached keys.
+The bitmap needs `unsafe`, and was not kept. Each delta rebuilds the directory, which adds 5 kB and about 5 µs. A dataset above 32,768 blocks has none, so the memory at 5 million chunks is unchanged.
