@@ -40,7 +40,7 @@ A later run of the last row took 0.8 s for the oldest tenth.
   there were **2,171**, 0 and 0 timeouts, and before 1,070, 126 and 0. A read whose failure was shared now backs off for about a heartbeat interval and relies on being woken (7a7d0e2).
   That gives 11,000 failed attempts. Its gain in time is within the noise: without it, the oldest tenth took 0.9 to 2.1 s.
 - A dial's timeout at first failed all waiters too, so reads of silent workers gave up early. A review found that (fixed in fc33bac).
-- The drain is now limited by CPU time. A waiting query still takes about 70 kB of new memory, and the gateway sheds no load below its limit of concurrent queries.
+- The drain is now limited by CPU time. A waiting query still takes about 70 kB of new memory. Load shedding came [later](admission.md).
 
 ### Attempts that cannot help
 
@@ -58,7 +58,7 @@ The first row above, with two busy loops and 540 queries/s, beside a fleet bench
 | reused refusals | 5.0, 5.0 | 6.7, 6.1 | 3,712, 3,102 | 650, 571 |
 | both (chosen) | 3.8, 2.7 | 5.5, 5.3 | 78, 182 | 426, 373 |
 
-There are only two runs of each new variant, and the times overlap with the best old run. The gain of reused refusals alone is not resolved.
+There are only two runs of each new variant, and the times overlap with the best old run. The gain of reused refusals alone is not resolved, and [admission](admission.md) later replaced them.
 
 ## Cold gateway
 
