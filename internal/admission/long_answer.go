@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/httpserver"
 )
@@ -27,7 +28,7 @@ func (g *Gate) Yield(ctx context.Context, client httpserver.Client, sentBytes in
 	var resumed chan struct{}
 	if sentBytes < longAnswerBytes || g.takeSlot(func() {
 		resumed = make(chan struct{})
-		g.queue.suspended = append(g.queue.suspended, resumed)
+		g.queue.suspended = append(g.queue.suspended, suspendedQuery{client, resumed})
 	}) {
 		return nil
 	}
@@ -41,12 +42,23 @@ func (g *Gate) Yield(ctx context.Context, client httpserver.Client, sentBytes in
 
 // CheckAnswerSize fails with ErrOverloaded for a long answer if too many others wait for CPU
 // time. Their number would grow until none finished. It calls getSize only in that state.
-func (g *Gate) CheckAnswerSize(getSize func() int64) error {
-	g.mutex.Lock()
-	suspendedCount := len(g.queue.suspended)
-	g.mutex.Unlock()
-	if suspendedCount == 0 || suspendedCount <= maxSuspendedPerProcessor*runtime.GOMAXPROCS(0) || getSize() <= longAnswerBytes {
+func (g *Gate) CheckAnswerSize(client httpserver.Client, getSize func() int64) error {
+	if !g.hasExcessLongAnswers(client) || getSize() <= longAnswerBytes {
 		return nil
 	}
-	return fmt.Errorf("%w: it is sending %d other answers of over %d MiB", ErrOverloaded, suspendedCount, longAnswerBytes>>20)
+	return fmt.Errorf("%w: it is sending too many answers of over %d MiB", ErrOverloaded, longAnswerBytes>>20)
+}
+
+// hasExcessLongAnswers doubles the limit for a client that has none, so that no other can use it up.
+func (g *Gate) hasExcessLongAnswers(client httpserver.Client) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.queue.suspended) == 0 {
+		return false
+	}
+	limit := maxSuspendedPerProcessor * runtime.GOMAXPROCS(0)
+	if !slices.ContainsFunc(g.queue.suspended, func(query suspendedQuery) bool { return query.client == client }) {
+		limit *= 2
+	}
+	return len(g.queue.suspended) > limit
 }

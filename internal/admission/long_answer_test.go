@@ -14,7 +14,7 @@ func TestOnlyExcessLongAnswersAreRefused(t *testing.T) {
 		gate, limit := NewGate(), maxSuspendedPerProcessor*runtime.GOMAXPROCS(0)
 		checkSize := func(size int64) error {
 			synctest.Wait()
-			return gate.CheckAnswerSize(func() int64 { return size })
+			return gate.CheckAnswerSize(heavyClient, func() int64 { return size })
 		}
 		assert.NoError(t, gate.Yield(t.Context(), heavyClient, longAnswerBytes-1), "a short answer needs no slot")
 		for range limit + 1 {
@@ -23,6 +23,7 @@ func TestOnlyExcessLongAnswersAreRefused(t *testing.T) {
 		}
 		assert.ErrorIs(t, checkSize(longAnswerBytes+1), ErrOverloaded)
 		assert.NoError(t, checkSize(longAnswerBytes))
+		assert.NoError(t, gate.CheckAnswerSize(lightClient, func() int64 { return longAnswerBytes + 1 }))
 		gate.queue.startBatch(limit, time.Now())
 		assert.NoError(t, checkSize(longAnswerBytes+1))
 	})

@@ -24,6 +24,15 @@ const (
 // answers cannot starve new queries, and admission slows down as long answers accumulate.
 const resumeDivisor = 8
 
+// refusalsPerSlot spreads the refusals that shorten a long queue, so that answers continue meanwhile.
+const refusalsPerSlot = 8
+
+// suspendedQuery is a long answer that waits to continue.
+type suspendedQuery struct {
+	client  httpserver.Client
+	resumed chan<- struct{}
+}
+
 // delayedRead belongs to an admitted query that has waited long for a worker.
 type delayedRead struct {
 	rank   time.Duration
@@ -35,8 +44,8 @@ type queue struct {
 	// freeCount is the unused part of the batch. It is zero while anything waits.
 	freeCount int
 	waiters   fairQueue
-	// suspended holds a channel for each running query that waits to continue, in FIFO order.
-	suspended []chan<- struct{}
+	// suspended is in FIFO order.
+	suspended []suspendedQuery
 	// delayed is sorted by rank unless hasNewDelayed is set.
 	delayed       []delayedRead
 	hasNewDelayed bool
@@ -96,8 +105,9 @@ func (q *queue) popDelayed(maxCount int) (oldest []delayedRead) {
 func (q *queue) startBatch(size int, now time.Time) []delayedRead {
 	q.resumeQueries((len(q.suspended) + resumeDivisor - 1) / resumeDivisor)
 	resumed := q.popDelayed(size)
-	for q.freeCount = size - len(resumed); q.freeCount > 0 && !q.waiters.isEmpty(); {
-		q.serveNextWaiter(now)
+	q.freeCount = size - len(resumed)
+	for servedCount := 0; q.freeCount > 0 && !q.waiters.isEmpty(); servedCount++ {
+		q.serveNextWaiter(servedCount < refusalsPerSlot*size, now)
 	}
 	spareCount := min(q.freeCount, len(q.suspended))
 	q.freeCount -= spareCount
@@ -106,17 +116,18 @@ func (q *queue) startBatch(size int, now time.Time) []delayedRead {
 }
 
 func (q *queue) resumeQueries(count int) {
-	for _, resumed := range q.suspended[:count] {
-		close(resumed)
+	for _, query := range q.suspended[:count] {
+		close(query.resumed)
 	}
 	q.suspended = q.suspended[count:]
 }
 
-func (q *queue) serveNextWaiter(now time.Time) {
+func (q *queue) serveNextWaiter(mayShorten bool, now time.Time) {
 	next, owner := q.waiters.popWaiter()
 	// A query that starts just before its timeout only wastes CPU time.
 	waitLimit := min(burstWaitLimit, next.queryTimeout*4/5)
-	if now.Sub(q.congestedSince) >= sustainedCongestion || q.cancellations.hasShortTimeout || owner.cancellations.hasShortTimeout {
+	isSustained := now.Sub(q.congestedSince) >= sustainedCongestion
+	if mayShorten && (isSustained || q.cancellations.hasShortTimeout || owner.cancellations.hasShortTimeout) {
 		waitLimit = min(waitLimit, sustainedWaitLimit)
 	}
 	switch {

@@ -178,10 +178,16 @@ func TestDelayedReadsPrecedeNewQueriesInOrderOfRank(t *testing.T) {
 func TestLongAnswersAndNewQueriesBothProgress(t *testing.T) {
 	q := newSimulatedQueue()
 	for range 4 * resumeDivisor {
-		q.suspended = append(q.suspended, make(chan struct{}))
+		q.suspended = append(q.suspended, suspendedQuery{heavyClient, make(chan struct{})})
 	}
 	assert.Equal(t, testBatchSize, countResults(q.runLoad(testBatchSize, batchInterval)).admitted)
 	assert.Len(t, q.suspended, 4*resumeDivisor-4)
 	q.runLoad(0, batchInterval)
 	assert.Len(t, q.suspended, 4*resumeDivisor-8-testBatchSize, "they also get the unused slots")
+}
+
+func TestLongQueueIsShortenedGradually(t *testing.T) {
+	q := newSimulatedQueue()
+	results := q.runLoad(testBatchSize+2, sustainedCongestion)
+	assert.Equal(t, refusalsPerSlot*testBatchSize, countResults(results).refused)
 }

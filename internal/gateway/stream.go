@@ -38,7 +38,7 @@ func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
 		return nil
 	}
 	chunks := e.query.Snapshot().Chunks(dataset.Name, keys.Start, keys.End)
-	if err := e.server.gate.CheckAnswerSize(func() int64 { return estimateRowsSize(chunks, keys) }); err != nil {
+	if err := e.server.gate.CheckAnswerSize(e.client, func() int64 { return estimateRowsSize(chunks, keys) }); err != nil {
 		return err
 	}
 	first := dataset.Lookup(keys.Start)

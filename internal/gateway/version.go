@@ -23,7 +23,7 @@ func serveVersion(e *exchange) error {
 	if err != nil || length == 0 || e.request.Method == http.MethodHead {
 		return err
 	}
-	if err := e.server.gate.CheckAnswerSize(func() int64 { return length }); err != nil {
+	if err := e.server.gate.CheckAnswerSize(e.client, func() int64 { return length }); err != nil {
 		return err
 	}
 	reader, err := e.query.OpenBytes(e.request.Context(), chunk, offset, length)
