@@ -45,15 +45,15 @@ The gains below are in virtual time for each second of fathom.yaml, in one to th
 
 | change | gain by itself | kept |
 | --- | --- | --- |
-| `cachedmap`: the last written entry is inline, for a worker's replicas, downloads and files | 5% | yes |
+| `cachedmap`: the last written entry is inline, for a worker's replicas, downloads and files | 5% | no |
 | `PREFETCHT0` of a process's working set, three events ahead; contiguous streams | 21% | the streams |
-| `PREFETCHT0` of the leader's records for 32 reports, and along the planner's queues; the planner's nodes in a slice | 25% | the slice |
+| `PREFETCHT0` of the leader's records for 32 reports, and along the planner's queues; the planner's nodes in a slice | 25% | no |
 | events copied by field, a heap search without branches, no nil check of the node in a broadcast, a cached `exp` | 10% | yes |
-| plain loads in Go: the working set at its event, and the leader's records for 32 reports | 12%, 32% | yes |
+| plain loads in Go: the working set at its event, and the leader's records for 32 reports | 12%, 32% | no |
 | plain loads for eight events at once | 0% | no |
 
 The prefetch instruction needs assembly, which the project does not use; 01799fa has that form. It was 37 to 44% faster than plain loads on the busy machine, because a load
-blocks retirement and a prefetch does not. The plain loads are now 23% of the profile. Alternating runs:
+blocks retirement and a prefetch does not. The plain loads were 23% of the profile. Alternating runs:
 
 | input, machine | figure | bce6cc7 | 01799fa, assembly | d5f1050, plain loads |
 | --- | --- | --- | --- | --- |
@@ -65,6 +65,8 @@ blocks retirement and a prefetch does not. The plain loads are now 23% of the pr
 | | cycle p99, ms | 25, 26 | 28, 27 | 26 |
 
 The first two builds give identical reports, apart from times. With several runs sharing the four cores, bce6cc7 had a cycle p99 of 6.7 ms on fathom.yaml and 53 ms on tenfold.yaml.
+
+**Only the changes inside the simulator were kept.** On an idle machine all of them together gained 13%. That does not pay for `unsafe` loads in the leader and a second map type in the worker's core. d5f1050 has them.
 
 **Wrong guess.** I expected prefetching in the planner to shorten the cycle p99. It did not, and was removed. A long cycle is about half planning and half applying, and no function has over 6% of it.
 

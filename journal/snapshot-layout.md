@@ -77,3 +77,5 @@ Independent and dependent lookups in three runs, in ns; the rows of one series a
 
 The search is 18 ns shorter, but for uncached keys no layout differs by more than the noise, and uniform keys still miss the target. On a busy machine the directory alone gave the whole gain for cached keys.
 The bitmap needs `unsafe`, and was not kept. Each delta rebuilds the directory, which adds 5 kB and about 5 µs. A dataset above 32,768 blocks has none, so the memory at 5 million chunks is unchanged.
+
+The directory and the rounded ends were reverted, because they gain nothing for uncached keys. 864ce68 has them.

@@ -171,7 +171,7 @@ func (p *Planner) classifyChange(current *changeTask) pb.Reason {
 	switch {
 	case change.IsBulk():
 		return bulkChange
-	case versionCount*change.Dataset.Replicas > max(p.fleet.nodeCount/2, minLargeReplicas):
+	case versionCount*change.Dataset.Replicas > max(len(p.fleet.nodes)/2, minLargeReplicas):
 		return largeChange
 	default:
 		return smallChange

@@ -17,7 +17,7 @@ func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
 
 // GetDownloadRate returns the worker's last observed bytes per second, or zero.
 func (p *Planner) GetDownloadRate(worker *state.Worker) float64 {
-	if current := p.fleet.findNode(worker.ID); current != nil {
+	if current := p.fleet.nodes[worker]; current != nil {
 		return current.throughput.rate
 	}
 	return 0
@@ -92,7 +92,7 @@ func (p *Planner) ExplainDownload(version *state.Version, worker *state.Worker) 
 }
 
 func (p *Planner) findDownload(version *state.Version, worker *state.Worker) *download {
-	if current := p.fleet.findNode(worker.ID); current != nil {
+	if current := p.fleet.nodes[worker]; current != nil {
 		return current.findDownload(version)
 	}
 	return nil

@@ -18,9 +18,7 @@ const (
 
 // fleet indexes the workers, so that a destination is found without a scan.
 type fleet struct {
-	// nodes is indexed by worker ID, and nodeCount of its elements are not nil.
-	nodes     []*node
-	nodeCount int
+	nodes map[*state.Worker]*node
 	// stale holds the nodes whose index entries may be out of date.
 	stale []*node
 	// overdue holds the workers that have missed a report, until their next one.
@@ -101,7 +99,7 @@ func moveNode(current *node, from nodeIndex, wasIn bool, oldKey float64, to node
 
 func newFleet() fleet {
 	f := fleet{
-		overdue: map[*state.Worker]bool{},
+		nodes: map[*state.Worker]*node{}, overdue: map[*state.Worker]bool{},
 		members: newNodeIndex(), budgets: newNodeIndex(), usable: newNodeIndex(), available: newNodeIndex(),
 	}
 	for level := range f.byBacklog {
@@ -110,31 +108,13 @@ func newFleet() fleet {
 	return f
 }
 
-// findNode returns nil if the worker has no node.
-func (f *fleet) findNode(id uint32) *node {
-	if int(id) >= len(f.nodes) {
-		return nil
-	}
-	return f.nodes[id]
-}
-
 func (f *fleet) getNode(worker *state.Worker) *node {
-	current := f.findNode(worker.ID)
+	current := f.nodes[worker]
 	if current == nil {
 		current = &node{worker: worker, condition: getCondition(worker)}
-		f.nodes = append(f.nodes, make([]*node, max(int(worker.ID)+1-len(f.nodes), 0))...)
-		f.nodes[worker.ID] = current
-		f.nodeCount++
+		f.nodes[worker] = current
 	}
 	return current
-}
-
-func (f *fleet) removeWorker(worker *state.Worker) {
-	if f.findNode(worker.ID) != nil {
-		f.nodes[worker.ID] = nil
-		f.nodeCount--
-	}
-	delete(f.overdue, worker)
 }
 
 func (f *fleet) markStale(current *node) {
@@ -171,7 +151,8 @@ func (p *Planner) refreshFleet() {
 		current.isStale, current.hasProposals, current.plannedBytes = false, false, 0
 		f.reindex(current)
 		if p.state.Worker(current.worker.ID) == nil {
-			f.removeWorker(current.worker)
+			delete(f.nodes, current.worker)
+			delete(f.overdue, current.worker)
 		}
 	}
 	clear(f.stale)

@@ -27,7 +27,7 @@ func (p *Planner) CheckSettled() error {
 	var capacity, activeBytes, freeBytes int64
 	for worker := range p.state.Workers() {
 		workerCount++
-		if current := p.fleet.findNode(worker.ID); current == nil || len(current.downloads) > 0 || current.plannedBytes != 0 || current.outgoingBytes != 0 {
+		if current := p.fleet.nodes[worker]; current == nil || len(current.downloads) > 0 || current.plannedBytes != 0 || current.outgoingBytes != 0 {
 			return fmt.Errorf("the planner has no entry for worker %s, or one with downloads or moves", worker.Name)
 		}
 		if worker.IsMember() {
@@ -37,7 +37,7 @@ func (p *Planner) CheckSettled() error {
 		}
 	}
 	f := &p.fleet
-	if actual, expected := [...]int64{int64(f.nodeCount), f.capacity, f.activeBytes, f.freeBytes, f.downloadingBudget},
+	if actual, expected := [...]int64{int64(len(f.nodes)), f.capacity, f.activeBytes, f.freeBytes, f.downloadingBudget},
 		[...]int64{int64(workerCount), capacity, activeBytes, freeBytes, 0}; actual != expected {
 		return fmt.Errorf("the planner's worker count, capacity, active bytes, free bytes and downloading budget are %v, expected %v", actual, expected)
 	}

@@ -33,7 +33,7 @@ func (p *Planner) getState(version *state.Version, replica *state.Replica) pb.Re
 
 func (p *Planner) classifyReplicas(task *task) replicaSummary {
 	version := task.version
-	c := replicaSummary{holders: make([]*state.Worker, 0, len(version.Replicas))}
+	var c replicaSummary
 	if task.reviewedIn == p.stepCount {
 		c.incoming = append(c.incoming, task.planned...)
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/prefetch"
 	"github.com/fathom-archive/chunksched/internal/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -40,11 +39,6 @@ type Lag struct {
 	// Delay is a lower bound of the time that an assignment takes to reach the
 	// worker. It adds to the expected finish time.
 	Delay time.Duration
-}
-
-// PrefetchWorker may precede ObserveReport, which it only makes faster.
-func (p *Planner) PrefetchWorker(id uint32) {
-	prefetch.LoadRanges(prefetch.LocateValue(p.fleet.findNode(id)))
 }
 
 // ObserveReport takes an accepted report of the worker's current incarnation.

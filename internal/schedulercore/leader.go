@@ -253,12 +253,9 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 
 	// A worker without a delta learns a number from the next heartbeat.
 	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
-	for reports := range slices.Chunk(batch.GetWorkers(), prefetchGroupLength) {
-		l.prefetchWorkers(reports)
-		for _, report := range reports {
-			l.observeNumber(report.GetApplied())
-			l.receiveWorkerReport(report, source, expectedNumber, now)
-		}
+	for _, report := range batch.GetWorkers() {
+		l.observeNumber(report.GetApplied())
+		l.receiveWorkerReport(report, source, expectedNumber, now)
 	}
 	for _, report := range batch.GetGateways() {
 		l.observeNumber(report.GetApplied())

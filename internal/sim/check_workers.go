@@ -60,7 +60,7 @@ func (c *checker) recordLostCopy(host *workerHost, version uint64, isDiskReplace
 
 // reportLostCopies tells the recorder which listed replicas the worker lacks.
 func (c *checker) reportLostCopies(host *workerHost) {
-	c.s.recorder.LoseCopies(host.Index, func(version uint64) bool { return !host.disk.files.Get(version).isIntact() }, c.s.now)
+	c.s.recorder.LoseCopies(host.Index, func(version uint64) bool { return !host.disk.files[version].isIntact() }, c.s.now)
 }
 
 // checkWireBytes counts bytes that the worker sends or receives now.
@@ -108,7 +108,7 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 			delete(audit.records, entry.Version)
 			audit.recordedBytes -= c.getVersion(entry.Version).size
 			// A report of the loss may predate an old disk that has the damaged file again.
-			isUndetected := host.disk.files.Get(entry.Version).state == fileComplete
+			isUndetected := host.disk.files[entry.Version].state == fileComplete
 			if _, isLost := audit.lostCopies[entry.Version]; isLost && !isUndetected && assignment.Status.GetLiveness() != state.Dead {
 				audit.lostCopies[entry.Version] = lostCopy{isKnown: true}
 			}
@@ -173,7 +173,7 @@ func (c *checker) checkListing(host *workerHost, version uint64) {
 	}
 	if host.hasLeft {
 		c.s.recorder.LoseWorker(host.Index, c.s.now)
-	} else if !host.disk.files.Get(version).isIntact() {
+	} else if !host.disk.files[version].isIntact() {
 		c.reportLostCopies(host)
 	}
 }
@@ -181,7 +181,7 @@ func (c *checker) checkListing(host *workerHost, version uint64) {
 // canCountCopy reports whether the worker has the version's bytes, or had them
 // until a fault of which the scheduler cannot yet know.
 func (c *checker) canCountCopy(host *workerHost, version uint64) bool {
-	if content := host.disk.files.Get(version); content.isIntact() {
+	if content := host.disk.files[version]; content.isIntact() {
 		return content.object == c.getVersion(version).object
 	}
 	lost, isLost := host.audit.lostCopies[version]
@@ -207,7 +207,7 @@ func (c *checker) checkFloor(chunk *pb.RoutingChunk, floor int) {
 // measureRetiredBytes also forgets the unlistings that no deletion can violate.
 func (c *checker) measureRetiredBytes(host *workerHost) (retiredBytes int64) {
 	for version, retainedUntil := range host.audit.retainedUntil {
-		content, exists := host.disk.files.Lookup(version)
+		content, exists := host.disk.files[version]
 		if content.state != filePartial {
 			retiredBytes += content.size
 		}

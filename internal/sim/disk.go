@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/fathom-archive/chunksched/internal/cachedmap"
 )
 
 type fileState uint8
@@ -31,7 +29,7 @@ func (f file) isIntact() bool { return f.state == fileComplete && !f.isCorrupt }
 
 // disk is a worker's data directory.
 type disk struct {
-	files     cachedmap.Map[uint64, file]
+	files     map[uint64]file
 	usedBytes int64
 	clusterID string
 	epoch     uint64
@@ -48,7 +46,7 @@ type undoRecord struct {
 // writeFile replaces a file, or removes it if content is the zero value.
 func (h *workerHost) writeFile(version uint64, content file) {
 	d, s := &h.disk, h.s
-	previous := d.files.Get(version)
+	previous := d.files[version]
 	if s.maxDiskAge > 0 {
 		for len(d.undoLog) > 0 && d.undoLog[0].changedAt < s.now-s.maxDiskAge {
 			d.undoLog = d.undoLog[1:]
@@ -56,9 +54,9 @@ func (h *workerHost) writeFile(version uint64, content file) {
 		d.undoLog = append(d.undoLog, undoRecord{s.now, version, previous})
 	}
 	if content.state == fileAbsent {
-		d.files.Delete(version)
+		delete(d.files, version)
 	} else {
-		d.files.Set(version, content)
+		d.files[version] = content
 	}
 	d.usedBytes += content.size - previous.size
 	if d.usedBytes > h.audit.peakDiskBytes {
@@ -68,12 +66,12 @@ func (h *workerHost) writeFile(version uint64, content file) {
 
 // replaceDisk gives a stopped worker other files, by version.
 func (h *workerHost) replaceDisk(files map[uint64]file) {
-	for version, previous := range h.disk.files.All() {
+	for version, previous := range h.disk.files {
 		if previous.state == fileComplete && !files[version].isIntact() {
 			h.s.checker.recordLostCopy(h, version, true)
 		}
 	}
-	h.disk.files, h.disk.usedBytes, h.disk.undoLog = cachedmap.New(files), 0, nil
+	h.disk.files, h.disk.usedBytes, h.disk.undoLog = files, 0, nil
 	for version, content := range files {
 		h.disk.usedBytes += content.size
 		if content.state == fileComplete && content.isCorrupt {
@@ -92,7 +90,7 @@ func (h *workerHost) emptyDisk() {
 
 // rollBackDisk restores the files that the disk had age ago, or when it was last replaced.
 func (h *workerHost) rollBackDisk(age time.Duration) {
-	files := maps.Collect(h.disk.files.All())
+	files := maps.Clone(h.disk.files)
 	for _, record := range slices.Backward(h.disk.undoLog) {
 		if record.changedAt < h.s.now-age {
 			break

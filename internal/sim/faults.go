@@ -105,11 +105,11 @@ func (h *workerHost) injectCrash(event scenario.Event) {
 // damaged event.Count or the targets have no more.
 func (s *simulation) corruptReplicas(event scenario.Event) {
 	listIntactVersions := func(worker int) []uint64 {
-		return slices.DeleteFunc(s.recorder.ListVersions(worker), func(version uint64) bool { return !s.workers[worker].disk.files.Get(version).isIntact() })
+		return slices.DeleteFunc(s.recorder.ListVersions(worker), func(version uint64) bool { return !s.workers[worker].disk.files[version].isIntact() })
 	}
 	for _, replica := range scenario.SelectReplicas(event, s.fleet.SelectWorkers(event, s.catalog, fleetObserver{s}), listIntactVersions) {
 		host, version := s.workers[replica.Worker], replica.Version
-		content := host.disk.files.Get(version)
+		content := host.disk.files[version]
 		content.isCorrupt = true
 		host.writeFile(version, content)
 		s.checker.recordLostCopy(host, version, false)
@@ -161,7 +161,7 @@ func (o fleetObserver) IsEligible(worker int) bool {
 }
 
 func (o fleetObserver) IsDownloading(worker int) bool {
-	for _, content := range o.s.workers[worker].disk.files.All() {
+	for _, content := range o.s.workers[worker].disk.files {
 		if content.state == filePartial {
 			return true
 		}

@@ -117,7 +117,7 @@ func (p *preloader) placeBatch(batch *preloadBatch) error {
 		}
 		for _, holder := range holders {
 			host := p.s.workers[holder]
-			host.disk.files.Set(version, file{size: chunk.Size, object: uint32(chunk.Object), state: fileComplete})
+			host.disk.files[version] = file{size: chunk.Size, object: uint32(chunk.Object), state: fileComplete}
 			host.disk.usedBytes += chunk.Size
 			batch.holders = append(batch.holders, host)
 		}
@@ -145,8 +145,8 @@ func (p *preloader) registerWorkers() error {
 	var registrations, admissions []*pb.Operation
 	for _, host := range p.s.workers {
 		p.s.checker.checkDiskUse(host)
-		host.audit.records, host.audit.recordedBytes = make(map[uint64]struct{}, host.disk.files.Len()), host.disk.usedBytes
-		for version := range host.disk.files.Keys() {
+		host.audit.records, host.audit.recordedBytes = make(map[uint64]struct{}, len(host.disk.files)), host.disk.usedBytes
+		for version := range host.disk.files {
 			host.audit.records[version] = struct{}{}
 		}
 		host.start()

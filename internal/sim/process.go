@@ -30,7 +30,6 @@ type process struct {
 	lastTickAt time.Duration
 	tickCount  int32
 	hasCrashed bool
-	workingSet workingSet
 }
 
 func (s *simulation) newProcess(name string) process {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -150,7 +151,7 @@ func (c *testCluster) checkWorkers() (errs []error) {
 		case host.process == nil:
 			continue
 		}
-		for _, id := range slices.Sorted(host.disk.files.Keys()) {
+		for _, id := range slices.Sorted(maps.Keys(host.disk.files)) {
 			version := c.getState().Version(id)
 			if version == nil || version.FindReplica(record) == nil {
 				return []error{fmt.Errorf("%s has an orphan copy of version %d", host.Name, id)}
@@ -182,8 +183,8 @@ func (c *testCluster) checkChunk(version *state.Version, space map[*workerHost]i
 	operators := map[string]bool{}
 	for _, replica := range version.Replicas {
 		host := c.workersByName[replica.Worker.Name]
-		if replica.State != state.Listed || (host.process != nil && !host.disk.files.Get(version.ID).isIntact()) {
-			return fmt.Errorf("%s has a %s replica with the file %+v", host.Name, replica.State, host.disk.files.Get(version.ID))
+		if replica.State != state.Listed || (host.process != nil && !host.disk.files[version.ID].isIntact()) {
+			return fmt.Errorf("%s has a %s replica with the file %+v", host.Name, replica.State, host.disk.files[version.ID])
 		}
 		if _, isMember := space[host]; isMember {
 			holders, operators[host.Operator] = append(holders, host), true

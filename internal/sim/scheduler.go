@@ -79,8 +79,6 @@ func (p *schedulerProcess) receiveFromNode(st *stream, message any) {
 		if err != nil {
 			p.CloseStream(st.id, err)
 		}
-		st.client.schedulerRange = p.scheduler.LocateStream(st.id)
-		st.client.node.updateWorkingSet()
 	case streamReset:
 		st.isClosedByScheduler = true
 		p.scheduler.StreamClosed(st.id)

@@ -119,7 +119,6 @@ func (s *simulation) runStep() {
 		s.queue.push(&e)
 		return
 	default:
-		e.owner.prefetchWorkingSet()
 		e.receiver.receive(e.message)
 		e.owner.armTimer()
 	}

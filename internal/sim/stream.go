@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/prefetch"
 	"github.com/fathom-archive/chunksched/internal/scenario"
 	"github.com/fathom-archive/chunksched/internal/schedulercore"
 )
@@ -30,7 +29,6 @@ type streamNode interface {
 	receiveUpdate(message any)
 	handleStreamOpened()
 	handleStreamClosed()
-	updateWorkingSet()
 }
 
 // streamClient is the process of a worker or gateway with its control stream.
@@ -43,8 +41,6 @@ type streamClient struct {
 	stream         *stream
 	schedulerIndex int
 	failureCount   int
-	// schedulerRange is the scheduler core's record of stream.
-	schedulerRange prefetch.Range
 }
 
 // stream is an ordered, reliable connection. A partition delays its messages

@@ -31,7 +31,6 @@ func (p *workerProcess) Fetch(request workercore.FetchRequest) {
 	s := p.s
 	t := &transfer{process: p, request: request, lastSentAt: s.now}
 	p.transfers = append(p.transfers, t)
-	p.updateWorkingSet()
 	if request.FromPeer {
 		p.runAfter(2*s.latency, t.requestFromPeer)
 	} else if s.now >= p.host.originCutUntil {
@@ -135,7 +134,7 @@ func (t *transfer) writeBytes(object uint32, byteCount int64) {
 		return
 	}
 	offset := t.request.Offset + t.received
-	previous := p.host.disk.files.Get(version)
+	previous := p.host.disk.files[version]
 	if previous.isIntact() {
 		// Overwriting a complete copy destroys it as a deletion does.
 		p.s.checker.checkDeletion(p.host, version)

@@ -43,7 +43,7 @@ type workerProcess struct {
 }
 
 func (s *simulation) addWorker(worker scenario.Worker) *workerHost {
-	host := &workerHost{s: s, Worker: worker, audit: newWorkerAudit()}
+	host := &workerHost{s: s, Worker: worker, disk: disk{files: map[uint64]file{}}, audit: newWorkerAudit()}
 	s.workers, s.workersByName[worker.Name] = append(s.workers, host), host
 	s.recorder.AddWorker(worker, s.now)
 	return host
@@ -70,10 +70,10 @@ func (h *workerHost) start() {
 	s := h.s
 	config := workercore.Config{
 		Seed: s.random.Uint64(), Spec: h.getSpec(), ClusterID: h.disk.clusterID, Epoch: h.disk.epoch, Leaving: h.isDraining,
-		Copies: make([]workercore.Copy, 0, h.disk.files.Len()),
+		Copies: make([]workercore.Copy, 0, len(h.disk.files)),
 	}
 	var deleted, corrupt []uint64
-	for version, content := range h.disk.files.All() {
+	for version, content := range h.disk.files {
 		switch content.state {
 		case fileComplete:
 			config.Copies = append(config.Copies, workercore.Copy{Version: version, Size: content.size, SHA256: formatDigest(content.object)})
@@ -145,10 +145,9 @@ func (p *workerProcess) SaveCluster(clusterID string, epoch uint64) {
 }
 
 func (p *workerProcess) Verify(request workercore.VerifyRequest) {
-	p.updateWorkingSet()
 	p.runAfter(fsyncTime, func() {
 		host, chunk := p.host, request.Order.Chunk
-		content := host.disk.files.Get(request.Version)
+		content := host.disk.files[request.Version]
 		if object, _ := findObject(chunk.Url); chunk.Size == 0 {
 			// An empty chunk has no range, so nothing has created its file.
 			content = file{object: object, state: filePartial}
@@ -169,7 +168,7 @@ func (p *workerProcess) Verify(request workercore.VerifyRequest) {
 }
 
 func (p *workerProcess) Delete(version uint64, _ workercore.DeleteCause) {
-	if content := p.host.disk.files.Get(version); content.state != fileAbsent {
+	if content := p.host.disk.files[version]; content.state != fileAbsent {
 		if content.isIntact() {
 			p.s.checker.checkDeletion(p.host, version)
 		}
@@ -194,7 +193,7 @@ func (p *workerProcess) endRead(version uint64) {
 		return
 	}
 	delete(p.readCounts, version)
-	if p.host.disk.files.Get(version).state == fileDeleting {
+	if p.host.disk.files[version].state == fileDeleting {
 		p.finishDelete(version)
 	}
 }
@@ -202,7 +201,7 @@ func (p *workerProcess) endRead(version uint64) {
 // readFile returns the version's file if it is complete and passes its checksums.
 // It must be called by an event that the process owns.
 func (p *workerProcess) readFile(version uint64) (content file, isIntact bool) {
-	content = p.host.disk.files.Get(version)
+	content = p.host.disk.files[version]
 	if content.state == fileComplete && content.isCorrupt {
 		p.worker.CopyCorrupted(version, p.readClock())
 	}

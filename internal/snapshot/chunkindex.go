@@ -10,8 +10,6 @@ type chunkIndex struct {
 	// blocks is keyed by the Start of each block's first chunk. No block is empty.
 	blocks tree[chunkBlock]
 	length int
-	// directory is empty from an edit of blocks until buildDirectory.
-	directory leafDirectory
 }
 
 // findPosition returns the chunks of the last block that starts at or below key,
@@ -27,25 +25,10 @@ func (x *chunkIndex) findPosition(key int64) (chunks []Chunk, index int, contain
 
 // findChunk returns the chunk that contains key, or nil.
 func (x *chunkIndex) findChunk(key int64) *Chunk {
-	if leaf := x.directory.findLeaf(key); leaf != nil {
-		position := leaf.findFloorIndex(key)
-		block := &leaf.values[position]
-		if index, contains := block.findIndex(leaf.keys[position], key); contains {
-			return &block.chunks[index]
-		}
-		return nil
-	}
 	if chunks, index, contains := x.findPosition(key); contains {
 		return &chunks[index]
 	}
 	return nil
-}
-
-// buildDirectory follows the last edit, and makes findChunk faster.
-func (x *chunkIndex) buildDirectory() {
-	if x.directory.leaves == nil {
-		x.directory = newLeafDirectory(&x.blocks)
-	}
 }
 
 // scanRange yields the chunks that overlap [from, to), in key order.
@@ -71,7 +54,6 @@ func (x *chunkIndex) scanAll(yield func(*Chunk) bool) {
 // replaceBlock replaces the block of the chunks old with one of the concatenation
 // of parts. Either may be empty.
 func (x *chunkIndex) replaceBlock(owner *treeOwner, old []Chunk, parts ...[]Chunk) {
-	x.directory = leafDirectory{}
 	block := newChunkBlock(parts...)
 	if len(block.chunks) > 0 {
 		x.blocks.putValue(block.chunks[0].Start, block, owner)

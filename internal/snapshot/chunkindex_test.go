@@ -108,33 +108,3 @@ func TestCorrectionsKeepBlocksFull(t *testing.T) {
 	}
 	require.Equal(t, blockCount, index.blocks.length)
 }
-
-// Every third range is a gap. The tree has two levels of branches.
-func TestDirectoryFindsEveryChunk(t *testing.T) {
-	const rangeCount = 60_000
-	random := rand.New(rand.NewPCG(3, 4))
-	for name, bounds := range map[string][]int64{
-		"even":   drawBounds(random, rangeCount+1, -1000, 8),
-		"skewed": slices.Concat(drawBounds(random, rangeCount/2, 0, 2), drawBounds(random, rangeCount/2+1, 1<<30, 40)),
-	} {
-		var index chunkIndex
-		owner := new(treeOwner)
-		for _, position := range random.Perm(rangeCount) {
-			if position%3 != 0 {
-				index.insertChunks([]Chunk{{Start: bounds[position], End: bounds[position+1]}}, owner)
-			}
-		}
-		index.buildDirectory()
-		require.Greater(t, len(index.directory.leaves), fanout, name)
-		for position := range rangeCount {
-			start, end := bounds[position], bounds[position+1]
-			for _, key := range []int64{start, start + (end-start)/2, end - 1} {
-				if chunk := index.findChunk(key); (chunk == nil) != (position%3 == 0) || chunk != nil && chunk.Start != start {
-					t.Fatalf("%s: findChunk(%d) = %+v for range %d, [%d, %d)", name, key, chunk, position, start, end)
-				}
-			}
-		}
-		require.Nil(t, index.findChunk(math.MinInt64), name)
-		require.Nil(t, index.findChunk(math.MaxInt64), name)
-	}
-}

@@ -73,9 +73,6 @@ func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
 	if err := e.updateChunks(delta); err != nil {
 		return err
 	}
-	for _, dataset := range e.clonedDatasets {
-		dataset.visible.buildDirectory()
-	}
 	return e.updateReplicaCounts(delta.RemovedWorkers)
 }
 

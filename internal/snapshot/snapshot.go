@@ -20,22 +20,22 @@ import (
 
 // Chunk is one version of a chunk, with the key range [Start, End).
 type Chunk struct {
-	// Start and End are 64 bytes apart, so that the search of a chunkBlock also loads
-	// the fields between them.
+	// Start and End are 48 bytes apart, half the size of a Chunk, so that the search
+	// of a chunkBlock loads every cache line of the chunk that it finds.
 	Start   int64
 	Version uint64
 	Size    int64
 	// Replicas are worker IDs, ascending. Each is a worker of the same snapshot.
 	Replicas []uint32
-	// inlineReplicas is the array behind Replicas, if they fit.
-	inlineReplicas [4]uint32
-	End            int64
+	End      int64
 	// The version is visible in snapshots [VisibleFrom, ReplacedAt). ReplacedAt
 	// is zero while it is visible.
 	VisibleFrom uint64
 	ReplacedAt  uint64
 	// A handle is half the size of a string.
 	dataset unique.Handle[string]
+	// inlineReplicas is the array behind Replicas, if they fit.
+	inlineReplicas [4]uint32
 }
 
 // setReplicas copies replicas into c.

@@ -3,6 +3,7 @@ package workercore
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -111,7 +112,7 @@ func (c *Core) checkEntries(entries []*pb.AssignmentEntry, message *pb.Assignmen
 		}
 		checksum += nodeprotocol.HashEntry(entry.Version, entry.State, entry.Replaced)
 		if !message.Full {
-			old := c.replicas.Get(entry.Version)
+			old := c.replicas[entry.Version]
 			checksum -= nodeprotocol.HashEntry(entry.Version, old.state, old.replaced)
 		}
 	}
@@ -146,7 +147,7 @@ func (c *Core) applySettings(message *pb.Assignment, now time.Duration) error {
 // assignment of a session also settles the files that never had an entry.
 func (c *Core) removeOtherEntries(entries []*pb.AssignmentEntry, hadAssignment bool) {
 	var removed []uint64
-	for version, held := range c.replicas.All() {
+	for version, held := range c.replicas {
 		if held.state == stateNone && hadAssignment {
 			continue
 		}
@@ -164,7 +165,7 @@ func (c *Core) removeOtherEntries(entries []*pb.AssignmentEntry, hadAssignment b
 }
 
 func (c *Core) applyEntry(entry *pb.AssignmentEntry) {
-	held := c.replicas.Get(entry.Version)
+	held := c.replicas[entry.Version]
 	if held.state != stateNone {
 		c.session.entryCount--
 	}
@@ -183,8 +184,8 @@ func (c *Core) applyEntry(entry *pb.AssignmentEntry) {
 func (c *Core) discardAssignment() {
 	c.session = sessionState{}
 	c.stream.synchronized, c.stream.pages, c.stream.firstPage = false, nil, nil
-	for _, version := range slices.Sorted(c.replicas.Keys()) {
-		held := c.replicas.Get(version)
+	for _, version := range slices.Sorted(maps.Keys(c.replicas)) {
+		held := c.replicas[version]
 		held.state = stateNone
 		c.reconcile(version, held)
 	}

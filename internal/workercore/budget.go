@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/cachedmap"
 	"github.com/fathom-archive/chunksched/internal/timeline"
 )
 
@@ -81,7 +80,14 @@ type budget struct {
 	// uploadDemandUntil is when the last peer request stops counting as demand.
 	uploadDemandUntil time.Duration
 	// originDelays has each origin's last time from a request to its first byte.
-	originDelays cachedmap.Map[string, time.Duration]
+	originDelays map[string]time.Duration
+}
+
+func (b *budget) recordOriginDelay(origin string, delay time.Duration) {
+	if b.originDelays == nil {
+		b.originDelays = map[string]time.Duration{}
+	}
+	b.originDelays[origin] = delay
 }
 
 // getCycleBudget returns rate x cycle. It is at least one byte, so that every

@@ -13,7 +13,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/cachedmap"
 	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/settings"
 	"github.com/fathom-archive/chunksched/internal/timeline"
@@ -79,14 +78,14 @@ type Core struct {
 	// evictionCount is the number of Unregistered updates in quick succession.
 	evictionCount int
 
-	replicas cachedmap.Map[uint64, replica]
+	replicas map[uint64]replica
 	// usedBytes is the sum of all charges; deletingBytes, of the files being deleted.
 	usedBytes, deletingBytes int64
 	reporter                 reporter
 
 	// downloads has every version with an ASSIGNED entry, a partial file or a
 	// verification in flight.
-	downloads cachedmap.Map[uint64, *download]
+	downloads map[uint64]*download
 	// queue holds the downloads that can make progress, in priority order.
 	queue []*download
 	// fetching holds the downloads with a range in flight.
@@ -124,20 +123,21 @@ func New(config Config, output Output, now time.Duration) *Core {
 		settings:      settings.Default(),
 		clusterID:     config.ClusterID,
 		highestNumber: config.Epoch << nodeprotocol.EpochShift,
-		replicas:      cachedmap.New(make(map[uint64]replica, len(config.Copies))),
+		replicas:      make(map[uint64]replica, len(config.Copies)),
+		downloads:     map[uint64]*download{},
 		budget:        budget{startedAt: now},
 		scheduleAt:    timeline.Never,
 	}
 	c.reporter.phase = c.random.Float64()
 	for _, partial := range config.Partials {
-		c.replicas.Set(partial.Version, replica{file: filePartial, charge: partial.Received})
-		c.downloads.Set(partial.Version, &download{version: partial.Version, received: partial.Received, untrusted: true})
+		c.replicas[partial.Version] = replica{file: filePartial, charge: partial.Received}
+		c.downloads[partial.Version] = &download{version: partial.Version, received: partial.Received, untrusted: true}
 	}
 	for _, held := range config.Copies {
-		c.replicas.Set(held.Version, replica{file: fileComplete, charge: held.Size, fingerprint: nodeprotocol.ComputeFingerprint(held.SHA256)})
-		c.downloads.Delete(held.Version)
+		c.replicas[held.Version] = replica{file: fileComplete, charge: held.Size, fingerprint: nodeprotocol.ComputeFingerprint(held.SHA256)}
+		delete(c.downloads, held.Version)
 	}
-	for _, held := range c.replicas.All() {
+	for _, held := range c.replicas {
 		c.usedBytes += held.charge
 	}
 	c.startSession(now)

@@ -77,10 +77,10 @@ func truncateMessage(message string) string {
 }
 
 func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
-	d := c.downloads.Get(version)
+	d := c.downloads[version]
 	if d == nil {
 		d = &download{version: version}
-		c.downloads.Set(version, d)
+		c.downloads[version] = d
 	}
 	// The order is the sort key of the queue.
 	c.setQueued(d, false)
@@ -99,7 +99,7 @@ func (c *Core) getFetchTimeout(d *download) time.Duration {
 func (c *Core) beginFetch(d *download, length int64, now time.Duration) {
 	d.fetch = fetch{active: true, length: length, requestedAt: now, deadline: now + c.getFetchTimeout(d)}
 	if !d.fromPeer {
-		d.fetch.firstByteDelay = c.budget.originDelays.Get(d.getOrigin())
+		d.fetch.firstByteDelay = c.budget.originDelays[d.getOrigin()]
 	}
 	c.fetching = append(c.fetching, d)
 	c.budget.downloads.outstanding += length
@@ -130,7 +130,7 @@ func (c *Core) cancelHungFetches(now time.Duration) {
 // total. Those bytes leave the budget one cycle from now, not from the end of the
 // range, which matters when a range takes more than a small part of a cycle.
 func (c *Core) FetchProgressed(version uint64, received int64, now time.Duration) {
-	d := c.downloads.Get(version)
+	d := c.downloads[version]
 	if d == nil || !d.fetch.active || received <= d.fetch.received {
 		return
 	}
@@ -146,7 +146,7 @@ func (c *Core) recordReceived(d *download, received int64, now time.Duration) {
 	if added > 0 && d.fetch.received == 0 {
 		d.fetch.firstByteDelay = max(1, now-d.fetch.requestedAt)
 		if !d.fromPeer {
-			c.budget.originDelays.Set(d.getOrigin(), d.fetch.firstByteDelay)
+			c.budget.recordOriginDelay(d.getOrigin(), d.fetch.firstByteDelay)
 		}
 	}
 	d.fetch.received += added
@@ -156,7 +156,7 @@ func (c *Core) recordReceived(d *download, received int64, now time.Duration) {
 
 // FetchFinished answers Output.Fetch.
 func (c *Core) FetchFinished(version uint64, result FetchResult, now time.Duration) {
-	d := c.downloads.Get(version)
+	d := c.downloads[version]
 	if d == nil || !d.fetch.active {
 		return
 	}
@@ -184,7 +184,7 @@ func (c *Core) FetchFinished(version uint64, result FetchResult, now time.Durati
 	case finished.deadline != timeline.Never:
 		c.switchSource(d, result, now)
 	}
-	held := c.replicas.Get(version)
+	held := c.replicas[version]
 	if held.state == stateAssigned && d.failure == nil && d.received == d.order.Chunk.Size {
 		c.beginVerify(d, false)
 	} else {
@@ -234,19 +234,19 @@ func (c *Core) beginVerify(d *download, local bool) {
 	d.verifying, d.verifyingLocal = true, local
 	d.triedLocalFile = d.triedLocalFile || local
 	c.verifying = append(c.verifying, d)
-	c.reconcile(d.version, c.replicas.Get(d.version))
+	c.reconcile(d.version, c.replicas[d.version])
 	c.output.Verify(VerifyRequest{Version: d.version, Order: d.order, Local: local})
 }
 
 // VerifyFinished answers Output.Verify. The fault is FaultNone, FaultObject or FaultDisk.
 func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now time.Duration) {
-	d := c.downloads.Get(version)
+	d := c.downloads[version]
 	if d == nil || !d.verifying {
 		return
 	}
 	d.verifying = false
 	c.verifying = removeDownload(c.verifying, d)
-	held := c.replicas.Get(version)
+	held := c.replicas[version]
 	switch {
 	case fault == FaultNone:
 		held.file, held.fingerprint = fileComplete, nodeprotocol.ComputeFingerprint(d.order.Chunk.Sha256)

@@ -227,7 +227,7 @@ func TestCancelledRangeStaysChargedWhileItsBytesCanArrive(t *testing.T) {
 	h.setState(1, pb.ReplicaState_REPLICA_STATE_CANCELLING)
 	h.assignVersion(2, 10*testRate, reasonChange)
 	h.advanceTime(h.settings.Cycle + 3*h.roundTrip)
-	assert.Zero(t, h.core.downloads.Get(2).getReceived())
+	assert.Zero(t, h.core.downloads[2].getReceived())
 	h.advanceTime(h.settings.Cycle)
-	assert.Positive(t, h.core.downloads.Get(2).getReceived())
+	assert.Positive(t, h.core.downloads[2].getReceived())
 }

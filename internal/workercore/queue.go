@@ -122,7 +122,7 @@ func (c *Core) needsStartJitter(d *download) bool {
 
 // reserveCapacity charges the full size of d before its first byte is written.
 func (c *Core) reserveCapacity(d *download, now time.Duration) bool {
-	held := c.replicas.Get(d.version)
+	held := c.replicas[d.version]
 	size := d.order.Chunk.Size
 	excess := c.usedBytes - held.charge + size - c.spec.Capacity
 	switch {
@@ -130,7 +130,7 @@ func (c *Core) reserveCapacity(d *download, now time.Duration) bool {
 	case excess <= 0:
 		held.file = filePartial
 		c.setCharge(&held, size)
-		c.replicas.Set(d.version, held)
+		c.replicas[d.version] = held
 	case excess <= c.deletingBytes:
 		d.lastError, d.retryAt = "waiting for deletions to free capacity", now+c.settings.Cycle
 		return false

@@ -45,7 +45,7 @@ func (c *Core) setCharge(held *replica, charge int64) {
 // depends on it: deletions, the queue and the report. Every change of a replica
 // or a download ends here.
 func (c *Core) reconcile(version uint64, held replica) {
-	d := c.downloads.Get(version)
+	d := c.downloads[version]
 	assigned := held.state == stateAssigned
 	busy := d != nil && (d.fetch.active || d.verifying)
 	switch {
@@ -69,21 +69,21 @@ func (c *Core) reconcile(version uint64, held replica) {
 		c.setQueued(d, assigned && d.failure == nil && !d.verifying && (held.file == fileNone || held.file == filePartial))
 		c.reporter.setFailed(version, d.failure != nil)
 		if !assigned && !busy && held.file != filePartial {
-			c.downloads.Delete(version)
+			delete(c.downloads, version)
 		}
 	}
 	c.reporter.setDifference(version, &held)
 	if held.state == stateNone && held.file == fileNone {
-		c.replicas.Delete(version)
+		delete(c.replicas, version)
 	} else {
-		c.replicas.Set(version, held)
+		c.replicas[version] = held
 	}
 }
 
 func (c *Core) beginDelete(version uint64, held *replica, cause DeleteCause) {
 	held.file = fileDeleting
 	c.deletingBytes += held.charge
-	if d := c.downloads.Get(version); d != nil {
+	if d := c.downloads[version]; d != nil {
 		d.received, d.untrusted = 0, false
 	}
 	c.output.Delete(version, cause)
@@ -91,7 +91,7 @@ func (c *Core) beginDelete(version uint64, held *replica, cause DeleteCause) {
 
 // DeleteFinished answers Output.Delete.
 func (c *Core) DeleteFinished(version uint64, now time.Duration) {
-	held := c.replicas.Get(version)
+	held := c.replicas[version]
 	if held.file != fileDeleting {
 		return
 	}
@@ -106,7 +106,7 @@ func (c *Core) DeleteFinished(version uint64, now time.Duration) {
 // disappeared. The Core reports it absent and deletes what is left of it. The
 // result is false if the Core has no complete copy of version.
 func (c *Core) CopyCorrupted(version uint64, now time.Duration) bool {
-	held := c.replicas.Get(version)
+	held := c.replicas[version]
 	if held.file != fileComplete {
 		return false
 	}
@@ -120,15 +120,15 @@ func (c *Core) CopyCorrupted(version uint64, now time.Duration) bool {
 // an entry. It returns false if the version has a file or an entry already, or
 // if the copy does not fit.
 func (c *Core) AdoptLocalFile(version uint64, order *pb.DownloadOrder, now time.Duration) bool {
-	_, known := c.replicas.Lookup(version)
+	_, known := c.replicas[version]
 	if known || c.session.incarnation == 0 || order.Chunk.Size > c.spec.Capacity-c.usedBytes {
 		return false
 	}
 	held := replica{file: filePartial}
 	c.setCharge(&held, order.Chunk.Size)
-	c.replicas.Set(version, held)
+	c.replicas[version] = held
 	d := &download{version: version, order: order}
-	c.downloads.Set(version, d)
+	c.downloads[version] = d
 	c.beginVerify(d, true)
 	c.finishEvent(now)
 	return true

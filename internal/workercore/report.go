@@ -131,10 +131,10 @@ func (c *Core) addDifferences(report *pb.WorkerReport) {
 	report.Complete = listVersions(&c.reporter.versions[differenceComplete], report)
 	report.Absent = listVersions(&c.reporter.versions[differenceAbsent], report)
 	for _, version := range listVersions(&c.reporter.versions[differenceUnknown], report) {
-		report.Unknown = append(report.Unknown, &pb.UnknownCopy{Version: version, Size: c.replicas.Get(version).charge, Fingerprint: c.replicas.Get(version).fingerprint})
+		report.Unknown = append(report.Unknown, &pb.UnknownCopy{Version: version, Size: c.replicas[version].charge, Fingerprint: c.replicas[version].fingerprint})
 	}
 	for _, version := range listVersions(&c.reporter.failed, report) {
-		report.Failures = append(report.Failures, c.downloads.Get(version).failure)
+		report.Failures = append(report.Failures, c.downloads[version].failure)
 	}
 	for _, d := range c.queue {
 		if received := d.getReceived(); (received > 0 || d.lastError != "") && len(report.Progress) < nodeprotocol.MaxReportEntries {
@@ -143,7 +143,7 @@ func (c *Core) addDifferences(report *pb.WorkerReport) {
 	}
 	// A long verification must not look like a download that never started.
 	for _, d := range c.verifying {
-		if c.replicas.Get(d.version).state == stateAssigned && len(report.Progress) < nodeprotocol.MaxReportEntries {
+		if c.replicas[d.version].state == stateAssigned && len(report.Progress) < nodeprotocol.MaxReportEntries {
 			report.Progress = append(report.Progress, &pb.DownloadProgress{Version: d.version, Received: d.order.Chunk.Size})
 		}
 	}

@@ -1,6 +1,7 @@
 package workercore
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -51,7 +52,7 @@ func (c *Core) GetSettings() settings.Settings { return c.settings }
 
 // IsRefused reports whether a stale query must not read a version; see workerapi.StaleQuery.
 func (c *Core) IsRefused(version uint64, query workerapi.StaleQuery, now time.Duration) bool {
-	return c.replicas.Get(version).replaced && c.appliedTimes.GetNumberAt(now-query.Horizon) > query.Snapshot
+	return c.replicas[version].replaced && c.appliedTimes.GetNumberAt(now-query.Horizon) > query.Snapshot
 }
 
 // GetRevokedNodes returns the revoked names of the last assignment that had them.
@@ -76,15 +77,15 @@ type ReplicaStatus struct {
 
 // ListReplicas returns every version that has an entry or a file, in ascending order.
 func (c *Core) ListReplicas() []ReplicaStatus {
-	statuses := make([]ReplicaStatus, 0, c.replicas.Len())
-	for _, version := range slices.Sorted(c.replicas.Keys()) {
-		held := c.replicas.Get(version)
+	statuses := make([]ReplicaStatus, 0, len(c.replicas))
+	for _, version := range slices.Sorted(maps.Keys(c.replicas)) {
+		held := c.replicas[version]
 		status := ReplicaStatus{
 			Version: version, State: held.state, Replaced: held.replaced, Charge: held.charge,
 			Complete: held.file == fileComplete,
 		}
 		if held.state == stateAssigned {
-			d := c.downloads.Get(version)
+			d := c.downloads[version]
 			status.Order, status.Received, status.Error = d.order, d.getReceived(), d.lastError
 			if d.failure != nil {
 				status.Error = d.failure.Message
