@@ -173,15 +173,11 @@ func (c *Connection) Release() {
 		codecs.Put(c.codec)
 	}
 	c.codec, c.bodySent = nil, nil
-	if !isReusable {
+	if isReusable {
+		c.SetDeadline(time.Time{})
+		c.mayBeClosed = true
+	} else {
 		c.Abort()
-		c.pool.releaseConnection(c, releaseClosed)
-		return
 	}
-	c.SetDeadline(time.Time{})
-	c.mayBeClosed = true
-	c.pool.releaseConnection(c, releaseCompleted)
+	c.pool.releaseConnection(c, isReusable)
 }
-
-// ReleaseUnused is Release before Send.
-func (c *Connection) ReleaseUnused() { c.pool.releaseConnection(c, releaseUnused) }

@@ -59,7 +59,7 @@ func (p *simulatedPool) runExchanges(count, workerCount int, duration time.Durat
 			connection, err := p.Acquire(p.t.Context(), newTarget(rank%workerCount), time.Duration(rank))
 			if waits[rank] = time.Since(startedAt); assert.NoError(p.t, err) {
 				time.Sleep(duration)
-				p.releaseConnection(connection, releaseCompleted)
+				p.releaseConnection(connection, true)
 			}
 		})
 	}

@@ -104,25 +104,15 @@ func (p *Pool) getWorker(target Target) *workerPool {
 	return worker
 }
 
-// releaseKind is the state of a connection that its caller returns.
-type releaseKind uint8
-
-const (
-	releaseUnused releaseKind = iota
-	releaseCompleted
-	releaseClosed
-)
-
-func (p *Pool) releaseConnection(connection *Connection, kind releaseKind) {
+// releaseConnection takes a connection that has completed an exchange, or else is closed.
+func (p *Pool) releaseConnection(connection *Connection, isReusable bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	worker, now := connection.worker, time.Now()
 	worker.busyCount--
-	if kind == releaseCompleted {
+	if isReusable {
 		worker.progressAt, worker.succeededAt, worker.exchangeDuration = now, now, now.Sub(connection.busySince)
 		p.budget.creditExchange(now)
-	}
-	if kind != releaseClosed {
 		p.putLocked(connection, now)
 	}
 	p.startDials(worker)
