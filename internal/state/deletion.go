@@ -18,9 +18,9 @@ type deletion struct {
 	dataset *Dataset
 	// ranges are disjoint, in key order and never modified.
 	ranges []keyRange
-	// submittedAt and abortedAt are the last version issued at the submission and at
+	// submitVersion and abortVersion are the last version issued at the submission and at
 	// the abort, if there was one.
-	submittedAt, abortedAt uint64
+	submitVersion, abortVersion uint64
 	// previousRun is the aborted change that this one retries, or zero.
 	previousRun uint64
 }
@@ -29,7 +29,7 @@ type keyRange struct{ start, end int64 }
 
 // recordDeletion follows the update of the head by change, and precedes recordRemovals.
 func (s *State) recordDeletion(change *Change) {
-	entry := deletion{dataset: change.Dataset, submittedAt: s.lastVersion}
+	entry := deletion{dataset: change.Dataset, submitVersion: s.lastVersion}
 	if earlier, isRepeated := s.findEarlierReplacement(change); isRepeated && change.findNewerRemoval(earlier.version) == nil {
 		if s.isInEffect(earlier.change) {
 			return
@@ -44,7 +44,7 @@ func (s *State) recordDeletion(change *Change) {
 // abortDeletion has no effect on a change that emptied no range.
 func (s *State) abortDeletion(changeID uint64) {
 	if entry, found := s.history.deletions.Get(changeID); found {
-		entry.ranges, entry.abortedAt = nil, s.lastVersion
+		entry.ranges, entry.abortVersion = nil, s.lastVersion
 		s.history.deletions.Set(changeID, entry)
 	}
 }
@@ -81,7 +81,7 @@ func sortRanges(ranges []*pb.KeyRange) []*pb.KeyRange {
 // its contents were submitted as earlierID, or zero. It visits each deletion since then.
 func (s *State) findLaterDeletion(version *Version, earlierID uint64) uint64 {
 	for changeID, entry := range s.history.deletions.Reverse {
-		if entry.submittedAt < earlierID {
+		if entry.submitVersion < earlierID {
 			break
 		}
 		if entry.overlapsVersion(version) && s.isInEffect(changeID) && !s.followsAbortedRun(entry, earlierID) {
@@ -102,14 +102,14 @@ func (d *deletion) overlapsVersion(version *Version) bool {
 // followsAbortedRun reports whether versionID was issued while an aborted run of the
 // same request was pending. A job that deletes and then adds is retried in that order.
 func (s *State) followsAbortedRun(entry deletion, versionID uint64) bool {
-	for entry.submittedAt >= versionID && entry.previousRun != 0 {
+	for entry.submitVersion >= versionID && entry.previousRun != 0 {
 		entry, _ = s.history.deletions.Get(entry.previousRun)
 	}
-	return entry.submittedAt < versionID && versionID <= entry.abortedAt
+	return entry.submitVersion < versionID && versionID <= entry.abortVersion
 }
 
 func (d *deletion) toRecord(changeID uint64) *pb.DeletionRecord {
-	record := &pb.DeletionRecord{Change: changeID, Dataset: d.dataset.Name, SubmittedAt: d.submittedAt, AbortedAt: d.abortedAt, PreviousRun: d.previousRun}
+	record := &pb.DeletionRecord{Change: changeID, Dataset: d.dataset.Name, SubmittedAt: d.submitVersion, AbortedAt: d.abortVersion, PreviousRun: d.previousRun}
 	for _, keys := range d.ranges {
 		record.Ranges = append(record.Ranges, &pb.KeyRange{Start: keys.start, End: keys.end})
 	}
@@ -124,7 +124,7 @@ func (s *State) loadDeletion(record *pb.DeletionRecord) error {
 	if record.GetPreviousRun() >= record.GetChange() {
 		return fmt.Errorf("change %d repeats change %d, which is not earlier", record.GetChange(), record.GetPreviousRun())
 	}
-	entry := deletion{dataset: dataset, submittedAt: record.GetSubmittedAt(), abortedAt: record.GetAbortedAt(), previousRun: record.GetPreviousRun()}
+	entry := deletion{dataset: dataset, submitVersion: record.GetSubmittedAt(), abortVersion: record.GetAbortedAt(), previousRun: record.GetPreviousRun()}
 	for _, keys := range record.GetRanges() {
 		entry.ranges = append(entry.ranges, keyRange{keys.GetStart(), keys.GetEnd()})
 	}
