@@ -30,7 +30,7 @@ func (w waiter) isCancelled() bool {
 
 type clientQueue struct {
 	client httpserver.Client
-	// waiters is in FIFO order, and never empty.
+	// waiters is in FIFO order, and not empty after rotateClients.
 	waiters []waiter
 	// debt is the number of rounds that the client skips.
 	debt          int
@@ -64,17 +64,18 @@ func (f *fairQueue) chargeClient(client httpserver.Client) {
 	}
 }
 
-func (f *fairQueue) popWaiter() (waiter, *clientQueue) {
-	for f.order[0].debt > 0 {
-		f.order[0].debt--
-		f.order = append(f.order[1:], f.order[0])
-	}
+func (c *clientQueue) popWaiter() waiter {
+	next := c.waiters[0]
+	c.waiters = c.waiters[1:]
+	return next
+}
+
+// rotateClients moves the first client to the end, or removes it if it has no waiter left.
+func (f *fairQueue) rotateClients() {
 	entry := f.order[0]
-	next := entry.waiters[0]
-	if f.order, entry.waiters = f.order[1:], entry.waiters[1:]; len(entry.waiters) == 0 {
+	if f.order = f.order[1:]; len(entry.waiters) == 0 {
 		delete(f.byClient, entry.client)
 	} else {
 		f.order = append(f.order, entry)
 	}
-	return next, entry
 }

@@ -43,7 +43,9 @@ type delayedRead struct {
 type queue struct {
 	// freeCount is the unused part of the batch. It is zero while anything waits.
 	freeCount int
-	waiters   fairQueue
+	// shorteningBudget is how many more waiters of this batch sustainedWaitLimit applies to.
+	shorteningBudget int
+	waiters          fairQueue
 	// suspended is in FIFO order.
 	suspended []suspendedQuery
 	// delayed is sorted by rank unless hasNewDelayed is set.
@@ -105,9 +107,10 @@ func (q *queue) popDelayed(maxCount int) (oldest []delayedRead) {
 func (q *queue) startBatch(size int, now time.Time) []delayedRead {
 	q.resumeQueries((len(q.suspended) + resumeDivisor - 1) / resumeDivisor)
 	resumed := q.popDelayed(size)
-	q.freeCount = size - len(resumed)
-	for servedCount := 0; q.freeCount > 0 && !q.waiters.isEmpty(); servedCount++ {
-		q.serveNextWaiter(servedCount < refusalsPerSlot*size, now)
+	q.freeCount, q.shorteningBudget = size-len(resumed), refusalsPerSlot*size
+	for q.freeCount > 0 && !q.waiters.isEmpty() {
+		q.serveClient(q.waiters.order[0], now)
+		q.waiters.rotateClients()
 	}
 	spareCount := min(q.freeCount, len(q.suspended))
 	q.freeCount -= spareCount
@@ -122,21 +125,37 @@ func (q *queue) resumeQueries(count int) {
 	q.suspended = q.suspended[count:]
 }
 
-func (q *queue) serveNextWaiter(mayShorten bool, now time.Time) {
-	next, owner := q.waiters.popWaiter()
-	// A query that starts just before its timeout only wastes CPU time.
-	waitLimit := min(burstWaitLimit, next.queryTimeout*4/5)
-	isSustained := now.Sub(q.congestedSince) >= sustainedCongestion
-	if mayShorten && (isSustained || q.cancellations.hasShortTimeout || owner.cancellations.hasShortTimeout) {
-		waitLimit = min(waitLimit, sustainedWaitLimit)
+// serveClient admits one query at most. A refusal does not use the client's round:
+// its queue could then grow faster than it expires, and no query of it would start.
+func (q *queue) serveClient(owner *clientQueue, now time.Time) {
+	for len(owner.waiters) > 0 && (owner.waiters[0].isCancelled() || q.tryRefuseOldest(owner, now)) {
+		owner.popWaiter()
+		q.shorteningBudget--
 	}
 	switch {
-	case next.isCancelled():
-	case now.Sub(next.queuedAt) > waitLimit:
-		q.refusedAt = now
-		next.result <- fmt.Errorf("%w: the query could not start within %s", ErrOverloaded, waitLimit)
+	case len(owner.waiters) == 0:
+	case owner.debt > 0:
+		owner.debt--
 	default:
+		owner.popWaiter().result <- nil
+		q.shorteningBudget--
 		q.freeCount--
-		next.result <- nil
 	}
+}
+
+// tryRefuseOldest refuses the client's first waiter if it is past its wait limit.
+func (q *queue) tryRefuseOldest(owner *clientQueue, now time.Time) bool {
+	oldest := owner.waiters[0]
+	// A query that starts just before its timeout only wastes CPU time.
+	waitLimit := min(burstWaitLimit, oldest.queryTimeout*4/5)
+	isSustained := now.Sub(q.congestedSince) >= sustainedCongestion
+	if q.shorteningBudget > 0 && (isSustained || q.cancellations.hasShortTimeout || owner.cancellations.hasShortTimeout) {
+		waitLimit = min(waitLimit, sustainedWaitLimit)
+	}
+	if now.Sub(oldest.queuedAt) <= waitLimit {
+		return false
+	}
+	q.refusedAt = now
+	oldest.result <- fmt.Errorf("%w: the query could not start within %s", ErrOverloaded, waitLimit)
+	return true
 }

@@ -111,6 +111,24 @@ func TestFloodDoesNotDelayAnotherClient(t *testing.T) {
 	}
 }
 
+func TestUnequalFloodsShareTheCapacityAndTheWaitLimit(t *testing.T) {
+	const lightCount, heavyCount = testBatchSize + 2, 2 * testBatchSize
+	const batchCount = int(2 * sustainedCongestion / batchInterval)
+	q := newSimulatedQueue()
+	var heavy, light []chan error
+	for range batchCount {
+		for range lightCount {
+			light = append(light, q.submitQuery(lightClient, nil))
+		}
+		heavy = append(heavy, q.runLoad(heavyCount, batchInterval)...)
+	}
+	for arrivalCount, results := range map[int][]chan error{lightCount: light, heavyCount: heavy} {
+		counts := countResults(results)
+		assert.Equal(t, batchCount*testBatchSize/2, counts.admitted, "%d arrivals", arrivalCount)
+		assert.LessOrEqual(t, counts.waiting, arrivalCount*int(sustainedWaitLimit/batchInterval), "%d arrivals", arrivalCount)
+	}
+}
+
 func TestCancelledQueriesUseNoCapacity(t *testing.T) {
 	q, cancelled := newSimulatedQueue(), make(chan struct{})
 	for range 100 {
