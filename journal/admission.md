@@ -46,6 +46,8 @@ Reused refusals were removed, because an attempt that waits for a dial is now as
 - **Yielding after every 256 KiB** made a backlog much worse: 460 to 580 failed scans instead of 138. A suspended scan holds four connections, so the pool dialed 2,000 more. Only answers over 16 MiB yield.
 - **Smaller batches while reads wait for connections**, and **charging slow handshakes to the dial budget**, gained nothing.
 - **Counting only cancellations in the queue** missed short timeouts: most clients leave just after admission. Counting them against admissions instead of arrivals refused 1,500 to 3,300 queries of a backlog that would have drained.
+- **A refusal that used its client's round** starved the faster of two clients. Both queues advanced at the slower one's arrival rate, so the other's oldest query had always expired.
+  In virtual time, at 1.2 and 2 times the capacity for 60 s, they started 54,670 and 5,330 queries, and 48,291 were still queued. Now each starts 30,000. This was not measured on real processes.
 - A waiting query holds 43 kB of live memory, with no part above a quarter except stacks. It was left as it is.
 
 ## Limits
