@@ -33,6 +33,7 @@ At 4 KiB the gate changed requests for each CPU-second by +1%, -2% and -8% in th
 | no read-ahead in a backlog | the same | 0; 5.2 CPU-s | 918, 0; 5.7 and 4.7 CPU-s |
 | delayed reads pass the gate again, the oldest first | silences, 330/s, scans of 2.2 MB; failed scans and handshakes | 138, 780 | 27 (and 151 small queries), 341 |
 | read-ahead waits only for the first chunk | the same | 27, 341 | 0, 322 |
+| held reads ignore new snapshots | the audit's silences, three gateways on two cores of their own, five runs; all failures, and the avoidable ones | 353 to 1,674; 0 to 90 | 97 to 695; 0 to 48 |
 | long answers yield | 500 small queries/s beside 32 downloads | 39% succeed (91% without any gate) | all, p99 25 ms |
 | frequent cancellations shorten the queue | 1,500 answers of 1 MB/s, timeout 1 s; successes/s | 46 to 300 | 736 to 1,135 |
 | excess long answers are refused | 30 downloads of 50 MB/s; successes of 810 | 78 (581 without any gate) | 508, and no timeout |
@@ -48,11 +49,13 @@ Reused refusals were removed, because an attempt that waits for a dial is now as
 - **Counting only cancellations in the queue** missed short timeouts: most clients leave just after admission. Counting them against admissions instead of arrivals refused 1,500 to 3,300 queries of a backlog that would have drained.
 - **A refusal that used its client's round** starved the faster of two clients. Both queues advanced at the slower one's arrival rate, so the other's oldest query had always expired.
   In virtual time, at 1.2 and 2 times the capacity for 60 s, they started 54,670 and 5,330 queries, and 48,291 were still queued. Now each starts 30,000. This was not measured on real processes.
+- **Resuming a query last if it has under 500 ms left** gained nothing: 0 to 85 avoidable failures in 14 runs, against 0 to 48 in 8.
 - A waiting query holds 43 kB of live memory, with no part above a quarter except stacks. It was left as it is.
 
 ## Limits
 
 A backlog still times out if the CPU cannot drain it in time. In the audit's silences at 1,000 queries/s on four shared cores, the drain kept them 93% busy: gateways 39%, workers 33% and the client 13%. About a tenth of that was overhead of waiting.
+With two cores for the three gateways, the queries that complete in the first second after the second silence are about 9 s old, so any stall of a few hundred milliseconds times some out.
 While the queue first fills, new client connections take CPU time: goodput was a tenth to a half of its later value for 2 to 4 s.
 The simulator has no model of CPU time, so it covers none of this.
 

@@ -135,17 +135,18 @@ func (r *Reader) awaitAnswer() {
 	var reconnects reconnectWatcher
 	defer reconnects.stopWatching()
 	for r.err == nil {
-		var viewReplaced <-chan struct{}
-		if r.read.IsExhausted() {
+		// A held read ignores snapshots, each of which would wake the whole backlog.
+		wakeup := r.group.pacing.getResumeSignal()
+		if wakeup == nil && r.read.IsExhausted() {
 			// The channel is taken first, so that no snapshot is missed.
-			viewReplaced = r.query.router.published.Load().replaced
+			wakeup = r.query.router.published.Load().replaced
 			if r.read.ObserveSnapshot(getTime()); r.err != nil {
 				return
 			}
 		}
 		timer.Reset(r.read.NextDeadline() - getTime())
 		select {
-		case <-viewReplaced:
+		case <-wakeup:
 		case finished := <-r.group.results:
 			if r.handleResult(finished, &reconnects) {
 				return

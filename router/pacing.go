@@ -24,6 +24,8 @@ type readPacing struct {
 	mutex     sync.Mutex
 	resumedAt time.Time
 	held      []*backgroundRun
+	// resumed, if not nil, is closed when held is emptied.
+	resumed chan struct{}
 }
 
 // tryContinue returns false if the run must leave its connection to others. It then requests one later.
@@ -37,10 +39,23 @@ func (p *readPacing) tryContinue(run *backgroundRun) bool {
 	return false
 }
 
+// getResumeSignal returns nil unless the read is held.
+func (p *readPacing) getResumeSignal() <-chan struct{} {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.held) > 0 && p.resumed == nil {
+		p.resumed = make(chan struct{})
+	}
+	return p.resumed
+}
+
 func (p *readPacing) resumeRuns() {
 	p.mutex.Lock()
 	held := p.held
-	p.held, p.resumedAt = nil, time.Now()
+	if p.resumed != nil {
+		close(p.resumed)
+	}
+	p.held, p.resumed, p.resumedAt = nil, nil, time.Now()
 	p.mutex.Unlock()
 	for _, run := range held {
 		run.requestConnection()
