@@ -21,8 +21,8 @@ func (r *read) isShed() bool {
 
 func (r *read) isMultiChunk() bool { return r.From/slotKeys != (r.To-1)/slotKeys }
 
-// checkService has the rules that hold only if the client and the workers have enough CPU for the load.
-func (c *checker) checkService() {
+// checkLoadRules has the rules that hold only if the client and the workers have enough CPU for the load.
+func (c *checker) checkLoadRules() {
 	for _, r := range c.Reads {
 		if r.IsAbandoned || c.hasGatewayFault(r) {
 			continue
@@ -37,7 +37,7 @@ func (c *checker) checkService() {
 }
 
 func (c *checker) isExcusedByOverload(r *read) bool {
-	return r.isShed() && c.Overload.End > 0 && r.overlaps(interval{c.Overload.Start, c.Overload.End + recoveryTime})
+	return r.isShed() && r.IsFlood == c.HasFlood && c.Overload.End > 0 && r.overlaps(interval{c.Overload.Start, c.Overload.End + recoveryTime})
 }
 
 // isExcusedByOutage reports whether all listed replicas of one of the read's chunks were faulty at its end.

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -53,15 +55,21 @@ func (c *cluster) injectDownloads(*rand.Rand) {
 	ctx, cancel := context.WithTimeout(c.ctx, 2*loadMaxQuery)
 	defer cancel()
 	var clients sync.WaitGroup
+	var completeCount atomic.Int64
 	for range clientCount {
 		clients.Go(func() {
 			for sleepFor(ctx, pollInterval) {
 				r := &read{Gateway: c.gateways[0].Name}
 				if c.sendRequest(c.client, r, c.largeChunk.path, r.digestBody); r.IsComplete && r.Digest != c.largeChunk.digest {
 					c.checkError(fmt.Errorf("a download of the large chunk has wrong bytes: %+v", r))
+				} else if r.IsComplete {
+					completeCount.Add(1)
 				}
 			}
 		})
 	}
 	clients.Wait()
+	if completeCount.Load() == 0 {
+		c.checkError(errors.New("no download of the large chunk was complete"))
+	}
 }

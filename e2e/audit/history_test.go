@@ -115,6 +115,8 @@ type read struct {
 	// Style is set for a read on a raw connection. IsAbandoned means that the client closed it, or half of it.
 	Style       string
 	IsAbandoned bool
+	// IsFlood means that it came from a second client address.
+	IsFlood bool
 	// FramingError describes a response that a client cannot delimit.
 	FramingError string
 	// TransportError is why no response arrived. SendCount is above one if net/http repeated the request after such an error.
@@ -171,6 +173,8 @@ type history struct {
 	// Load is when queries arrived in an open loop, so that refusals for overload were possible.
 	// Overload is the part of it in which they exceeded the gateways' capacity.
 	Load, Overload interval
+	// HasFlood means that the reads with IsFlood caused the overload, so that only they may be refused.
+	HasFlood bool
 
 	Submissions []*submission
 	// ChangeIDs are all changes that the scheduler listed, except those of reruns.

@@ -38,6 +38,7 @@ var loadScenarios = []loadScenario{
 		c.recordOverload(func() { sleepFor(c.ctx, 4*loadMaxQuery) })
 	}},
 	{name: "surge", needsGatewayCPUs: true, injectFaults: (*cluster).injectSurge},
+	{name: "flood", needsGatewayCPUs: true, injectFaults: (*cluster).injectFlood},
 	{name: "downloads", needsGatewayCPUs: true, prepare: (*cluster).publishLargeChunk, injectFaults: (*cluster).injectDownloads},
 	{name: "restarts", injectFaults: (*cluster).injectRestarts},
 	{name: "partitions", injectFaults: (*cluster).injectPartitions},
@@ -64,12 +65,23 @@ func (c *cluster) injectSurge(random *rand.Rand) {
 		ctx, cancel := context.WithTimeout(c.ctx, 3*goodputWindow)
 		defer cancel()
 		queryRandom := forkRandom(random)
-		c.readers.Go(func() { c.runOpenLoop(ctx, queryRandom, 7**queryRate) })
+		c.readers.Go(func() { c.runOpenLoop(ctx, queryRandom, 7**queryRate, false) })
 		sleepFor(ctx, drawDuration(random))
 		c.injectFault(faultKill, drawDuration(random), append(c.drawWorkers(random, replicaFloor-1), c.findLeader())...)
 		<-ctx.Done()
 	})
 	sleepFor(c.ctx, loadMaxQuery)
+}
+
+// injectFlood sends 15 times the load from a second address, for longer than a gateway treats as a burst.
+func (c *cluster) injectFlood(random *rand.Rand) {
+	c.updateHistory(func(h *history) { h.HasFlood = true })
+	c.recordOverload(func() {
+		ctx, cancel := context.WithTimeout(c.ctx, 4*loadMaxQuery)
+		defer cancel()
+		c.readers.Go(func() { c.runOpenLoop(ctx, random, 15**queryRate, true) })
+		<-ctx.Done()
+	})
 }
 
 // injectRestarts kills or silences fewer workers than the floor, so that no query may fail. Then it kills all of them twice.
@@ -151,7 +163,7 @@ func auditLoad(t *testing.T, scenario loadScenario, seed uint64) {
 	t.Log(formatLoadReport(h))
 	result := checkHistory(h)
 	if *queryRate > 0 {
-		result.checkService()
+		result.checkLoadRules()
 	}
 	reportViolations(t, result)
 	if !t.Failed() {

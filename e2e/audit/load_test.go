@@ -72,7 +72,7 @@ func recordLoad(t *testing.T, seed uint64, queriesPerSecond float64, scenario lo
 		})
 	}
 	start, queryRandom := c.getTime(), forkRandom(random)
-	clients.Go(func() { c.runOpenLoop(ctx, queryRandom, queriesPerSecond) })
+	clients.Go(func() { c.runOpenLoop(ctx, queryRandom, queriesPerSecond, false) })
 	scenario.injectFaults(c, random)
 	stopClients()
 	end := c.getTime()
@@ -82,27 +82,4 @@ func recordLoad(t *testing.T, seed uint64, queriesPerSecond float64, scenario lo
 	c.readers.Wait()
 	c.history.Load = interval{start, end}
 	return &c.history
-}
-
-// runOpenLoop starts queries at Poisson times, however many are unanswered. It returns when all have ended.
-func (c *cluster) runOpenLoop(ctx context.Context, random *rand.Rand, queriesPerSecond float64) {
-	transport := &http.Transport{MaxIdleConnsPerHost: 4096}
-	defer transport.CloseIdleConnections()
-	var queries sync.WaitGroup
-	defer queries.Wait()
-	popularity := rand.NewZipf(random, 1.1, 1, chunkCount-1)
-	for next := c.getTime(); sleepFor(ctx, next-c.getTime()); next += time.Duration(random.ExpFloat64() / queriesPerSecond * float64(time.Second)) {
-		r := &read{Kind: readRows, Gateway: c.gateways[random.IntN(gatewayCount)].Name, From: int64(popularity.Uint64())*slotKeys + random.Int64N(slotKeys)}
-		client, endpoint, keyCount := &http.Client{Transport: transport}, "rows", 1+random.Int64N(8)
-		switch percentile := random.IntN(100); {
-		case percentile < 10:
-			keyCount = slotKeys + random.Int64N(15*slotKeys)
-		case percentile < 15:
-			r.Kind, endpoint, keyCount = readEngine, "query", 1+random.Int64N(6*slotKeys)
-		case percentile < 20:
-			r.IsAbandoned, client.Timeout, keyCount = true, time.Duration(1+random.IntN(2<<random.IntN(20)))*time.Microsecond, 1+random.Int64N(6*slotKeys)
-		}
-		r.To = min(datasetKeys, r.From+keyCount)
-		queries.Go(func() { c.readBodyWith(client, r, "/v1/datasets/events/"+endpoint+"?"+formatParameters(r), 0) })
-	}
 }

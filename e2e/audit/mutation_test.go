@@ -97,7 +97,7 @@ func requireLoadMutationsAreDetected(t *testing.T, encoded []byte) {
 	original.Faults, original.Overload = nil, interval{}
 	requireMutationsAreDetected(t, original, loadMutations, func(h *history) *checker {
 		result := checkHistory(h)
-		result.checkService()
+		result.checkLoadRules()
 		return result
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,10 +19,11 @@ const faultDrop = "drop"
 // hasPrivateNetwork means that the test may change routing rules.
 var hasPrivateNetwork bool
 
-// TestMain configures the new network namespace of `go test -exec 'unshare -rn'`, whose loopback interface is down.
+// TestMain configures the new network namespace of `go test -exec 'unshare -rn'`, in which no interface is up.
 func TestMain(m *testing.M) {
-	loopback, err := net.InterfaceByName("lo")
-	if hasPrivateNetwork = err == nil && loopback.Flags&net.FlagUp == 0; hasPrivateNetwork {
+	interfaces, err := net.Interfaces()
+	isUp := func(link net.Interface) bool { return link.Flags&net.FlagUp != 0 }
+	if hasPrivateNetwork = err == nil && len(interfaces) > 0 && !slices.ContainsFunc(interfaces, isUp); hasPrivateNetwork {
 		if err := configureNetwork(); err != nil {
 			log.Fatal(err)
 		}
