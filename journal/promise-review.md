@@ -3,7 +3,7 @@
 An independent review, by someone who wrote none of the product. It read the safety-critical code for counterexamples, and built `e2e/audit`, which
 uses only the binary, HTTP and files. To repeat it:
 
-    go test ./e2e/audit -v -timeout 1h -seed 100 -seeds 8 -rounds 3
+    go test ./e2e/audit -run Faults -v -timeout 1h -seed 100 -seeds 8 -rounds 3
 
 ## A run
 
@@ -185,7 +185,7 @@ Two rules were wrong at first: they did not allow for the fast path's 256 idle c
 | --- | --- | --- |
 | 11 | Since 77b3a0e, a dial's timeout failed every waiting read, so reads of silent replicas ended before their attempt timeout. With all workers dropped for 13 heartbeats, 368 of 3,531 failed, and none at 2fb83f1. | fixed in fc33bac, 0 of 3,528: `TestReadsOfSilentWorkersOutlastTheDialTimeout` |
 | 12 | The failure of a chunk that was opened ahead was final, even if its replicas had returned when the answer reached it. | fixed in 0ae3c0c: `TestChunkThatFailedAheadIsOpenedAgain` |
-| 13 | A gateway's goodput collapses under sustained overload, because it admits more queries than it can finish in `max_query_duration`. With three gateways on one shared core and 1,800 queries/s, 6% and 22% succeeded in two consecutive windows of 10 s; at 2fb83f1, 5% and 14%. `--wait` also returned before these gateways served a change, probably because they counted as silent. | open |
+| 13 | A gateway's goodput collapses under sustained overload, because it admits more queries than it can finish in `max_query_duration`. With three gateways on one shared core and 1,800 queries/s, 6% and 22% succeeded in two consecutive windows of 10 s; at 2fb83f1, 5% and 14%. `--wait` also returned before these gateways served a change, probably because they counted as silent. | fixed: see the [fifth review](#fifth-review) |
 
 ## Changed tests
 
@@ -221,7 +221,7 @@ It read the changes from 0ae3c0c to 57718f3, and ran the third review's program 
 | | finding | state at 57718f3 |
 | --- | --- | --- |
 | 14 | The pre-vote tie-break delays an election if the survivor with the lower name has been unable to dial for 10 s: each retry of an old request renews `sentAt`. At round trips of 0 and 80 ms, the slowest of 30 elections took 10.8 and 14.0 s of virtual time, against 0.7 and 1.5 s without the tie-break. With `trackRequest` outside `campaign`, both took 1.5 s. | open |
-| 15 | Queries time out in the backlog of two consecutive silences, as in finding 13. 57718f3 was worse in all three pairs. But the last row should behave like 0ae3c0c and was the worst, so the machine's load may explain the difference. | open |
+| 15 | Queries time out in the backlog of two consecutive silences, as in finding 13. 57718f3 was worse in all three pairs. But the last row should behave like 0ae3c0c and was the worst, so the machine's load may explain the difference. | open; [reduced since](#fifth-review) |
 | 16 | By reading: a refusal that is reused within `ObserveSnapshot` stays unhandled until the read's next event, for an engine query up to 3 heartbeats. | open |
 
 `router/backlog_test.go` now fails without `tryReuseRefusal` or without the call of `PostponeBypass`.
@@ -233,4 +233,79 @@ Findings 14 and 16 are fixed in 8c85fcb; only 14 has a regression test. The runs
 | 0ae3c0c | 57, 6, 0 | 8103: avoidable 429 and 504 answers |
 | 8c85fcb | 0, 0, 0 | 8104: one engine query, which that count omits, had its connection closed without a response after 15 s, although `max_query_duration` is 10 s. Not diagnosed |
 
-So no regression is shown, but findings 13 and 15 stay open. The sequence on separate machines and the 20 chaos seeds last ran at 57718f3, where both passed.
+So no regression is shown, but findings 13 and 15 stayed open. The sequence on separate machines and the 20 chaos seeds last ran at 57718f3, where both passed.
+
+# Fifth review
+
+It read the product's changes from bce6cc7 to 7e20444 as they landed, above all [admission](admission.md), and rebuilt the third review's lost program as [part of the audit](../docs/testing.md#open-loop-load).
+It found no wrong, partial or mixed answer, no lost change and no early deletion. Finding 13 is fixed. Finding 15 is smaller, and still open.
+
+The load is 80% rows queries of 18 kB, 10% scans of 2.2 MB, 5% engine queries and 5% abandoned queries. Its figures are not comparable with those of earlier reviews. A core's speed varied by a factor of two.
+
+## Promises
+
+The first review's rules for reads, changes and disks apply to each run. These are new:
+
+| promise | rule | a build that fails it |
+| --- | --- | --- |
+| P6 for engine queries | `P6 engine`: range, version and body of each part | one that ignores `from` |
+| 429 and 503 carry `Retry-After` | `Retry-After` | one without it |
+| an error before the first byte is a document | `response`, also for a request that net/http repeats | bce6cc7 |
+| a query ends within `max_query_duration` and a second | `deadline` | bce6cc7 |
+| a query fails only without a healthy replica, or is refused in an overload; a flood fails no other client | `avoidable failure`: either cause must have held in its last second; for a timeout of several chunks, at any time | bce6cc7 |
+| overload does not reduce goodput | `goodput`: each 5 s has half of the best one's answers and bytes | bce6cc7 |
+| a failed change cannot refill a deleted range, also after a compaction and restores | `rerun` | bce6cc7 |
+
+Each passing run under load also edits its record in six ways, and the matching rule must fail. Not checked: HTTPS and HTTP/2 under load, overload by large engine answers, and schedulers of mixed releases.
+
+## Runs
+
+Seeds 9101 to 9103 were fixed beforehand, and the builds alternated. An outage run has 24,000 to 26,000 queries at 1,000/s, not counting abandoned ones.
+
+| scenario | figure | bce6cc7 | 7e20444 |
+| --- | --- | --- | --- |
+| `overload`: 5,000/s, all gateways on one core | complete answers a second | 299, 140, 134 | 1,040, 1,037, 1,007 |
+| | 504 answers | 14,611, 21,055, 24,190 | 0, 0, 0 |
+| `silences`, everything on four cores | failed | 5,513, 4,606, 6,721 | 2,827, 1,883, 2,993 |
+| | avoidably | 1,420, 1,232, 2,655 | **22, 100, 109** |
+| | past the deadline | 6,160, 5,691, 7,575 | **18, 1**, 0 |
+| | without a response | 12, 2, 11 | 0, 0, 0 |
+| | aborted after the first byte | 34, 51, 63 | 511, 332, 375 |
+| `silences`, gateways on two more cores | failed | 3,183, 3,529, 657 | 668, 206, 294 |
+| | avoidably | 999, 896, 50 | **21**, 0, **56** |
+| `pauses`, four cores | failed | | 156, 2,196, 3,040 |
+| | avoidably; past the deadline | | 0, **31, 39**; 0, **20, 169** |
+| `pauses`, two more cores | failed, none avoidably | | 0, 120, 0 |
+
+So 7 of the 12 outage runs break a rule. Three `overload` runs, one of them at 7e20444, ended early because the recorder had 20,000 open files. They were repeated with its connections limited to 6,000 for each gateway.
+
+| other runs | result |
+| --- | --- |
+| 7e20444, `-seed 9100 -seeds 4 -rounds 2` | no violation in 53,000 reads; 248 node faults in the random clusters |
+| 7e20444, 9101: `surge` at 500/s, `downloads` at 700/s; `restarts`, `partitions` and `stalls` at 1,000/s | no violation in 177,000 reads |
+| 7e20444, 9101: `flood` at 250/s | finding 21 |
+| cb4a27d under `-race`, 9041, 150/s: `silences`, `restarts`, `partitions` | no data race. `silences` had 1 avoidable failure and 22 queries past the deadline |
+
+## Findings
+
+Findings 17 to 19 come from a script that is not in the repository, with one gateway on one core. Each figure is one run.
+
+| | finding | state at 7e20444 |
+| --- | --- | --- |
+| 13 | Goodput collapses under overload. | fixed |
+| 15 | The connection without a response: an answer that became ready at the deadline met an expired write deadline. Rows queries had it too, but net/http repeats a GET on a reused connection. | fixed in 0127d15 |
+| 15 | Timeouts in the backlog. The avoidable ones end up to 7.3 s after the outage on four cores, and up to 1.4 s on six, which fits a lack of CPU time. But most of a run's usually fall on one gateway and a few chunks, so the order of service may matter too. | open |
+| 17 | With the first gate, 32 downloads starved new queries: 39% of 500/s succeeded, against 91% at bce6cc7. | fixed in a433e96: all succeed, p99 31 ms |
+| 18 | Under overload, clients with a timeout of 1 s got 215 to 590 answers/s, because each query started as its client left. | fixed in a433e96: 680 to 850 |
+| 19 | At a433e96, 30 downloads of 50 MB a second completed under one a second: 78 of 810, against 581 at bce6cc7. | no collapse since e93e6ba: 337 complete, and the others are refused at once. That is still below bce6cc7, which ran at another time |
+| 20 | The switch to the short wait limit refused about 8,000 queries at once, and `overload` 9000 failed `goodput` at a433e96. | fixed in dda2a98 |
+| 21 | After 30 s of another client's flood, the wait limit of 250 ms applies to a client below its share too: 12 of its 10,172 queries were refused, within 0.2 s on one gateway. | open |
+| 22 | By reading: at e820db5, a deletion under the first upgraded scheduler stopped both others. The docs also overstated which jobs can be retried, and which deletions count. | fixed in edf25a0 |
+
+## Changed tests
+
+| change | verdict |
+| --- | --- |
+| 126b74f, d9d1b6e | They remove only the tests of removed code: reused refusals, prefetching, the cached map and the lookup directory |
+| a433e96 | The test of deferred read-ahead follows the new rule, which defers only until the first chunk is open |
+| the others that were read | As strict: they adapt to new signatures, or add cases |
