@@ -41,7 +41,8 @@ type clientQueue struct {
 type fairQueue struct {
 	byClient map[httpserver.Client]*clientQueue
 	// order starts with the next to be served.
-	order []*clientQueue
+	order       []*clientQueue
+	waiterCount int
 }
 
 func (f *fairQueue) isEmpty() bool { return len(f.order) == 0 }
@@ -56,6 +57,7 @@ func (f *fairQueue) pushWaiter(client httpserver.Client, added waiter) {
 		f.byClient[client], f.order = entry, append(f.order, entry)
 	}
 	entry.waiters = append(entry.waiters, added)
+	f.waiterCount++
 }
 
 func (f *fairQueue) chargeClient(client httpserver.Client) {
@@ -64,9 +66,12 @@ func (f *fairQueue) chargeClient(client httpserver.Client) {
 	}
 }
 
-func (c *clientQueue) popWaiter() waiter {
-	next := c.waiters[0]
-	c.waiters = c.waiters[1:]
+func (f *fairQueue) getMeanLength() int { return f.waiterCount / max(len(f.order), 1) }
+
+func (f *fairQueue) popWaiter(owner *clientQueue) waiter {
+	next := owner.waiters[0]
+	owner.waiters = owner.waiters[1:]
+	f.waiterCount--
 	return next
 }
 

@@ -45,7 +45,9 @@ type queue struct {
 	freeCount int
 	// shorteningBudget is how many more waiters of this batch sustainedWaitLimit applies to.
 	shorteningBudget int
-	waiters          fairQueue
+	// meanLength is that of the clients' queues at the start of this batch.
+	meanLength int
+	waiters    fairQueue
 	// suspended is in FIFO order.
 	suspended []suspendedQuery
 	// delayed is sorted by rank unless hasNewDelayed is set.
@@ -108,6 +110,7 @@ func (q *queue) startBatch(size int, now time.Time) []delayedRead {
 	q.resumeQueries((len(q.suspended) + resumeDivisor - 1) / resumeDivisor)
 	resumed := q.popDelayed(size)
 	q.freeCount, q.shorteningBudget = size-len(resumed), refusalsPerSlot*size
+	q.meanLength = q.waiters.getMeanLength()
 	for q.freeCount > 0 && !q.waiters.isEmpty() {
 		q.serveClient(q.waiters.order[0], now)
 		q.waiters.rotateClients()
@@ -128,8 +131,10 @@ func (q *queue) resumeQueries(count int) {
 // serveClient admits one query at most. A refusal does not use the client's round:
 // its queue could then grow faster than it expires, and no query of it would start.
 func (q *queue) serveClient(owner *clientQueue, now time.Time) {
-	for len(owner.waiters) > 0 && (owner.waiters[0].isCancelled() || q.tryRefuseOldest(owner, now)) {
-		owner.popWaiter()
+	// A flood must not shorten the wait limit of a client with a much shorter queue.
+	isHeavy := 2*len(owner.waiters) >= q.meanLength
+	for len(owner.waiters) > 0 && (owner.waiters[0].isCancelled() || q.tryRefuseOldest(owner, isHeavy, now)) {
+		q.waiters.popWaiter(owner)
 		q.shorteningBudget--
 	}
 	switch {
@@ -137,19 +142,19 @@ func (q *queue) serveClient(owner *clientQueue, now time.Time) {
 	case owner.debt > 0:
 		owner.debt--
 	default:
-		owner.popWaiter().result <- nil
+		q.waiters.popWaiter(owner).result <- nil
 		q.shorteningBudget--
 		q.freeCount--
 	}
 }
 
 // tryRefuseOldest refuses the client's first waiter if it is past its wait limit.
-func (q *queue) tryRefuseOldest(owner *clientQueue, now time.Time) bool {
+func (q *queue) tryRefuseOldest(owner *clientQueue, isHeavy bool, now time.Time) bool {
 	oldest := owner.waiters[0]
 	// A query that starts just before its timeout only wastes CPU time.
 	waitLimit := min(burstWaitLimit, oldest.queryTimeout*4/5)
 	isSustained := now.Sub(q.congestedSince) >= sustainedCongestion
-	if q.shorteningBudget > 0 && (isSustained || q.cancellations.hasShortTimeout || owner.cancellations.hasShortTimeout) {
+	if q.shorteningBudget > 0 && (isHeavy && (isSustained || q.cancellations.hasShortTimeout) || owner.cancellations.hasShortTimeout) {
 		waitLimit = min(waitLimit, sustainedWaitLimit)
 	}
 	if now.Sub(oldest.queuedAt) <= waitLimit {

@@ -209,3 +209,13 @@ func TestLongQueueIsShortenedGradually(t *testing.T) {
 	results := q.runLoad(testBatchSize+2, sustainedCongestion)
 	assert.Equal(t, refusalsPerSlot*testBatchSize, countResults(results).refused)
 }
+
+func TestFloodDoesNotShortenTheWaitLimitOfAnotherClient(t *testing.T) {
+	q := newSimulatedQueue()
+	q.runLoad(3*testBatchSize, 2*sustainedCongestion)
+	results := []chan error{q.submitQuery(lightClient, nil), q.submitQuery(lightClient, nil)}
+	// The process stalls, so that the flood's whole queue expires.
+	q.now = q.now.Add(2 * sustainedWaitLimit)
+	q.runLoad(0, batchInterval)
+	assert.Equal(t, resultCounts{admitted: 2}, countResults(results))
+}
