@@ -216,6 +216,7 @@ func TestFloodDoesNotShortenTheWaitLimitOfAnotherClient(t *testing.T) {
 	results := []chan error{q.submitQuery(lightClient, nil), q.submitQuery(lightClient, nil)}
 	// The process stalls, so that the flood's whole queue expires.
 	q.now = q.now.Add(2 * sustainedWaitLimit)
-	q.runLoad(0, batchInterval)
+	// The batch is large enough to refuse all of it.
+	q.startBatch(q.waiters.waiterCount, q.now)
 	assert.Equal(t, resultCounts{admitted: 2}, countResults(results))
 }
