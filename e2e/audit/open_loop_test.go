@@ -2,10 +2,12 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -13,11 +15,21 @@ import (
 // The wait for a connection counts toward a query's duration.
 const maxConnectionsPerGateway = 6000
 
+// deferPortSelection sets Linux's IP_BIND_ADDRESS_NO_PORT. With thousands of sockets, the port search of bind stalls the client.
+func deferPortSelection(_, _ string, socket syscall.RawConn) error {
+	const bindAddressNoPort = 24
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_IP, bindAddressNoPort, 1)
+	})
+	return errors.Join(err, optionErr)
+}
+
 // runOpenLoop starts queries at Poisson times, however many are unanswered. It returns when all have ended.
 func (c *cluster) runOpenLoop(ctx context.Context, random *rand.Rand, queriesPerSecond float64, isFlood bool) {
 	transport := &http.Transport{MaxIdleConnsPerHost: 4096, MaxConnsPerHost: maxConnectionsPerGateway}
 	if isFlood {
-		transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).DialContext
+		transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}, Control: deferPortSelection}).DialContext
 	}
 	defer transport.CloseIdleConnections()
 	var queries sync.WaitGroup
