@@ -237,8 +237,8 @@ So no regression is shown, but findings 13 and 15 stayed open. The sequence on s
 
 # Fifth review
 
-It read the product's changes from bce6cc7 to 7e20444 as they landed, above all [admission](admission.md), and rebuilt the third review's lost program as [part of the audit](../docs/testing.md#open-loop-load).
-It found no wrong, partial or mixed answer, no lost change and no early deletion. Finding 13 is fixed. Finding 15 is smaller, and still open.
+It read the product's changes from bce6cc7 to 0c5a0d8 as they landed, above all [admission](admission.md), and rebuilt the third review's lost program as [part of the audit](../docs/testing.md#open-loop-load).
+It found no wrong, partial or mixed answer, no lost change and no early deletion. Finding 13 is fixed. Finding 15 is smaller, and what remains is mainly a lack of CPU time.
 
 The load is 80% rows queries of 18 kB, 10% scans of 2.2 MB, 5% engine queries and 5% abandoned queries. Its figures are not comparable with those of earlier reviews. A core's speed varied by a factor of two.
 
@@ -260,47 +260,52 @@ Each passing run under load also edits its record in six ways, and the matching 
 
 ## Runs
 
-Seeds 9101 to 9103 were fixed beforehand, and the builds alternated. An outage run has 24,000 to 26,000 queries at 1,000/s, not counting abandoned ones.
+Seeds 9101 to 9103 were fixed beforehand. The first two builds alternated, and the others ran later. An outage run has 24,000 to 28,000 queries at 1,000/s, not counting abandoned ones.
+An empty cell was not run, and a bold figure of a newer build broke a rule.
 
-| scenario | figure | bce6cc7 | 7e20444 |
-| --- | --- | --- | --- |
-| `overload`: 5,000/s, all gateways on one core | complete answers a second | 299, 140, 134 | 1,040, 1,037, 1,007 |
-| | 504 answers | 14,611, 21,055, 24,190 | 0, 0, 0 |
-| `silences`, everything on four cores | failed | 5,513, 4,606, 6,721 | 2,827, 1,883, 2,993 |
-| | avoidably | 1,420, 1,232, 2,655 | **22, 100, 109** |
-| | past the deadline | 6,160, 5,691, 7,575 | **18, 1**, 0 |
-| | without a response | 12, 2, 11 | 0, 0, 0 |
-| | aborted after the first byte | 34, 51, 63 | 511, 332, 375 |
-| `silences`, gateways on two more cores | failed | 3,183, 3,529, 657 | 668, 206, 294 |
-| | avoidably | 999, 896, 50 | **21**, 0, **56** |
-| `pauses`, four cores | failed | | 156, 2,196, 3,040 |
-| | avoidably; past the deadline | | 0, **31, 39**; 0, **20, 169** |
-| `pauses`, two more cores | failed, none avoidably | | 0, 120, 0 |
-
-So 7 of the 12 outage runs break a rule. Three `overload` runs, one of them at 7e20444, ended early because the recorder had 20,000 open files. They were repeated with its connections limited to 6,000 for each gateway.
+| scenario | figure | bce6cc7 | 7e20444 | 818f874 | 0c5a0d8 |
+| --- | --- | --- | --- | --- | --- |
+| `overload`: 5,000/s, all gateways on one core | complete answers a second | 299, 140, 134 | 1,040, 1,037, 1,007 | 1,033, **977**, 963 | |
+| | 504 answers | 14,611, 21,055, 24,190 | 0, 0, 0 | 0, 0, 0 | |
+| `silences`, everything on four cores | failed | 5,513, 4,606, 6,721 | 2,827, 1,883, 2,993 | 1,939, 2,331, 2,980 | |
+| | avoidably | 1,420, 1,232, 2,655 | **22, 100, 109** | **98, 29, 2** | |
+| | past the deadline | 6,160, 5,691, 7,575 | **18, 1**, 0 | 0, 0, 0 | |
+| | without a response | 12, 2, 11 | 0, 0, 0 | 0, 0, 0 | |
+| | aborted after the first byte | 34, 51, 63 | 511, 332, 375 | 320, 307, 233 | |
+| `silences`, gateways on two more cores | failed | 3,183, 3,529, 657 | 668, 206, 294 | 137, 150, 51 | 0, 133, 504 |
+| | avoidably | 999, 896, 50 | **21**, 0, **56** | **1**, 0, 0 | 0, 0, 0 |
+| `pauses`, four cores | failed | | 156, 2,196, 3,040 | 593, 365, 1,084 | |
+| | avoidably | | 0, **31, 39** | 0, 0, 0 | |
+| | past the deadline | | 0, **20, 169** | 0, 0, **416** | |
+| `pauses`, two more cores | failed, none avoidably | | 0, 120, 0 | 0, 0, 2 | 36, 0, 1 |
+| | without a response | | 0, 0, 0 | 0, 0, **1** | 0, **1**, 0 |
 
 | other runs | result |
 | --- | --- |
-| 7e20444, `-seed 9100 -seeds 4 -rounds 2` | no violation in 53,000 reads; 248 node faults in the random clusters |
-| 7e20444, 9101: `surge` at 500/s, `downloads` at 700/s; `restarts`, `partitions` and `stalls` at 1,000/s | no violation in 177,000 reads |
-| 7e20444, 9101: `flood` at 250/s | finding 21 |
+| 7e20444, 818f874 and 0c5a0d8, `-seed 9100 -seeds 4 -rounds 2` | no violation in 53,000, 51,000 and 55,000 reads; 248 node faults each in the random clusters |
+| 7e20444 and 818f874, 9101: `surge` at 500/s, `downloads` at 700/s; `restarts`, `partitions` and `stalls` at 1,000/s | no violation in 177,000 and 176,000 reads |
+| 9101: `flood` at 250/s | finding 21 at 7e20444; no violation at 0c5a0d8, with about 1,130 answers/s |
 | cb4a27d under `-race`, 9041, 150/s: `silences`, `restarts`, `partitions` | no data race. `silences` had 1 avoidable failure and 22 queries past the deadline |
+
+The recorder had two defects; no rule changed for either. Three `overload` runs, one of them at 7e20444, ended at 20,000 open files, and were repeated with at most 6,000 connections for each gateway.
+In `flood` at 818f874 and at 0c5a0d8 it stalled, sent under a tenth to a seventh of its rate at times, and broke four rules. The run at 0c5a0d8 was repeated without the port search of `bind`, and kept its rate.
 
 ## Findings
 
 Findings 17 to 19 come from a script that is not in the repository, with one gateway on one core. Each figure is one run.
 
-| | finding | state at 7e20444 |
+| | finding | state at 0c5a0d8 |
 | --- | --- | --- |
 | 13 | Goodput collapses under overload. | fixed |
 | 15 | The connection without a response: an answer that became ready at the deadline met an expired write deadline. Rows queries had it too, but net/http repeats a GET on a reused connection. | fixed in 0127d15 |
-| 15 | Timeouts in the backlog. The avoidable ones end up to 7.3 s after the outage on four cores, and up to 1.4 s on six, which fits a lack of CPU time. But most of a run's usually fall on one gateway and a few chunks, so the order of service may matter too. | open |
-| 17 | With the first gate, 32 downloads starved new queries: 39% of 500/s succeeded, against 91% at bce6cc7. | fixed in a433e96: all succeed, p99 31 ms |
-| 18 | Under overload, clients with a timeout of 1 s got 215 to 590 answers/s, because each query started as its client left. | fixed in a433e96: 680 to 850 |
-| 19 | At a433e96, 30 downloads of 50 MB a second completed under one a second: 78 of 810, against 581 at bce6cc7. | no collapse since e93e6ba: 337 complete, and the others are refused at once. That is still below bce6cc7, which ran at another time |
-| 20 | The switch to the short wait limit refused about 8,000 queries at once, and `overload` 9000 failed `goodput` at a433e96. | fixed in dda2a98 |
-| 21 | After 30 s of another client's flood, the wait limit of 250 ms applies to a client below its share too: 12 of its 10,172 queries were refused, within 0.2 s on one gateway. | open |
+| 15 | Timeouts in the backlog. At 818f874 the avoidable ones ended within 2.5 s of the outage. From 0.5 s after it until then, the gateways' cores were at most 5% idle. The order of service is imperfect too: about 50 queries that were at least 2 s younger finished before each of them. | reduced; open on four cores |
+| 17 | With the first gate, 32 downloads starved new queries: 39% of 500/s succeeded, against 91% at bce6cc7. | fixed in a433e96: all succeed, p99 27 ms at 818f874 |
+| 18 | Under overload, clients with a timeout of 1 s got 215 to 590 answers/s, because each query started as its client left. | fixed in a433e96: 665 to 770 at 818f874 |
+| 19 | At a433e96, 30 downloads of 50 MB a second completed under one a second: 78 of 810, against 581 at bce6cc7. | no collapse since e93e6ba: 322 to 413 complete in three runs, and the others are refused at once. That is still below bce6cc7, which ran at another time |
+| 20 | The switch to the short wait limit refused about 8,000 queries at once, and `overload` 9000 failed `goodput` at a433e96. | open. dda2a98 spreads the refusals, but goodput still falls then: to 49% of its peak in 9102 at 818f874 |
+| 21 | After 30 s of another client's flood, the wait limit of 250 ms applies to a client below its share too: 12 of its 10,172 queries were refused, within 0.2 s on one gateway. | fixed in 0c5a0d8 |
 | 22 | By reading: at e820db5, a deletion under the first upgraded scheduler stopped both others. The docs also overstated which jobs can be retried, and which deletions count. | fixed in edf25a0 |
+| 23 | In two runs of `pauses`, net/http had to repeat one read after a change, which then succeeded within a second. Probably the limit of 10 s for a header closed a connection that the client had not yet used. | not diagnosed |
 
 ## Changed tests
 
