@@ -162,7 +162,7 @@ Smaller observations, not fixed:
 - Each restart of all schedulers restarts the retention. After two, the short cluster's disks were full, and it published nothing for 16 s in runs 9 and 11, as designed.
 - One `leader transfer` at 80 ms with 1% loss timed out, and succeeded when repeated.
 
-## Second independent review: runs 16 and later
+## Second independent review: runs 16 to 24
 
 The first review's scripts were not kept. A second review rebuilt the sequence and the second checker from the description above, and has every fault of that table.
 Its load adds what the description omits: a budget of 1 MB/s, a Zipf exponent of 1.0 for queries and 0.5 for corrections, and 0.05% scans. The benchmark's machine has 8 cores, and the others 2. Seeds were fixed beforehand.
@@ -275,3 +275,69 @@ Seconds from the leader's last answer at default settings, over 16 failures a ru
 
 In 13 of the 16 power losses of one worker machine in runs 16 to 19, at default settings, some of its workers were suspect until 4 to 8 s after their restart.
 No query failed. [worker-restart.md](worker-restart.md) has the cause and the fix.
+
+## Third independent review: runs 25 to 32
+
+The second review's scripts were not kept either. A third rebuilt the sequence, the layout and the second checker from the sections above. Run 29 is in [two-sites.md](two-sites.md). What those sections omit, or what differs:
+
+| part | detail |
+| --- | --- |
+| load | Scans read 10 chunks in 8 s. Workers of the default cluster have 400 MB. The second client's ranges have 600 rows of 128 bytes. Of its reads, 10% send the highest snapshot seen as `min_snapshot`, 3% read a version's URL, and 0.5% are slow. |
+| leader failures | At 6, 66, 92, 110, 128, 146, 370, 382, 406, 418, 450, 472, 516, 535, 552, 571 and 592 s. The leader is moved to the target about 4.5 s earlier. |
+| down nodes | A worker is down while `/healthz` fails, and a gateway while `/readyz` does, in a phase that targets its machine. One-way partitions of workers excuse no failure. |
+| power losses | They last 4 s, or until every file is hashed, which took up to 5 s. In that of all three roles, gateways stop about a second after the workers, so 1,100 to 2,800 pending queries a cluster get no reset and time out. |
+| disks | One rule covers P1 and P3: a listed copy's file exists, with the catalog's hash, from its first listing until one retention after its last. Scans are 50 ms apart, or 100 ms in the default cluster. |
+
+**It can fail.** In every run, 28 edits of the default record and 29 of the short one each broke the matching rule, and all 41 control files written without fsync were dropped. No faulty build was run.
+
+**Its failover rule was wrong at first.** It counted only numbers above those seen when a status call first named the new leader. That call took about 2 s, so the rule skipped up to two of the new leader's snapshots, and
+reported 3.00 to 3.08 s for five failovers of run 25 (3.7 s for one of the short cluster). The snapshots' arrival times refute that. For runs 25 and 26, a number counts if nobody saw it within 0.5 s of the failure.
+Another reviewer showed that this could accept a late number of the old leader. So from run 27 on, it must also exceed the number of the new leader's first linearizable read. The limit of 3 s never changed.
+
+### Results
+
+No run had a violation of P1 to P9, a wrong answer, an unfinished change or an avoidable failure in either checker, and no query got `too_many_queries` or `gateway_overloaded`.
+The short cluster made about 22,000 checked deletions a run. Of each cluster's audited copies, 137 to 207 were first seen listed less than a second before the power loss, or during it.
+
+| run | commit | cluster, seed | `bench` queries | failed | own reads | copies intact after power loss | slowest failover, s | queries failed in failovers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 25 | bce6cc7 | default, 5801 | 998,420 | 9,645 | 82,548 | 34,126 | 2.47 | 0 |
+| | | short, 5802 | 996,026 | 17,457 | 82,620 | 8,676 | 2.44 | **9** |
+| 26 | 126b74f | default, 5811 | 995,885 | 9,693 | 80,495 | 33,558 | 2.15 | 0 |
+| | | short, 5812 | 996,166 | 16,011 | 80,640 | 8,815 | 2.46 | **8** |
+| 27 | a433e96 | default, 5821 | 998,378 | 10,613 | 80,518 | 33,660 | 2.14 | 0 |
+| | | short, 5822 | 997,330 | 18,945 | 80,282 | 8,413 | 2.52 | 0 |
+| 28 | 7e20444 | default, 5831 | 997,178 | 9,543 | 80,068 | 33,385 | 2.36 | 0 |
+| | | short, 5832 | 997,595 | 17,270 | 80,295 | 8,655 | 2.89 | 0 |
+| 30 | 7e20444 | default, 5841 | 997,872 | 9,868 | 80,051 | 34,448 | 2.31 | 0 |
+| | | short, 5842 | 996,464 | 18,708 | 80,376 | 8,638 | **5.51** | 0 |
+| 31 | 818f874 | default, 5851 | 999,137 | 10,043 | 80,305 | 32,805 | 2.18 | 0 |
+| | | short, 5852 | 997,824 | 17,489 | 80,764 | 8,789 | 2.20 | 0 |
+| 32 | 0c5a0d8 | default, 5861 | 997,447 | 10,552 | 80,350 | 33,311 | 2.16 | 0 |
+| | | short, 5862 | 996,702 | 16,692 | 80,461 | 8,253 | 2.90 | 0 |
+
+The failures have the causes of runs 17 to 24. The second client also got about 200 `snapshot_behind` answers a cluster from the gateway that was cut off for 42 s.
+
+The next table is for the default cluster, in seconds. Unreadable chunks include the second client's. The median query shows the speed of each run's machines.
+
+| run | median query, ms | 16 leader failures: last gateway | Go client's acknowledgement | leader without peers | unreadable chunks: first, second isolation | all listed again | timeouts in the isolations | power loss of all workers: backlog cleared, slowest answer |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 25 | 9.0 | 0.79 to 2.47 | 0.44 to 1.72 | 1.8 | 17, 183 | 4.0, 6.5 | 0 | 11.4, 7.4 |
+| 26 | 7.3 | 1.01 to 2.15 | 0.38 to 1.61 | 2.2 | 19, 185 | 4.5, 7.0 | 0 | 9.9, 6.5 |
+| 27 | 5.9 | 0.94 to 2.14 | 0.47 to 1.73 | 2.3 | 17, 174 | 4.1, 6.0 | 2 | 8.0, 5.8 |
+| 28 | 7.4 | 0.84 to 2.36 | 0.51 to 2.09 | 2.3 | 20, 176 | 3.8, 6.6 | 4 | 6.8, 5.4 |
+| 30 | 5.4 | 0.84 to 2.31 | 0.69 to 1.54 | 2.3 | 26, 182 | 3.8, 6.5 | 12 | 7.8, 5.9 |
+| 31 | 8.0 | 0.89 to 2.18 | 0.54 to 1.51 | 2.0 | 6, 193 | 3.1, 6.2 | 0 | 8.3, 5.8 |
+| 32 | 8.1 | 0.90 to 2.16 | 0.50 to 1.69 | 2.4 | 15, 195 | 3.5, 6.9 | 4 | 10.7, 6.4 |
+
+No query of the default cluster failed in that power loss. Of the 22 timeouts, 18 read a version's URL, 2 were scans, and 2 were rows queries that were not examined.
+
+### Findings
+
+1. **`min_snapshot` queries failed during failovers at short settings** (runs 25 and 26). They waited `cycle + heartbeat_interval`, 1.2 s there, but a gateway needs 2.1 s to leave a silent scheduler even at short settings,
+   and the other gateways serve newer numbers meanwhile. The wait now covers that time (a433e96), and no query failed in the 170 later failovers.
+2. **One failover of the short cluster took 5.5 s** (run 30), although a change was acknowledged after 0.7 s. Its disks had reached the limit of 98% 2.2 s before the failure, so there was nothing to publish.
+   Nothing was deleted for 67 s: a restart begins a scheduler's retentions again, and a new leader orders no deletion for five heartbeats ([retention-rule.md](retention-rule.md)). This is as designed, and was not changed.
+3. **The gain of the gateway's new admission and pacing is not shown here.** The backlog cleared after 6.8 to 10.7 s from run 27 on, against 11.4 s in run 25 and 8.5 s in run 24, on different machines.
+4. **A read that is bound to a replaced version times out if all its replicas are isolated**, because nothing repairs such a version. The four timeouts of run 26's short cluster were traced:
+   each had sent bytes, and then needed a version that was replaced within 2 s of the isolation. Both checkers count these as unavoidable. Not changed.

@@ -113,6 +113,38 @@ The history times a query from its send. `bench`'s own report adds the wait for 
 
 No chunk had all replicas on the destroyed machine, so the run does not test the repair of unreadable chunks. It was not repeated with 4 cores.
 
+## Run 29: 4 cores for each gateway
+
+The layout is that of run 21 with rebuilt scripts, and with 4 cores for each gateway's machine: 43 machines and 166 cores. The seeds are 6201 to 6204. A trial of the scripts with 40 workers and no added delay (bce6cc7) had no failed query.
+There was no violation, wrong answer, unfinished change or failed query, the warmup included, and no running worker became suspect. P7 and P9 have no observations in this run.
+
+Corrections are now timed at all 16 gateways, by aligning the four histories' clocks. Earlier runs timed them at each benchmark's own four.
+
+| | run 29 (7e20444) | target |
+| --- | --- | --- |
+| queries, millions | 19.2 | |
+| correction p50 / p99 / p99.9, s (513, so the p99.9 is the maximum) | 5.78 / **6.16** / 7.45 | p99 5.4 |
+| the same at each benchmark's own gateways | 5.72 / **6.12** / 7.28 | |
+| repair p99 / max, s (chunks) | 18.2 / 18.2 (527) | p99 21 |
+| query p50 of each benchmark, from the scheduled time, ms | 7.3, 6.3, 8.5, 6.9 | |
+| query p99, the same | **91, 88, 92, 92** | 10 |
+| query p99.9, the same | 100, 97, 100, 109 | |
+| all queries from their send: p50 / p99 / p99.9 / max, ms | 7 / **91** / 101 / 418 | p99 10 |
+| query p99 in the 20 s after the loss, ms | 92 | |
+| answers of 80 ms or more | 11.5% | |
+| chunks with all replicas at one site (25% by chance); on one machine | 25%; 5 | |
+| slowest warmup answer, s | 1.4 | |
+| cycle p99, ms | 2.0 | |
+| gateway CPU for each query, µs | 269 | |
+
+- **Corrections miss because of the budget rule**, as before. The median is 0.04 s to the acknowledgement, 0.14 s to the first request, 5.22 s of download, 0.26 s to the snapshot and 0.11 s to the gateways.
+  The slowest had a download on the destroyed machine; the next took 6.26 s.
+- **Queries miss because of the link**: 11% of the chunks had no replica at their gateways' site.
+- **The tail of run 21 is absent.** Gateways' machines were 35 to 49% busy at the median, and never over 95% for a second. The figures match those of run 14, which also had 4 cores, so they show no gain of the code.
+  Only the cold start is faster: run 14 had 4,188 warmup answers of 2 s or more.
+
+No chunk had all replicas on the destroyed machine. Two later changes of the gateway's behavior in a backlog (818f874, 0c5a0d8) were not run on two sites.
+
 ## A changed test
 
 After 3fb1393, the `TestEveryAction` case that cuts all workers off from the gateways for 5 s gave 48 failed queries, and required 50 as proof that the fault has an effect. No promise was broken. The bound of 50 now applies to a 10 s partition. The 5 s case still checks every promise, and requires one failure.
