@@ -314,3 +314,5 @@ Findings 17 to 19 come from a script that is not in the repository, with one gat
 | 126b74f, d9d1b6e | They remove only the tests of removed code: reused refusals, prefetching, the cached map and the lookup directory |
 | a433e96 | The test of deferred read-ahead follows the new rule, which defers only until the first chunk is open |
 | the others that were read | As strict: they adapt to new signatures, or add cases |
+
+The gateway's author checked the two fixes of the recorder, d020bd0 and 18ec805. Neither weakens a rule: the cap on connections is above the gateway's limit of queries, and the wait for one counts toward a query's duration.
