@@ -141,3 +141,7 @@ This commit has the fast path, the query restart, the new pings and the schedule
 | 18 | 659,618 | 5,705 | 0 | 183 |
 | 19 | 661,156 | 6,771 | 0 | 246 |
 | 20 | 660,238 | 5,986 | 0 | 266 |
+
+## The 20 seeds on 0c5a0d8
+
+This commit has the gateway's [admission](admission.md). Each seed ran once, on six or seven cores of a busy machine. **All 20 passed.** Two earlier series were stopped for a further change, with no failure: 15 seeds at 7e20444, and 9 at 818f874.

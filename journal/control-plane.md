@@ -130,3 +130,8 @@ Each report batch visited every alive worker that had been silent for 1.5 heartb
 | silent, because their scheduler forwards no report | 252-402 µs, 220 kB | 29-61 ns, no allocation |
 
 At 30 batches a second, the old scan took at most 1.2% of a core, so no target depended on it.
+
+## Three runs of tenfold.yaml
+
+At bce6cc7 on shared cores, 76d4574 and 0c5a0d8, commit p99 was 86, 124 and 70 ms, the slowest failover 2.8, 2.6 and 2.3 s, and the slowest cold start 9.3, 3.8 and 8.2 s.
+Two observations are not diagnosed: a timer that was 1.2 s late after a failover in the first run, and 48 disconnects in a mass restart of the last, beside eight simulations.

@@ -67,3 +67,7 @@ Validation did take over a third of the CPU time, as it parsed each row twice.
 
 The scanner only accepts. Any row that it rejects goes to the former parsers, which decide and write the message.
 Most of the remaining allocations are those of `net/http`, about 5 kB for each range. A worker's first download also allocates 93 kB for the connection to the origin.
+
+## After admission and cheaper repairs
+
+At 0c5a0d8, the p99 with killed workers was 2.7 and 3.2 ms at under 5 s of steal time, and 26 and 60 ms at 89 and 218 s. Before, it was 6.6 to 8.8 ms at 23 to 67 s. These runs did not alternate, so they show neither a gain nor a loss.
