@@ -316,3 +316,7 @@ Findings 17 to 19 come from a script that is not in the repository, with one gat
 | the others that were read | As strict: they adapt to new signatures, or add cases |
 
 The gateway's author checked the two fixes of the recorder, d020bd0 and 18ec805. Neither weakens a rule: the cap on connections is above the gateway's limit of queries, and the wait for one counts toward a query's duration.
+
+The remaining scenarios then ran on 0c5a0d8, five at a time on separate cores. `restarts`, `partitions`, `stalls`, `surge` and `downloads` passed.
+On four cores, `silences` had 622, 430 and 40 avoidable failures and `pauses` 0, 0 and 1; four of those runs also had 2 to 23 late answers.
+`overload` 9103 failed `goodput` at 20 to 25 s, before the wait limit shortens, so finding 20 is not its only cause.
