@@ -50,7 +50,7 @@ type readAhead struct {
 }
 
 // OpenInOrder yields a Reader for each chunk, exactly once and in order, and
-// opens a few chunks ahead concurrently, unless many reads wait for connections.
+// opens a few chunks ahead concurrently; in a backlog, only once the first is open.
 // It closes each Reader when the loop body returns.
 // An error is the last value. A chunk that was unavailable or
 // overloaded before the loop reached it is opened a second time.

@@ -37,7 +37,8 @@ func NewGate() *Gate {
 }
 
 // Admit waits until the client's query may start, and returns the time spent in the queue.
-// It fails with ErrOverloaded, before queryTimeout, or the error of ctx. No release is needed.
+// It fails with the error of ctx, or with ErrOverloaded once a batch reaches the query after
+// its wait limit, which is below queryTimeout. No release is needed.
 func (g *Gate) Admit(ctx context.Context, client httpserver.Client, queryTimeout time.Duration) (time.Duration, error) {
 	var result chan error
 	var queuedAt time.Time
