@@ -222,3 +222,8 @@ Two rounds at a804285, in the columns of the documented table, which was then re
 | 960 | killed | 40, 43 | 55, 86 | 1.3% | 269, 589 | 342, 655 |
 | 960 | paused | 71, 95 | 94, 137 | 1.0% | 477, 21 | 654, 37 |
 | 960 | slow | 49, 38 | 67, 59 | 1.3% | 277, 26 | 345, 43 |
+
+## Beside nginx, after admission
+
+One round with 960 workers at 0c5a0d8, on 15 cores of a busy machine. The gateway's p99.9 and nginx's, in ms: healthy 19 and 19, killed 48 and 19, paused 73 and 55, slow 53 and 32.
+No request failed, and extra reads were at most 1.4%. The earlier lead with slow workers did not recur; one round cannot tell a regression from noise.
