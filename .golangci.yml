@@ -1,7 +1,57 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, errorlint, gocritic, misspell, nolintlint, revive, unconvert, unparam, usestdlibvars]
+  enable: [bodyclose, depguard, errorlint, gocritic, misspell, nolintlint, revive, unconvert, unparam, usestdlibvars]
+  settings:
+    depguard:
+      rules:
+        scheduler:
+          files: ["**/internal/scheduler/**", "!$test"]
+          deny:
+            - {pkg: github.com/fathom-archive/chunksched/internal/worker, desc: a role imports no other role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/gateway, desc: a role imports no other role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/router, desc: a role imports no other role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/cli, desc: a role imports no other role and no command}
+        worker:
+          files: ["**/internal/worker/**", "!$test"]
+          deny:
+            - {pkg: github.com/fathom-archive/chunksched/internal/scheduler, desc: a role imports no other role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/gateway, desc: a role imports no other role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/router, desc: a role imports no other role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/cli, desc: a role imports no other role and no command}
+        gateway:
+          files: ["**/internal/gateway/**", "!$test"]
+          deny:
+            - {pkg: github.com/fathom-archive/chunksched/internal/scheduler, desc: a role imports no other role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/worker, desc: a role imports no other role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/cli, desc: a role imports no other role and no command}
+        router:
+          files: ["**/router/**", "!$test"]
+          deny:
+            - {pkg: github.com/fathom-archive/chunksched/internal/scheduler, desc: the router is part of the gateway role}
+            - {pkg: github.com/fathom-archive/chunksched/internal/worker, desc: the router is part of the gateway role}
+            - {pkg: github.com/fathom-archive/chunksched/internal/cli, desc: the router is part of the gateway role}
+        shared:
+          files: ["**/internal/origin/**", "**/internal/chunk/**", "**/internal/protocol/**", "**/internal/transport/**", "**/internal/base/**", "**/client/**", "!$test"]
+          deny:
+            - {pkg: github.com/fathom-archive/chunksched/internal/scheduler, desc: shared code imports no role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/worker, desc: shared code imports no role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/gateway, desc: shared code imports no role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/router, desc: shared code imports no role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/cli, desc: shared code imports no role and no command}
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          deny:
+            - {pkg: github.com/fathom-archive/chunksched/proto, desc: base has no knowledge of the product}
+            - {pkg: github.com/fathom-archive/chunksched/client, desc: base has no knowledge of the product}
+            - {pkg: github.com/fathom-archive/chunksched/internal/origin, desc: base has no knowledge of the product}
+            - {pkg: github.com/fathom-archive/chunksched/internal/chunk, desc: base has no knowledge of the product}
+            - {pkg: github.com/fathom-archive/chunksched/internal/protocol, desc: base has no knowledge of the product}
+            - {pkg: github.com/fathom-archive/chunksched/internal/transport, desc: base has no knowledge of the product}
+        lab:
+          files: ["$all", "!**/internal/lab/**", "!**/internal/cli/*.go", "!$test"]
+          deny:
+            - {pkg: github.com/fathom-archive/chunksched/internal/lab, desc: only cli imports lab}
   exclusions:
     generated: lax
     presets: [std-error-handling]

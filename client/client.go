@@ -22,10 +22,10 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/time/rate"
 
-	"github.com/fathom-archive/chunksched/internal/addresslist"
-	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/origin"
-	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/fathom-archive/chunksched/internal/clientfile"
-	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 // LoadConfig reads a client.yaml, as written by the commands init, token create

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/bench/proxy"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/proxy"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/cli"
-	"github.com/fathom-archive/chunksched/internal/localcluster"
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 )
 
 // TestMain runs a real cluster for the example. Its nodes run this test binary.

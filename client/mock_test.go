@@ -10,9 +10,9 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/httpserver"
-	"github.com/fathom-archive/chunksched/internal/pki"
-	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/hedge"
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/hedge"
 )
 
 // Fractions of an attempt's timeout, with their values at DefaultAttemptTimeout.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/fathom-archive/chunksched/internal/rows"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
 const maxProblemBytes = 64 << 10

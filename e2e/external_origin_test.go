@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/localcluster"
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 )
 
 // openCluster starts three schedulers and a gateway for what dev has no flags:

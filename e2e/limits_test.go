@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 // openConnection completes the TLS handshake, unless credentials is nil or the node has no TLS.

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/localcluster"
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 )
 
 // migration is an existing fleet. Object i has the one row with key i, and each

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/localcluster"
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 )
 
 // listChunkURLs returns the gateway's URLs of the chunks of "events".

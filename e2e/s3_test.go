@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/localcluster"
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 	"github.com/fathom-archive/chunksched/internal/origin/origintest"
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/bench/disk"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/disk"
 )
 
 func TestWorkerRecoversFromAnOldAndAnEmptyDisk(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/httpcodec"
-	"github.com/fathom-archive/chunksched/internal/workerapi"
-	"github.com/fathom-archive/chunksched/internal/workerclient"
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 )
 
 const (

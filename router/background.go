@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/workerclient"
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
 )
 
 // attemptGroup is what the background attempts of one read share.

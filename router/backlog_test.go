@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	"github.com/fathom-archive/chunksched/internal/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/workerclient"
+	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
 )
 
 // backlogReadCount exceeds the burst of the hedge budget.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/timeline"
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 )
 
 // maxInlineWait limits how long the Reader's goroutine itself waits for the first

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/controlstream"
-	"github.com/fathom-archive/chunksched/internal/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/workerapi"
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 )
 
 // Query is one pinned snapshot. Workers keep its chunks until Deadline, unless

@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 )
 
 var errSlowWorker = errors.New("the worker is much slower than another replica")

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 )
 
 // restartState decides the race between a query's first byte and its restart.

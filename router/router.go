@@ -18,11 +18,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/fathom-archive/chunksched/internal/controlstream"
-	"github.com/fathom-archive/chunksched/internal/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/pki"
-	"github.com/fathom-archive/chunksched/internal/snapshot"
-	"github.com/fathom-archive/chunksched/internal/workerclient"
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 // The routing state. Values of these types are shared, and must not be modified.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gatewaycore"
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/httpcodec"
-	"github.com/fathom-archive/chunksched/internal/pki"
-	"github.com/fathom-archive/chunksched/internal/workerapi"
-	"github.com/fathom-archive/chunksched/internal/workerclient"
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 const (

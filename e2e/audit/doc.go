@@ -8,7 +8,7 @@
 // A third gets open-loop load through outages and overload (docs/testing.md).
 //
 // It uses only the binary, HTTP and files, and shares no code with the product or
-// with internal/checker, so that one mistake cannot hide in both.
+// with internal/lab/checker, so that one mistake cannot hide in both.
 //
 //	go test ./e2e/audit                                              # one seed
 //	go test ./e2e/audit -v -timeout 1h -seed 100 -seeds 8 -rounds 3  # a review

@@ -7,8 +7,8 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/fsync"
-	"github.com/fathom-archive/chunksched/internal/units"
+	"github.com/fathom-archive/chunksched/internal/base/fsync"
+	"github.com/fathom-archive/chunksched/internal/base/units"
 )
 
 func newBackupCommand() *cobra.Command {

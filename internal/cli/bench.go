@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/client"
-	"github.com/fathom-archive/chunksched/internal/bench"
+	"github.com/fathom-archive/chunksched/internal/lab/bench"
 )
 
 const (

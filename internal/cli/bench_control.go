@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/controlbench"
-	"github.com/fathom-archive/chunksched/internal/scenario"
+	"github.com/fathom-archive/chunksched/internal/lab/controlbench"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 )
 
 const hostWorkersFlag = "host-workers"

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/checker"
+	"github.com/fathom-archive/chunksched/internal/lab/checker"
 )
 
 func newCheckCommand() *cobra.Command {

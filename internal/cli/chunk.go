@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/enumname"
-	"github.com/fathom-archive/chunksched/internal/units"
+	"github.com/fathom-archive/chunksched/internal/base/enumname"
+	"github.com/fathom-archive/chunksched/internal/base/units"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

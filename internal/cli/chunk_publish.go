@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/client"
-	"github.com/fathom-archive/chunksched/internal/manifest"
-	"github.com/fathom-archive/chunksched/internal/rows"
-	"github.com/fathom-archive/chunksched/internal/units"
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	"github.com/fathom-archive/chunksched/internal/cli/manifest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 )
 
 func newConfigCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/dashboard"
-	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/dashboard"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
 func newDashboardCommand() *cobra.Command {

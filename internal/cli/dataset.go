@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/rows"
-	"github.com/fathom-archive/chunksched/internal/units"
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/bench"
+	"github.com/fathom-archive/chunksched/internal/lab/bench"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/fathom-archive/chunksched/internal/units"
+	"github.com/fathom-archive/chunksched/internal/base/units"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

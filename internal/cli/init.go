@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/clientfile"
-	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 func newInitCommand() *cobra.Command {

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/fathom-archive/chunksched/internal/enumname"
+	"github.com/fathom-archive/chunksched/internal/base/enumname"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

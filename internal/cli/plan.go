@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/forecast"
-	"github.com/fathom-archive/chunksched/internal/state"
-	"github.com/fathom-archive/chunksched/internal/units"
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/scheduler/forecast"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
 func newPlanCommand() *cobra.Command {

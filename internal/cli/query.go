@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/client"
-	"github.com/fathom-archive/chunksched/internal/rows"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 )
 
 const rowBufferSize = 64 << 10

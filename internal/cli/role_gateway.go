@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/internal/base/gctuner"
+	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
+	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/gateway"
-	"github.com/fathom-archive/chunksched/internal/gctuner"
-	"github.com/fathom-archive/chunksched/internal/runtimetuner"
-	"github.com/fathom-archive/chunksched/internal/units"
 	"github.com/fathom-archive/chunksched/router"
 )
 

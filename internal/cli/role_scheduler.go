@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/gctuner"
+	"github.com/fathom-archive/chunksched/internal/base/gctuner"
 	"github.com/fathom-archive/chunksched/internal/scheduler"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/runtimetuner"
-	"github.com/fathom-archive/chunksched/internal/units"
+	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
+	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/worker"
 )
 

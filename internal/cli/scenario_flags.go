@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/report"
-	"github.com/fathom-archive/chunksched/internal/scenario"
+	"github.com/fathom-archive/chunksched/internal/lab/report"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 )
 
 // scenarioFlags are the flags of the commands that run a scenario.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/sim"
+	"github.com/fathom-archive/chunksched/internal/lab/sim"
 )
 
 // simProgressInterval is the wall time between the progress lines of a simulation.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/report"
+	"github.com/fathom-archive/chunksched/internal/lab/report"
 )
 
 const smallScenarioPath = "../../scenarios/small.yaml"

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/clientfile"
-	"github.com/fathom-archive/chunksched/internal/localcluster"
-	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
+	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 // tokenOptions are the flags of token create.

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
 const certificateReloadInterval = 2 * time.Second

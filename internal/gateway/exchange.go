@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/admission"
-	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/gateway/admission"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/router"
 )
 

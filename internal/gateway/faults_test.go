@@ -15,7 +15,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/gateway"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	"github.com/fathom-archive/chunksched/internal/workerapi"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 )
 
 // A retry, a hedge or a resumed read must never repeat or omit a byte.

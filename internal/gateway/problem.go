@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/fathom-archive/chunksched/internal/admission"
+	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	"github.com/fathom-archive/chunksched/router"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	"github.com/fathom-archive/chunksched/internal/workerapi"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 )
 
 // correctDuringQuery injects the fault into every read of one version, runs the

@@ -11,7 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 const (

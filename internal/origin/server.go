@@ -20,9 +20,9 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fathom-archive/chunksched/internal/httpserver"
-	"github.com/fathom-archive/chunksched/internal/pki"
-	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 // stallTimeout ends a transfer whose client neither sends nor receives.

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 const dialTimeout = 30 * time.Second

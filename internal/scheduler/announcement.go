@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/fathom-archive/chunksched/internal/addresslist"
+	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 )
 
 // announceAddresses adds the schedulers' addresses to each response to a member of the cluster.

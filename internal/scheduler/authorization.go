@@ -7,7 +7,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/fathom-archive/chunksched/internal/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 

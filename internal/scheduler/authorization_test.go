@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
 
-	"github.com/fathom-archive/chunksched/internal/consensus"
-	"github.com/fathom-archive/chunksched/internal/httpserver"
-	"github.com/fathom-archive/chunksched/internal/pki"
-	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )

@@ -9,11 +9,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/consensus"
-	"github.com/fathom-archive/chunksched/internal/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/schedulercore"
-	"github.com/fathom-archive/chunksched/internal/settings"
-	"github.com/fathom-archive/chunksched/internal/timeline"
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/fathom-archive/chunksched/internal/consensus"
-	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
 var errShuttingDown = connect.NewError(connect.CodeUnavailable, "the scheduler is shutting down")

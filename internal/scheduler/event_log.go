@@ -4,9 +4,9 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/fathom-archive/chunksched/internal/enumname"
-	"github.com/fathom-archive/chunksched/internal/schedulercore"
-	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/base/enumname"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

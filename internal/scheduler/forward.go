@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"github.com/fathom-archive/chunksched/internal/consensus"
-	"github.com/fathom-archive/chunksched/internal/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/fathom-archive/chunksched/internal/gctuner"
-	"github.com/fathom-archive/chunksched/internal/httpserver"
+	"github.com/fathom-archive/chunksched/internal/base/gctuner"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
 const metricPrefix = "chunksched_"

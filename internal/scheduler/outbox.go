@@ -8,8 +8,8 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/schedulercore"
-	"github.com/fathom-archive/chunksched/internal/snapshot"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

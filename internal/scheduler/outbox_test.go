@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fathom-archive/chunksched/internal/schedulercore"
-	"github.com/fathom-archive/chunksched/internal/settings"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -28,13 +28,13 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/fathom-archive/chunksched/internal/consensus"
-	"github.com/fathom-archive/chunksched/internal/httpserver"
 	"github.com/fathom-archive/chunksched/internal/origin"
-	"github.com/fathom-archive/chunksched/internal/pki"
-	"github.com/fathom-archive/chunksched/internal/schedulercore"
-	"github.com/fathom-archive/chunksched/internal/settings"
-	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 // Config describes one scheduler.

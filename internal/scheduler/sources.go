@@ -10,9 +10,9 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/httpserver"
-	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -6,9 +6,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/consensus"
-	"github.com/fathom-archive/chunksched/internal/schedulercore"
-	"github.com/fathom-archive/chunksched/internal/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
 // backupPrefix precedes a backup in the log, to tell it from a checkpoint. It is a stored format.

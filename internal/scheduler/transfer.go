@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/snapshot"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

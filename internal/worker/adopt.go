@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
-	"github.com/fathom-archive/chunksched/internal/workercore"
+	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
 )
 
 // fetchBufferSize is two TLS records. A read of an HTTPS body returns one at most.

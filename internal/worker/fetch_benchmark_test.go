@@ -15,12 +15,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/bench/chunkdata"
-	"github.com/fathom-archive/chunksched/internal/chunkstore"
-	"github.com/fathom-archive/chunksched/internal/pki"
-	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
-	"github.com/fathom-archive/chunksched/internal/scenario"
-	"github.com/fathom-archive/chunksched/internal/workercore"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/chunkdata"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
+	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/chunkstore"
-	"github.com/fathom-archive/chunksched/internal/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/workercore"
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

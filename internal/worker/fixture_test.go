@@ -20,9 +20,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/pki"
-	"github.com/fathom-archive/chunksched/internal/pki/pkitest"
-	"github.com/fathom-archive/chunksched/internal/workerapi"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

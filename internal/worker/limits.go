@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"math"
 
-	"github.com/fathom-archive/chunksched/internal/units"
+	"github.com/fathom-archive/chunksched/internal/base/units"
 )
 
 // Limits are the values that an operator can change while the worker runs.

@@ -5,10 +5,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/pki"
-	"github.com/fathom-archive/chunksched/internal/queryserver"
-	"github.com/fathom-archive/chunksched/internal/workerapi"
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	queryserver "github.com/fathom-archive/chunksched/internal/worker/server"
 )
 
 // budgetPollsPerCycle is how often an upload that has no budget asks again.

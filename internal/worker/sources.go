@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/controlstream"
 	"github.com/fathom-archive/chunksched/internal/origin"
-	"github.com/fathom-archive/chunksched/internal/pki"
-	"github.com/fathom-archive/chunksched/internal/workerapi"
-	"github.com/fathom-archive/chunksched/internal/workercore"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fathom-archive/chunksched/internal/fsync"
+	"github.com/fathom-archive/chunksched/internal/base/fsync"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fathom-archive/chunksched/internal/controlstream"
-	"github.com/fathom-archive/chunksched/internal/enumname"
-	"github.com/fathom-archive/chunksched/internal/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/workercore"
+	"github.com/fathom-archive/chunksched/internal/base/enumname"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
+	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

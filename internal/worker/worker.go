@@ -14,13 +14,13 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/fathom-archive/chunksched/internal/chunkstore"
-	"github.com/fathom-archive/chunksched/internal/controlstream"
-	"github.com/fathom-archive/chunksched/internal/pki"
-	"github.com/fathom-archive/chunksched/internal/queryserver"
-	"github.com/fathom-archive/chunksched/internal/settings"
-	"github.com/fathom-archive/chunksched/internal/timeline"
-	"github.com/fathom-archive/chunksched/internal/workercore"
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	queryserver "github.com/fathom-archive/chunksched/internal/worker/server"
+	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

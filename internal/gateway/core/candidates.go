@@ -1,0 +1,128 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+)
+
+// unconnectedWeight outweighs load and latency, because the latency of a newly
+// connected replica includes its handshake.
+const unconnectedWeight = 1e-9
+
+type candidateState uint8
+
+const (
+	// candidateReady has not been tried in the current round.
+	candidateReady candidateState = iota
+	// candidatePending has an attempt without an answer.
+	candidatePending
+	// candidateFailed may succeed in a later round.
+	candidateFailed
+	// candidateExcluded cannot serve the version.
+	candidateExcluded
+)
+
+// candidate is a worker that may hold the version of a Read.
+type candidate struct {
+	worker    *snapshot.Worker
+	startedAt time.Duration
+	attempt   int
+	// throughput is the latest sample of this read, in bytes per second, or zero.
+	throughput float64
+	state      candidateState
+	// failure is the outcome of the last failed attempt.
+	failure Outcome
+}
+
+// refreshCandidates adds the version's replicas in the pinned and the newest
+// snapshot. Both are valid because a version is immutable. Workers are matched
+// by name, since a restore reassigns their IDs.
+func (r *Read) refreshCandidates() {
+	newest := r.selector.newest.Load()
+	if newest == r.refreshedFrom {
+		return
+	}
+	if r.refreshedFrom == nil {
+		r.addCandidates(r.request.Snapshot, r.request.Chunk)
+	}
+	r.refreshedFrom = newest
+	if newest != r.request.Snapshot {
+		if chunk := newest.Version(r.request.Chunk.Version); chunk != nil {
+			r.addCandidates(newest, chunk)
+		}
+		for index := range r.candidates {
+			entry := &r.candidates[index]
+			if worker := newest.Worker(entry.worker.ID); worker != nil && worker.Name == entry.worker.Name {
+				entry.worker = worker
+			}
+		}
+	}
+	for index := range r.candidates {
+		if entry := &r.candidates[index]; entry.state != candidatePending && newest.IsRevoked(entry.worker.Name) {
+			entry.state = candidateExcluded
+		}
+	}
+}
+
+// isReplaced reports whether a snapshot after the pinned one no longer shows the version.
+func (r *Read) isReplaced() bool {
+	if r.refreshedFrom.Number() <= r.request.Snapshot.Number() {
+		return false
+	}
+	chunk := r.refreshedFrom.Version(r.request.Chunk.Version)
+	return chunk == nil || chunk.ReplacedAt != 0
+}
+
+func (r *Read) addCandidates(source *snapshot.Snapshot, chunk *snapshot.Chunk) {
+	for _, id := range chunk.Replicas {
+		worker := source.Worker(id)
+		index := slices.IndexFunc(r.candidates, func(entry candidate) bool { return entry.worker.Name == worker.Name })
+		if index < 0 {
+			r.candidates = append(r.candidates, candidate{worker: worker})
+		} else if r.candidates[index].state != candidatePending {
+			r.candidates[index].worker = worker
+		}
+	}
+}
+
+// chooseCandidate draws a ready candidate of the lowest tier by weight, or returns nil.
+func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier tier) {
+	r.refreshCandidates()
+	var totalWeight float64
+	for index := range r.candidates {
+		entry := &r.candidates[index]
+		if entry.state != candidateReady {
+			continue
+		}
+		entryTier, weight := r.selector.rateWorker(entry.worker, now)
+		if r.request.IsConnected != nil && !r.request.IsConnected(entry.worker) {
+			weight *= unconnectedWeight
+		}
+		if chosen == nil || entryTier < chosenTier {
+			chosen, chosenTier, totalWeight = entry, entryTier, weight
+		} else if entryTier == chosenTier {
+			if totalWeight += weight; r.drawFraction()*totalWeight < weight {
+				chosen = entry
+			}
+		}
+	}
+	return chosen, chosenTier
+}
+
+// RankReplicas returns the replicas in the order in which a read would try them.
+func (s *Selector) RankReplicas(request ReadRequest, now time.Duration) (workers []*snapshot.Worker) {
+	r := s.newRead(request, nil)
+	for next, _ := r.chooseCandidate(now); next != nil; next, _ = r.chooseCandidate(now) {
+		workers, next.state = append(workers, next.worker), candidateExcluded
+	}
+	return workers
+}
+
+// drawFraction returns a uniform number in [0, 1).
+func (r *Read) drawFraction() float64 { return float64(r.random.Uint64()>>11) / (1 << 53) }
+
+func (r *Read) hasCandidate(state candidateState) bool {
+	return slices.ContainsFunc(r.candidates, func(entry candidate) bool { return entry.state == state })
+}

@@ -1,0 +1,108 @@
+// Package bench runs a scenario on real processes. It plays every outside party
+// (origin, publisher, clients and the source of faults), records what each of
+// them observes, and derives the report and the verdict from that record.
+// docs/bench.md describes the method and its limits.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/lab/checker"
+	"github.com/fathom-archive/chunksched/internal/lab/report"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+)
+
+// Options are the parts of a run that the scenario does not describe. All are optional.
+type Options struct {
+	// Binary is the program of the nodes. It defaults to the running executable.
+	Binary string
+	// Directory is the parent of the run's temporary directory.
+	Directory string
+	// LogDirectory receives the nodes' logs at the end.
+	LogDirectory string
+	// History receives the recorded history.
+	History io.Writer
+	// Progress receives one line for each phase and scenario event.
+	Progress io.Writer
+	// External selects a running cluster instead of local processes.
+	External *External
+}
+
+// Result is the outcome of a complete run.
+type Result struct {
+	Report *report.Report
+	// Verdict has the checker's examples.
+	Verdict *checker.Result
+}
+
+// CheckFlawless returns an error unless the run had no violation, no wrong
+// answer, no avoidable failure and nothing unfinished.
+func (r *Result) CheckFlawless() error {
+	err := r.Verdict.Err()
+	if figures := r.Report; figures.Queries.FailedAvoidable > 0 || figures.UnfinishedChanges > 0 || figures.ChunksBelowFloor > 0 {
+		err = errors.Join(err, fmt.Errorf("%d avoidable query failures, %d unfinished changes, %d chunks below their floor",
+			figures.Queries.FailedAvoidable, figures.UnfinishedChanges, figures.ChunksBelowFloor))
+	}
+	return err
+}
+
+// Run runs the scenario. It stops every process and deletes all data that it
+// created, also when it fails or ctx ends. A violation is a result, not an error.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, error) {
+	if err := checkSupport(s, options); err != nil {
+		return nil, err
+	}
+	started := time.Now()
+	r, err := newRun(ctx, s, options)
+	if err != nil {
+		return nil, err
+	}
+	finishedAt, err := r.execute()
+	err = errors.Join(r.stop(err), r.release())
+	verdict, checkErr := r.log.Close()
+	switch {
+	case ctx.Err() != nil:
+		return nil, fmt.Errorf("the run was interrupted: %w", context.Cause(ctx))
+	case err != nil || checkErr != nil:
+		return nil, errors.Join(err, checkErr)
+	}
+	return &Result{addVerdict(r.recorder.Finish(time.Since(started), finishedAt), verdict), verdict}, nil
+}
+
+func checkSupport(s *scenario.Scenario, options Options) error {
+	if s.NetworkLatency != 0 {
+		return fmt.Errorf("network_latency %s is supported only by sim", s.NetworkLatency)
+	}
+	for _, event := range s.Events {
+		if event.Action == scenario.StepClocks {
+			return fmt.Errorf("line %d: action %s is supported only by sim", event.Line, event.Action)
+		}
+	}
+	if options.External != nil {
+		return options.External.checkSupport(s)
+	}
+	return nil
+}
+
+// addVerdict completes the report with the figures that the checker derives.
+func addVerdict(figures *report.Report, verdict *checker.Result) *report.Report {
+	for promise, count := range verdict.Violations {
+		if count != nil {
+			figures.Violations[promise] = new(int(*count))
+		}
+	}
+	for _, example := range verdict.Examples {
+		figures.ViolationExamples = append(figures.ViolationExamples, example.String())
+	}
+	counts := verdict.Queries
+	figures.Queries = report.Queries{
+		Total: counts.Total, Wrong: counts.Wrong, Failed: counts.Failed,
+		FailedAvoidable: counts.FailedAvoidable, FailedOverload: counts.FailedOverload, LatencySeconds: figures.Queries.LatencySeconds,
+	}
+	figures.MaxBudgetUse, figures.MaxDiskUse = verdict.MaxBudgetUse, verdict.MaxDiskUse
+	return figures
+}

@@ -1,0 +1,86 @@
+package disk_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/bench/disk"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/eventlog"
+	"github.com/fathom-archive/chunksched/internal/lab/checker"
+)
+
+func writeFile(t *testing.T, path string, size int) {
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	require.NoError(t, os.WriteFile(path, make([]byte, size), 0o644))
+}
+
+func TestScannerTellsDeletionsFromInjectedLosses(t *testing.T) {
+	for _, isInjected := range []bool{false, true} {
+		directory := filepath.Join(t.TempDir(), "w")
+		log, err := eventlog.Open(checker.Header{Cycle: 1, GraceWindow: 1, MaxQueryDuration: 1}, nil)
+		require.NoError(t, err)
+		log.Record(checker.Event{Worker: &checker.Worker{Name: "w", Capacity: 200}})
+		log.Record(checker.Event{Snapshot: &checker.Snapshot{Number: 1, Chunks: []checker.Chunk{{Version: 7, End: 1, Replicas: []string{"w"}, VisibleFrom: 1}}}})
+		var downloaded []uint64
+		scanner := disk.NewScanner(log, func(_ string, version uint64) { downloaded = append(downloaded, version) })
+		scanner.AddWorker("w", directory, 200)
+
+		writeFile(t, directory+"/partial/7", 10)
+		oldCopy, err := disk.Copy(directory)
+		require.NoError(t, err)
+		writeFile(t, directory+"/chunks/7", 100)
+		writeFile(t, directory+"/partial/8", 50)
+		writeFile(t, directory+"/metadata/7", 1000)
+		require.NoError(t, scanner.Scan("w"))
+		assert.Equal(t, []uint64{7}, downloaded)
+		assert.True(t, scanner.HasCopy("w", 7))
+
+		restore := func() error { return disk.Replace(directory, oldCopy) }
+		if isInjected {
+			require.NoError(t, scanner.Inject("w", restore))
+		} else {
+			require.NoError(t, restore())
+			require.NoError(t, scanner.Scan("w"))
+		}
+		assert.False(t, scanner.HasCopy("w", 7))
+		assert.True(t, scanner.IsDownloading("w"))
+		result, err := log.Close()
+		require.NoError(t, err)
+		assert.InDelta(t, 0.75, result.MaxDiskUse, 0)
+		assert.Equal(t, isInjected, *result.Violations["P1"] == 0)
+	}
+}
+
+func TestScannerCountsEachWrittenByteOnce(t *testing.T) {
+	directory := t.TempDir()
+	var history bytes.Buffer
+	log, err := eventlog.Open(checker.Header{Cycle: 1, GraceWindow: 1, MaxQueryDuration: 1}, &history)
+	require.NoError(t, err)
+	scanner := disk.NewScanner(log, func(string, uint64) {})
+	scanner.AddWorker("w", directory, 1000)
+	writeFile(t, directory+"/partial/7", 10)
+	writeFile(t, directory+"/chunks/6", 300)
+	require.NoError(t, scanner.Scan("w"))
+	require.NoError(t, os.Remove(directory+"/partial/7"))
+	require.NoError(t, os.Remove(directory+"/chunks/6"))
+	writeFile(t, directory+"/chunks/7", 100)
+	require.NoError(t, scanner.Scan("w"))
+	_, err = log.Close()
+	require.NoError(t, err)
+	assert.Regexp(t, `"written":310\b.*\n.*"written":90,"previous_started":[1-9]`, history.String())
+}
+
+func TestFlipByteChangesExactlyOneByte(t *testing.T) {
+	directory := t.TempDir()
+	writeFile(t, directory+"/chunks/7", 100)
+	require.NoError(t, disk.FlipByte(directory, 7, rand.New(rand.NewPCG(1, 2))))
+	content, err := os.ReadFile(directory + "/chunks/7")
+	require.NoError(t, err)
+	assert.ElementsMatch(t, append(make([]byte, 99), 0xff), content)
+}

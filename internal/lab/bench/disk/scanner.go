@@ -1,0 +1,229 @@
+// Package disk observes and alters the data directories of local nodes from
+// outside their processes.
+package disk
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/eventlog"
+	"github.com/fathom-archive/chunksched/internal/lab/checker"
+)
+
+// The directories of a worker that hold chunk bytes, in files named by version.
+const (
+	completeDirectory = "chunks"
+	partialDirectory  = "partial"
+)
+
+// Scanner records the chunk files of workers. It is safe for concurrent use.
+type Scanner struct {
+	log *eventlog.Log
+	// onDownloaded reports a complete file that a worker has added.
+	onDownloaded func(worker string, version uint64)
+
+	mutex   sync.Mutex
+	workers map[string]*directory
+}
+
+// directory is the last scan of one worker.
+type directory struct {
+	worker, path string
+	capacity     int64
+
+	mutex sync.Mutex
+	// sizes holds the complete files, by version.
+	sizes map[uint64]int64
+	// allSizes holds the partial files too.
+	allSizes      map[uint64]int64
+	started       checker.Time
+	bytes         int64
+	isDownloading bool
+}
+
+// NewScanner returns a scanner without workers.
+func NewScanner(log *eventlog.Log, onDownloaded func(worker string, version uint64)) *Scanner {
+	return &Scanner{log: log, onDownloaded: onDownloaded, workers: map[string]*directory{}}
+}
+
+// AddWorker starts observing a data directory.
+func (s *Scanner) AddWorker(worker, path string, capacity int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.workers[worker] = &directory{worker: worker, path: path, capacity: capacity}
+}
+
+// RemoveWorker scans a worker that has left for the last time.
+func (s *Scanner) RemoveWorker(worker string) error {
+	err := s.Scan(worker)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.workers, worker)
+	return err
+}
+
+// useDirectory calls use with the worker's directory locked, if it is observed.
+func (s *Scanner) useDirectory(worker string, use func(*directory) error) error {
+	s.mutex.Lock()
+	d := s.workers[worker]
+	s.mutex.Unlock()
+	if d == nil {
+		return nil
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return use(d)
+}
+
+func (s *Scanner) useAllDirectories(use func(*directory) error) (err error) {
+	s.mutex.Lock()
+	workers := slices.Collect(maps.Keys(s.workers))
+	s.mutex.Unlock()
+	for _, worker := range workers {
+		err = errors.Join(err, s.useDirectory(worker, use))
+	}
+	return err
+}
+
+// Run scans every worker once in each interval until ctx ends.
+func (s *Scanner) Run(ctx context.Context, interval time.Duration) error {
+	for range ctxtime.Tick(ctx, interval) {
+		if err := s.useAllDirectories(func(d *directory) error { return s.scanDirectory(d, scanPeriodic) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Scan records a scan of one worker, even if nothing has changed.
+func (s *Scanner) Scan(worker string) error {
+	return s.useDirectory(worker, func(d *directory) error { return s.scanDirectory(d, scanRequested) })
+}
+
+// Inject runs a fault on the directory of a worker that is down, and attributes
+// the resulting difference to that fault.
+func (s *Scanner) Inject(worker string, fault func() error) error {
+	return s.useDirectory(worker, func(d *directory) error {
+		return errors.Join(s.scanDirectory(d, scanRequested), fault(), s.scanDirectory(d, scanInjected))
+	})
+}
+
+// HasCopy tells whether the last scan found a complete file.
+func (s *Scanner) HasCopy(worker string, version uint64) (exists bool) {
+	_ = s.useDirectory(worker, func(d *directory) error { _, exists = d.sizes[version]; return nil })
+	return exists
+}
+
+// IsDownloading tells whether the last scan found a partial file.
+func (s *Scanner) IsDownloading(worker string) (isDownloading bool) {
+	_ = s.useDirectory(worker, func(d *directory) error { isDownloading = d.isDownloading; return nil })
+	return isDownloading
+}
+
+// SumBytes returns the size of the complete files for which isIncluded holds.
+func (s *Scanner) SumBytes(isIncluded func(worker string, version uint64) bool) (total int64) {
+	_ = s.useAllDirectories(func(d *directory) error {
+		for version, size := range d.sizes {
+			if isIncluded(d.worker, version) {
+				total += size
+			}
+		}
+		return nil
+	})
+	return total
+}
+
+type scanKind int
+
+const (
+	scanPeriodic scanKind = iota
+	scanRequested
+	scanInjected
+)
+
+func (s *Scanner) scanDirectory(d *directory, kind scanKind) error {
+	scan := &checker.DiskScan{Worker: d.worker, Started: s.log.Now(), Injected: kind == scanInjected}
+	previous, previousSizes, wasOverCapacity := d.sizes, d.allSizes, d.bytes > d.capacity
+	err := d.readFiles()
+	if err == nil && d.bytes > d.capacity {
+		// A scan is not atomic: it can count both a deleted file and its successor.
+		err = d.readFiles()
+	}
+	if err != nil {
+		return err
+	}
+	scan.Added, scan.Removed, scan.Bytes = subtractKeys(d.sizes, previous), subtractKeys(previous, d.sizes), d.bytes
+	for version, size := range d.allSizes {
+		scan.Written += max(0, size-previousSizes[version])
+	}
+	scan.PreviousStarted, d.started = d.started, scan.Started
+	if kind != scanPeriodic || len(scan.Added)+len(scan.Removed) > 0 || scan.Written > 0 || wasOverCapacity != (d.bytes > d.capacity) {
+		s.log.Record(checker.Event{Disk: scan})
+	}
+	for _, version := range scan.Added {
+		if kind != scanInjected {
+			s.onDownloaded(d.worker, version)
+		}
+	}
+	return nil
+}
+
+func subtractKeys(all, excluded map[uint64]int64) (versions []uint64) {
+	for version := range all {
+		if _, isExcluded := excluded[version]; !isExcluded {
+			versions = append(versions, version)
+		}
+	}
+	slices.Sort(versions)
+	return versions
+}
+
+// readFiles reads the partial files first, so that one which is renamed meanwhile
+// is seen twice, which its version reveals, and not missed.
+func (d *directory) readFiles() error {
+	partial, err := readSizes(filepath.Join(d.path, partialDirectory), nil)
+	if err != nil {
+		return err
+	}
+	complete, err := readSizes(filepath.Join(d.path, completeDirectory), d.sizes)
+	if err != nil {
+		return err
+	}
+	d.sizes, d.bytes, d.isDownloading = complete, 0, len(partial) > 0
+	maps.Copy(partial, complete)
+	d.allSizes = partial
+	for _, size := range partial {
+		d.bytes += size
+	}
+	return nil
+}
+
+// readSizes does not stat the files whose size is known.
+func readSizes(path string, known map[uint64]int64) (map[uint64]int64, error) {
+	entries, err := os.ReadDir(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	sizes := make(map[uint64]int64, len(entries))
+	for _, entry := range entries {
+		version, err := strconv.ParseUint(entry.Name(), 10, 64)
+		if err != nil {
+			continue
+		}
+		if size, isKnown := known[version]; isKnown {
+			sizes[version] = size
+		} else if info, err := entry.Info(); err == nil {
+			sizes[version] = info.Size()
+		}
+	}
+	return sizes, nil
+}

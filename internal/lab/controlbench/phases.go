@@ -1,0 +1,172 @@
+package controlbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// sampleCount is the length of Report.Series.
+const sampleCount = 30
+
+var errPhasesEnded = errors.New("all phases have ended")
+
+// runUnderChurn runs the phases that follow the initial placement.
+func (r *run) runUnderChurn(ctx context.Context) error {
+	group, churnCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.runChurn(churnCtx) })
+	group.Go(func() error {
+		if err := r.runPhases(churnCtx); err != nil {
+			return err
+		}
+		return errPhasesEnded
+	})
+	if err := group.Wait(); !errors.Is(err, errPhasesEnded) {
+		return err
+	}
+	return r.verifyGateways(ctx)
+}
+
+func (r *run) runPhases(ctx context.Context) error {
+	for _, measure := range []func(context.Context) error{r.measureColdStart, r.measureMassRestart} {
+		for range r.options.RepeatCount {
+			if err := measure(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	if err := r.measurePhase(ctx, "churn", r.sampleLeader); err != nil {
+		return err
+	}
+	// This encodes the state in the same way as a compaction, which a short run may not reach.
+	if err := r.measurePhase(ctx, "checkpoint", func(ctx context.Context) error { return r.client.DownloadCheckpoint(ctx, io.Discard) }); err != nil {
+		return err
+	}
+	for index := range r.options.RepeatCount {
+		if err := r.measureFailover(ctx, index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measureColdStart times a real gateway process from its start to its readiness.
+// The first start includes the join.
+func (r *run) measureColdStart(ctx context.Context) error {
+	if r.realGateway != nil {
+		r.realGateway.Kill()
+	}
+	return r.measurePhase(ctx, "gateway_cold_start", func(ctx context.Context) error {
+		if r.realGateway == nil {
+			added, err := r.cluster.AddNodes(localcluster.NodeSpec{Role: localcluster.RoleGateway})
+			if err != nil {
+				return err
+			}
+			r.realGateway = added[0]
+		} else if err := r.realGateway.Start(); err != nil {
+			return err
+		}
+		return r.waitUntil(ctx, 2*localPollInterval, func() error { return r.realGateway.ProbeReadiness(ctx) })
+	})
+}
+
+func (r *run) measureMassRestart(ctx context.Context) error {
+	r.gateways.stopAll()
+	if err := r.gateways.createGateways(r.cluster.Authority(), r.scenario.Gateways); err != nil {
+		return err
+	}
+	return r.measurePhase(ctx, "restart_all_gateways", func(ctx context.Context) error {
+		r.gateways.startAll()
+		return r.waitForGateways(ctx, func(*snapshot.Snapshot) bool { return true })
+	})
+}
+
+func (r *run) waitForGateways(ctx context.Context, isExpected func(*snapshot.Snapshot) bool) error {
+	return r.waitUntil(ctx, localPollInterval, func() error { return r.gateways.checkAll(isExpected) })
+}
+
+func (r *run) sampleLeader(ctx context.Context) error {
+	startedAt := time.Now()
+	for index := range sampleCount {
+		intervalStart := time.Now()
+		if err := sleep(ctx, time.Until(startedAt.Add(r.options.Duration*time.Duration(index+1)/sampleCount))); err != nil {
+			return err
+		}
+		if sample, exists := r.monitor.takeSample(); exists {
+			sample.intervalStart, sample.intervalEnd = intervalStart, time.Now()
+			sample.Seconds, sample.Changes = time.Since(startedAt).Seconds(), r.changeCount.Load()
+			sample.GatewayResidentBytes = int64(readProcessStatus(r.realGateway.PID()).VmRSS)
+			r.report.Series = append(r.report.Series, sample)
+		}
+	}
+	return nil
+}
+
+// measureFailover kills the leader, deletes the chunk of the given index, and ends
+// when every gateway serves that deletion. A deletion needs a cycle but no download.
+func (r *run) measureFailover(ctx context.Context, chunkIndex int) error {
+	status, err := r.client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	leader, dataset := r.cluster.GetNode(status.Leader), r.scenario.Datasets[0].Name
+	keys := &pb.KeyRange{Start: int64(chunkIndex) * scenario.KeysPerChunk, End: int64(chunkIndex+1) * scenario.KeysPerChunk}
+	deleted := r.gateways.gateways[0].serving.Load().Lookup(dataset, keys.Start)
+	if deleted == nil {
+		return fmt.Errorf("dataset %q has no visible chunk at key %d", dataset, keys.Start)
+	}
+	err = r.measurePhase(ctx, "failover", func(ctx context.Context) error {
+		leader.Kill()
+		if _, err := r.client.Delete(ctx, dataset, keys, client.ChangeOptions{}); err != nil {
+			return err
+		}
+		return r.waitForGateways(ctx, func(serving *snapshot.Snapshot) bool {
+			current := serving.Lookup(dataset, keys.Start)
+			return serving.Number() > status.Snapshot && (current == nil || current.Version != deleted.Version)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	restartLeader := func(ctx context.Context) error {
+		if err := leader.Start(); err != nil {
+			return err
+		}
+		return r.waitUntil(ctx, statusPollInterval, func() error { return leader.ProbeReadiness(ctx) })
+	}
+	waitForWorkers := func(ctx context.Context) error { return r.waitForWorkers(ctx, status.Snapshot+1) }
+	return r.measurePhases(ctx, phaseStep{"reconnect_workers", waitForWorkers}, phaseStep{"restart_scheduler", restartLeader})
+}
+
+// verifyGateways checks that no gateway rejected a delta, and that all of them
+// reach a snapshot with the leader's number of visible chunks.
+func (r *run) verifyGateways(ctx context.Context) error {
+	if rejection := r.gateways.rejection.Load(); rejection != nil {
+		return fmt.Errorf("a gateway rejected a delta: %w", *rejection)
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.options.PhaseTimeout)
+	defer cancel()
+	return r.waitUntil(ctx, statusPollInterval, func() error {
+		status, err := r.client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return r.gateways.checkAll(func(serving *snapshot.Snapshot) bool {
+			chunkCount := 0
+			for dataset := range serving.Datasets() {
+				chunkCount += dataset.ChunkCount()
+			}
+			return int64(chunkCount) == status.VisibleChunks
+		})
+	})
+}

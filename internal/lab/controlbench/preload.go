@@ -1,0 +1,128 @@
+package controlbench
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file gives the schedulers a checkpoint in which the catalog is placed. A real
+// placement sends several messages for each replica (journal/control-plane.md).
+
+const (
+	// chunksPerCommit is the number of preloaded chunks that became visible together.
+	chunksPerCommit = 256
+	// preloadIncarnation is the commit that registered every preloaded worker.
+	preloadIncarnation = 1
+)
+
+// heldCopy is a replica that a worker starts with.
+type heldCopy struct {
+	Version, Object uint64
+	Size            int64
+}
+
+// preloader generates the checkpoint, and with it each worker's copies.
+type preloader struct {
+	*run
+	placer *scenario.Placer
+}
+
+// preloadSchedulers replaces the schedulers' data directories, and leaves the schedulers stopped.
+func (r *run) preloadSchedulers(context.Context) error {
+	p := &preloader{run: r, placer: r.fleet.NewPlacer()}
+	var members []string
+	schedulers := r.cluster.ListNodes(localcluster.RoleScheduler)
+	for _, scheduler := range schedulers {
+		scheduler.Kill()
+		members = append(members, scheduler.Name)
+	}
+	var content bytes.Buffer
+	var placementErr error
+	encodingErr := state.EncodeRecords(&content, func(yield func(*pb.CheckpointRecord) bool) { placementErr = p.generateRecords(yield) })
+	if err := errors.Join(placementErr, encodingErr); err != nil {
+		return err
+	}
+	for _, scheduler := range schedulers {
+		if err := os.RemoveAll(scheduler.DataDirectory); err != nil {
+			return err
+		}
+		if err := consensus.PreloadDirectory(scheduler.DataDirectory, members, content.Bytes()); err != nil {
+			return fmt.Errorf("write the snapshot of %s: %w", scheduler.Name, err)
+		}
+	}
+	return nil
+}
+
+func getCommitNumber(version uint64) uint64 { return preloadIncarnation + 1 + version/chunksPerCommit }
+
+func (p *preloader) generateRecords(yield func(*pb.CheckpointRecord) bool) error {
+	lastVersion := uint64(p.catalog.CountChunks())
+	header := &pb.CheckpointHeader{
+		ClusterId: rand.Text(), Number: getCommitNumber(lastVersion), LastVersion: lastVersion,
+		LastWorker: uint32(len(p.fleet.Workers)), Settings: p.scenario.Settings.ToProto(),
+	}
+	for _, dataset := range p.scenario.Datasets {
+		header.Datasets = append(header.Datasets, &pb.Dataset{Name: dataset.Name, Replicas: uint32(dataset.Replicas), KeyField: rows.DefaultKeyField})
+	}
+	if !yield(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Header{Header: header}}) {
+		return nil
+	}
+	for _, member := range p.fleet.Workers {
+		if !yield(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Worker{Worker: p.buildWorkerRecord(member)}}) {
+			return nil
+		}
+	}
+	var version uint64
+	for index := range p.scenario.Datasets {
+		for _, chunk := range p.catalog.ListChunks(index) {
+			version++
+			record, err := p.buildVersionRecord(version, chunk)
+			if err != nil || !yield(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Version{Version: record}}) {
+				return err
+			}
+		}
+	}
+	yield(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_End{End: true}})
+	return nil
+}
+
+// buildWorkerRecord registers the session that the worker's core will choose.
+func (p *preloader) buildWorkerRecord(member scenario.Worker) *pb.WorkerRecord {
+	command := p.fleet.buildCommand(member.Index, actionStart)
+	spec := command.buildSpec(p.fleet.getHost(member.Index).address)
+	session := workercore.New(workercore.Config{Seed: command.Seed, Spec: spec}, nil, 0).GetStatus().Session
+	return &pb.WorkerRecord{
+		Id: uint32(member.Index + 1), Incarnation: preloadIncarnation,
+		Registration: &pb.Registration{Name: member.Name, Operator: member.Operator, Session: session, Spec: spec},
+		Status:       &pb.WorkerStatus{Liveness: state.Alive, Reconciled: true, Reachable: true},
+	}
+}
+
+func (p *preloader) buildVersionRecord(version uint64, chunk scenario.Chunk) (*pb.VersionRecord, error) {
+	dataset, hash, spec := p.scenario.Datasets[chunk.Dataset], hashObject(chunk.Object), &pb.ChunkSpec{}
+	p.describeChunk(chunk, spec)
+	record := &pb.VersionRecord{
+		Id: version, Dataset: dataset.Name, Start: chunk.Start, End: chunk.End, Size: chunk.Size, Url: spec.Url, Sha256: hash[:],
+		Format: spec.Format, Phase: uint32(state.Visible), VisibleFrom: getCommitNumber(version),
+	}
+	holders := p.placer.PlaceChunk(chunk)
+	for _, holder := range holders {
+		p.fleet.copies[holder] = append(p.fleet.copies[holder], heldCopy{Version: version, Object: chunk.Object, Size: chunk.Size})
+		record.Replicas = append(record.Replicas, &pb.ReplicaRecord{
+			Worker: uint32(holder + 1), State: state.Listed, Reason: pb.Reason_REASON_BULK_CHANGE, Since: record.VisibleFrom,
+		})
+	}
+	return record, p.scenario.CheckHolders(chunk, holders)
+}

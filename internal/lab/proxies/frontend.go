@@ -1,0 +1,195 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"embed"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"text/template"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+)
+
+//go:embed *.conf
+var configurations embed.FS
+
+// maxClientConnections bounds the handshakes that a stall makes a frontend start. Without
+// it, the waiting requests also use up the file descriptors that the links need.
+const maxClientConnections = 256
+
+// frontend is a single-threaded process that serves the dataset to clients.
+type frontend struct {
+	name, url string
+	pid       int
+	isGateway bool
+	client    *http.Client
+}
+
+func (t *testbed) addFrontend(ctx context.Context, added *frontend) error {
+	added.client = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{MaxConnsPerHost: maxClientConnections, MaxIdleConnsPerHost: maxClientConnections}}
+	t.frontends = append(t.frontends, added)
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	for {
+		err := t.fetchRows(ctx, added, 0, 1)
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (t *testbed) startFrontends(ctx context.Context, o options) error {
+	gateway, err := t.startGateway(ctx, "gateway", o.binary)
+	if err == nil && o.oldBinary != "" {
+		_, err = t.startGateway(ctx, "old-gateway", o.oldBinary)
+	}
+	if err != nil {
+		return err
+	}
+	for _, variant := range t.listProxyVariants(o) {
+		if err := t.startProxy(ctx, gateway, variant); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// The values of --nginx-upstreams.
+const (
+	upstreamPerWorker = "worker"
+	upstreamPerChunk  = "chunk"
+)
+
+// proxyVariant is one configuration of nginx or HAProxy.
+type proxyVariant struct {
+	name, program string
+	upstreams     string
+	tryTimeout    time.Duration
+}
+
+func (t *testbed) listProxyVariants(o options) (variants []proxyVariant) {
+	if t.hasLinks {
+		for _, timeout := range o.tryTimeouts {
+			for _, upstreams := range o.nginxUpstreams {
+				variants = append(variants, proxyVariant{name: fmt.Sprintf("nginx-%s-%s", upstreams, timeout), program: "nginx", upstreams: upstreams, tryTimeout: timeout})
+			}
+			variants = append(variants, proxyVariant{name: fmt.Sprint("haproxy-", timeout), program: "haproxy", tryTimeout: timeout})
+		}
+	} else {
+		variants = []proxyVariant{{name: "nginx", program: "nginx", upstreams: upstreamPerChunk}, {name: "haproxy", program: "haproxy"}}
+	}
+	return slices.DeleteFunc(variants, func(variant proxyVariant) bool { return o.skipHAProxy && variant.program == "haproxy" })
+}
+
+func (t *testbed) startGateway(ctx context.Context, name, binary string) (*localcluster.Node, error) {
+	nodes, err := t.cluster.AddNodes(localcluster.NodeSpec{Role: localcluster.RoleGateway, Name: name})
+	if err != nil {
+		return nil, err
+	}
+	node := nodes[0]
+	if binary != node.Command[0] {
+		node.Kill()
+		node.Command[0] = binary
+		if err := node.Start(); err != nil {
+			return nil, err
+		}
+	}
+	return node, t.addFrontend(ctx, &frontend{name: name, url: node.URL(), pid: node.PID(), isGateway: true})
+}
+
+// startProxy runs a program that uses the gateway's certificate.
+func (t *testbed) startProxy(ctx context.Context, gateway *localcluster.Node, variant proxyVariant) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	address, path := listener.Addr().String(), filepath.Join(t.directory, variant.name+".conf")
+	listener.Close()
+	var text bytes.Buffer
+	err = template.Must(template.ParseFS(configurations, variant.program+".conf")).Execute(&text, map[string]any{
+		"Listen": address, "Directory": t.directory, "Chunks": t.chunks, "Addresses": t.addresses,
+		"Certificate": filepath.Join(gateway.DataDirectory, pki.NodeFile), "CA": filepath.Join(gateway.DataDirectory, pki.CAFile),
+		"HasFaults": t.hasLinks, "TryTimeout": variant.tryTimeout.Milliseconds(), "HasWorkerUpstreams": variant.upstreams == upstreamPerWorker,
+	})
+	if err == nil {
+		err = os.WriteFile(path, text.Bytes(), 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	arguments := map[string][]string{"nginx": {"-e", "stderr", "-p", t.directory, "-c", path}, "haproxy": {"-db", "-f", path}}
+	command := exec.Command(variant.program, arguments[variant.program]...)
+	var log bytes.Buffer
+	command.Stderr = &log
+	if err := command.Start(); err != nil {
+		return err
+	}
+	stop := func() { _ = command.Process.Kill(); _ = command.Wait() }
+	if err := t.addFrontend(ctx, &frontend{name: variant.name, url: "http://" + address, pid: command.Process.Pid}); err != nil {
+		stop()
+		return fmt.Errorf("%w; its log: %s", err, log.Bytes())
+	}
+	t.cleanups = append(t.cleanups, stop)
+	return nil
+}
+
+var receiveBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
+
+// fetchRows reads and verifies the keys [from, to). The client does the routing
+// for nginx and HAProxy: it names the version, in one request for each chunk.
+func (t *testbed) fetchRows(ctx context.Context, target *frontend, from, to int64) error {
+	for from < to {
+		path, end := "/v1/datasets/"+datasetName, to
+		if !target.isGateway {
+			chunk := t.chunks[from/t.rowCount]
+			path, end = workerapi.GetVersionPath(chunk.Version), min(to, chunk.Chunk.End)
+		}
+		url := fmt.Sprintf("%s%s/rows?from=%d&to=%d", target.url, path, from, end)
+		if err := target.verifyAnswer(ctx, url, t.content[from*rowSize:end*rowSize]); err != nil {
+			return fmt.Errorf("%s: %s: %w", target.name, url, err)
+		}
+		from = end
+	}
+	return nil
+}
+
+func (f *frontend) verifyAnswer(ctx context.Context, url string, expected []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := f.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status %d", response.StatusCode)
+	}
+	buffer := receiveBuffers.Get().(*[256 << 10]byte)
+	defer receiveBuffers.Put(buffer)
+	for {
+		count, err := response.Body.Read(buffer[:])
+		var isCorrect bool
+		switch expected, isCorrect = bytes.CutPrefix(expected, buffer[:count]); {
+		case !isCorrect:
+			return fmt.Errorf("wrong bytes, %d before the expected end", len(expected))
+		case err == io.EOF && len(expected) == 0:
+			return nil
+		case err != nil:
+			return err
+		}
+	}
+}

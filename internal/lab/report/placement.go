@@ -1,0 +1,245 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// placement follows the listed replicas of the visible chunks, and which of them
+// are live: on a running worker that still has the copy.
+type placement struct {
+	scenario    *scenario.Scenario
+	isMeasuring bool
+	chunks      map[uint64]*visibleChunk
+	// workers is indexed by scenario.Worker.Index.
+	workers       []*fleetWorker
+	workersByName map[string]*fleetWorker
+	workersByID   map[uint32]*fleetWorker
+	// fullPages collects a full snapshot until its last page.
+	fullPages []*pb.SnapshotDelta
+	// lostCopies are listed copies that are missing from, or corrupt on, their disk.
+	lostCopies map[replicaKey]struct{}
+	// losses holds the times at which a chunk below its floor lost replicas permanently.
+	losses map[*visibleChunk][]time.Duration
+
+	now                                   time.Duration
+	belowFloorCount, unavailableCount     int
+	belowFloorSeconds, unavailableSeconds float64
+	bytesRequired                         int64
+	// The totals cover the workers that have not departed.
+	totalListedBytes, totalCapacity int64
+	repairs, joinerFills            []float64
+}
+
+type visibleChunk struct {
+	version          uint64
+	start, end, size int64
+	replicas         []int32
+	dataset          int32
+	floor, liveCount int16
+}
+
+type replicaKey struct {
+	chunk  *visibleChunk
+	worker int32
+}
+
+func newPlacement(s *scenario.Scenario) placement {
+	return placement{
+		scenario: s, chunks: map[uint64]*visibleChunk{},
+		workersByName: map[string]*fleetWorker{}, workersByID: map[uint32]*fleetWorker{},
+		lostCopies: map[replicaKey]struct{}{}, losses: map[*visibleChunk][]time.Duration{},
+	}
+}
+
+// ObserveDelta records a published delta, in order, or a page of a full snapshot.
+// It ignores workers that AddWorker has not named and datasets outside the scenario.
+func (r *Recorder) ObserveDelta(delta *pb.SnapshotDelta, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	p := &r.placement
+	p.advanceTime(now)
+	if len(p.fullPages) > 0 && (!delta.Full || p.fullPages[0].Number != delta.Number) {
+		p.fullPages = nil
+	}
+	if !delta.Full {
+		p.applyChanges(delta.Workers, delta.Chunks, delta.ExpiredVersions)
+		return
+	}
+	if p.fullPages = append(p.fullPages, delta); !delta.MorePages {
+		p.applyFullSnapshot()
+	}
+}
+
+func (p *placement) applyFullSnapshot() {
+	var workers []*pb.RoutingWorker
+	var chunks []*pb.RoutingChunk
+	isPresent := map[uint64]bool{}
+	for _, page := range p.fullPages {
+		workers, chunks = append(workers, page.Workers...), append(chunks, page.Chunks...)
+		for _, chunk := range page.Chunks {
+			isPresent[chunk.Version] = true
+		}
+	}
+	var absent []uint64
+	for version := range p.chunks {
+		if !isPresent[version] {
+			absent = append(absent, version)
+		}
+	}
+	p.fullPages = nil
+	p.applyChanges(workers, chunks, absent)
+}
+
+func (p *placement) applyChanges(workers []*pb.RoutingWorker, chunks []*pb.RoutingChunk, removed []uint64) {
+	for _, worker := range workers {
+		p.workersByID[worker.Id] = p.workersByName[worker.Name]
+	}
+	// deficient holds the new versions that a repair of their predecessor waits for.
+	var deficient []*visibleChunk
+	for _, routing := range chunks {
+		if routing.ReplacedAt != 0 {
+			continue
+		}
+		chunk := p.chunks[routing.Version]
+		isNew := chunk == nil
+		if isNew {
+			if chunk = p.addChunk(routing); chunk == nil {
+				continue
+			}
+		}
+		p.setReplicas(chunk, routing.Replicas)
+		if isNew && chunk.liveCount < chunk.floor {
+			deficient = append(deficient, chunk)
+		}
+	}
+	for _, routing := range chunks {
+		if routing.ReplacedAt != 0 {
+			p.removeChunk(routing.Version, deficient)
+		}
+	}
+	for _, version := range removed {
+		p.removeChunk(version, deficient)
+	}
+}
+
+func (p *placement) addChunk(routing *pb.RoutingChunk) *visibleChunk {
+	dataset := p.scenario.FindDataset(routing.Dataset)
+	if dataset < 0 {
+		return nil
+	}
+	chunk := &visibleChunk{
+		version: routing.Version, start: routing.Start, end: routing.End, size: routing.Size, replicas: make([]int32, 0, len(routing.Replicas)),
+		dataset: int32(dataset), floor: int16(p.scenario.Datasets[dataset].Replicas),
+	}
+	p.chunks[routing.Version] = chunk
+	p.countChunk(chunk, 1)
+	p.requireBytes(int64(chunk.floor) * chunk.size)
+	return chunk
+}
+
+func (p *placement) removeChunk(version uint64, deficient []*visibleChunk) {
+	chunk := p.chunks[version]
+	if chunk == nil {
+		return
+	}
+	for _, successor := range deficient {
+		if len(p.losses[chunk]) > 0 && successor.dataset == chunk.dataset && successor.start < chunk.end && chunk.start < successor.end {
+			p.losses[successor] = append(p.losses[successor], p.losses[chunk]...)
+			delete(p.losses, chunk)
+		}
+	}
+	p.finishRepairs(chunk)
+	p.setReplicas(chunk, nil)
+	p.countChunk(chunk, -1)
+	delete(p.chunks, version)
+}
+
+func (p *placement) setReplicas(chunk *visibleChunk, workerIDs []uint32) {
+	listed := make([]int32, 0, 16)
+	for _, id := range workerIDs {
+		if worker := p.workersByID[id]; worker != nil {
+			listed = append(listed, worker.index)
+		}
+	}
+	for _, index := range chunk.replicas {
+		if !slices.Contains(listed, index) {
+			p.unlistChunk(p.workers[index], chunk)
+		}
+	}
+	for _, index := range listed {
+		if !slices.Contains(chunk.replicas, index) {
+			p.listChunk(p.workers[index], chunk)
+		}
+	}
+	chunk.replicas = append(chunk.replicas[:0], listed...)
+	p.recountLive(chunk)
+}
+
+func (p *placement) recountLive(chunk *visibleChunk) {
+	p.countChunk(chunk, -1)
+	chunk.liveCount = 0
+	for _, index := range chunk.replicas {
+		if _, isLost := p.lostCopies[replicaKey{chunk, index}]; !isLost && !p.workers[index].isDown {
+			chunk.liveCount++
+		}
+	}
+	p.countChunk(chunk, 1)
+	if chunk.liveCount >= chunk.floor {
+		p.finishRepairs(chunk)
+	}
+}
+
+// countChunk adds the chunk to the counters, or subtracts it if sign is -1.
+func (p *placement) countChunk(chunk *visibleChunk, sign int) {
+	if chunk.liveCount < chunk.floor {
+		p.belowFloorCount += sign
+	}
+	if chunk.liveCount == 0 {
+		p.unavailableCount += sign
+	}
+}
+
+func (p *placement) finishRepairs(chunk *visibleChunk) {
+	for _, lostAt := range p.losses[chunk] {
+		p.repairs = append(p.repairs, (p.now - lostAt).Seconds())
+	}
+	delete(p.losses, chunk)
+}
+
+func (p *placement) requireBytes(byteCount int64) {
+	if p.isMeasuring {
+		p.bytesRequired += byteCount
+	}
+}
+
+// advanceTime integrates the counters. Concurrent observers may report slightly
+// out of order, so the time never decreases.
+func (p *placement) advanceTime(now time.Duration) {
+	if now <= p.now {
+		return
+	}
+	if p.isMeasuring {
+		p.belowFloorSeconds += float64(p.belowFloorCount) * (now - p.now).Seconds()
+		p.unavailableSeconds += float64(p.unavailableCount) * (now - p.now).Seconds()
+	}
+	p.now = now
+}
+
+func (p *placement) finish(report *Report, now time.Duration) {
+	p.checkJoiners(now)
+	for chunk := range p.losses {
+		p.finishRepairs(chunk)
+	}
+	for _, worker := range p.workers {
+		if worker.isFilling {
+			report.JoinersUnfilled++
+		}
+	}
+	report.RepairSeconds, report.JoinerFillSeconds = Summarize(p.repairs), Summarize(p.joinerFills)
+	report.ChunksBelowFloor, report.BytesRequired = p.belowFloorCount, p.bytesRequired
+	report.BelowFloorChunkSeconds, report.UnavailableChunkSeconds = p.belowFloorSeconds, p.unavailableSeconds
+}

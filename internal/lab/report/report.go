@@ -1,0 +1,166 @@
+// Package report computes and formats the result of a scenario run. The
+// simulator and the benchmark pass their own observations to a Recorder, so both
+// derive every figure in the same way.
+package report
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+)
+
+// Promises are the keys of Report.Violations.
+var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9"}
+
+// Report is the result of a run. docs/scenarios.md defines each field. Durations
+// are in seconds.
+type Report struct {
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+	// Violations has a nil count for a promise that the driver cannot check.
+	Violations map[string]*int `json:"violations"`
+	// ViolationExamples describes the first violations of each promise.
+	ViolationExamples       []string         `json:"violation_examples,omitempty"`
+	CorrectionSeconds       Distribution     `json:"correction_seconds"`
+	BurstSeconds            Distribution     `json:"burst_seconds"`
+	RepairSeconds           Distribution     `json:"repair_seconds"`
+	UnfinishedChanges       int              `json:"unfinished_changes"`
+	ChunksBelowFloor        int              `json:"chunks_below_floor"`
+	BelowFloorChunkSeconds  float64          `json:"below_floor_chunk_seconds"`
+	UnavailableChunkSeconds float64          `json:"unavailable_chunk_seconds"`
+	BytesMoved              int64            `json:"bytes_moved"`
+	BytesRequired           int64            `json:"bytes_required"`
+	MoveAmplification       *float64         `json:"move_amplification"`
+	BytesMovedByReason      map[string]int64 `json:"bytes_moved_by_reason"`
+	MaxBudgetUse            float64          `json:"max_budget_use"`
+	MaxDiskUse              float64          `json:"max_disk_use"`
+	FillMaxOverMean         float64          `json:"fill_max_over_mean"`
+	RetiredBytesPeak        int64            `json:"retired_bytes_peak"`
+	JoinerFillSeconds       Distribution     `json:"joiner_fill_seconds"`
+	JoinersUnfilled         int              `json:"joiners_unfilled"`
+	Queries                 Queries          `json:"queries"`
+	CycleSeconds            Distribution     `json:"cycle_seconds"`
+	WallSeconds             float64          `json:"wall_seconds"`
+	// Series is the input of WriteHTML.
+	Series []Sample `json:"-"`
+}
+
+// Queries counts query outcomes. Failed includes FailedAvoidable and FailedOverload.
+type Queries struct {
+	Total           int64        `json:"total"`
+	Wrong           int64        `json:"wrong"`
+	Failed          int64        `json:"failed"`
+	FailedAvoidable int64        `json:"failed_avoidable"`
+	FailedOverload  int64        `json:"failed_overload"`
+	LatencySeconds  Distribution `json:"latency_seconds"`
+}
+
+// Distribution summarizes samples by nearest-rank percentiles.
+type Distribution struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
+	Max   float64 `json:"max"`
+}
+
+// Summarize returns the distribution of samples, which it sorts.
+func Summarize(samples []float64) Distribution {
+	if len(samples) == 0 {
+		return Distribution{}
+	}
+	slices.Sort(samples)
+	getPercentile := func(permille int) float64 { return samples[(len(samples)*permille+999)/1000-1] }
+	return Distribution{len(samples), getPercentile(500), getPercentile(990), getPercentile(999), getPercentile(1000)}
+}
+
+// String formats the distribution of a duration in seconds.
+func (d Distribution) String() string {
+	if d.Count == 0 {
+		return "no samples"
+	}
+	return fmt.Sprintf("p50 %s, p99 %s, p99.9 %s, max %s (%d samples)",
+		formatSeconds(d.P50), formatSeconds(d.P99), formatSeconds(d.P999), formatSeconds(d.Max), d.Count)
+}
+
+func formatSeconds(seconds float64) string {
+	switch magnitude := math.Abs(seconds); {
+	case magnitude == 0:
+		return "0 s"
+	case magnitude < 0.9995:
+		return fmt.Sprintf("%.3g ms", seconds*1000)
+	case magnitude < 3600:
+		return fmt.Sprintf("%.4g s", seconds)
+	}
+	return fmt.Sprintf("%.2f h", seconds/3600)
+}
+
+// CountViolations returns the sum over all checked promises.
+func (r *Report) CountViolations() int {
+	total := 0
+	for _, count := range r.Violations {
+		if count != nil {
+			total += *count
+		}
+	}
+	return total
+}
+
+// WriteText writes the report as a table.
+func (r *Report) WriteText(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, row := range r.formatRows() {
+		fmt.Fprintf(table, "%s\t%s\n", row.Label, row.Value)
+	}
+	return table.Flush()
+}
+
+type row struct{ Label, Value string }
+
+func (r *Report) formatRows() []row {
+	var violations, reasons []string
+	for _, promise := range Promises {
+		if count := r.Violations[promise]; count != nil {
+			violations = append(violations, fmt.Sprintf("%s %d", promise, *count))
+		} else {
+			violations = append(violations, promise+" not checked")
+		}
+	}
+	for _, reason := range nodeprotocol.Categories {
+		reasons = append(reasons, reason+" "+units.FormatSize(r.BytesMovedByReason[reason]))
+	}
+	amplification := "undefined"
+	if r.MoveAmplification != nil {
+		amplification = fmt.Sprintf("%.3f", *r.MoveAmplification)
+	}
+	queries := r.Queries
+	rows := []row{
+		{"scenario", fmt.Sprintf("%q, seed %d", r.Scenario, r.Seed)},
+		{"violations", strings.Join(violations, ", ")},
+		{"correction time", r.CorrectionSeconds.String()},
+		{"burst time", r.BurstSeconds.String()},
+		{"repair time", r.RepairSeconds.String()},
+		{"at the end", fmt.Sprintf("%d unfinished changes, %d chunks below floor", r.UnfinishedChanges, r.ChunksBelowFloor)},
+		{"chunk-seconds", fmt.Sprintf("%.0f below floor, %.0f unavailable", r.BelowFloorChunkSeconds, r.UnavailableChunkSeconds)},
+		{"bytes moved", fmt.Sprintf("%s (%s)", units.FormatSize(r.BytesMoved), strings.Join(reasons, ", "))},
+		{"bytes required", fmt.Sprintf("%s, amplification %s", units.FormatSize(r.BytesRequired), amplification)},
+		{"peak use", fmt.Sprintf("budget %.3f, disk %.3f, retired %s", r.MaxBudgetUse, r.MaxDiskUse, units.FormatSize(r.RetiredBytesPeak))},
+		{"fill max/mean", fmt.Sprintf("%.3f", r.FillMaxOverMean)},
+		{"joiner fill time", fmt.Sprintf("%s, %d unfilled", r.JoinerFillSeconds, r.JoinersUnfilled)},
+		{"queries", fmt.Sprintf("%d total, %d wrong, %d failed (%d avoidable, %d overload)",
+			queries.Total, queries.Wrong, queries.Failed, queries.FailedAvoidable, queries.FailedOverload)},
+		{"query latency", queries.LatencySeconds.String()},
+		{"cycle time", r.CycleSeconds.String()},
+		{"wall time", formatSeconds(r.WallSeconds)},
+	}
+	for _, example := range r.ViolationExamples {
+		rows = append(rows, row{"violation", example})
+	}
+	return rows
+}

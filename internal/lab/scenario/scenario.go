@@ -1,0 +1,178 @@
+// Package scenario parses scenario files and derives their workload from the
+// seed: the fleet, the catalog, the timeline of changes and faults, and the
+// targets of each fault. The simulator and the benchmark share it, so both run
+// the same workload. docs/scenarios.md describes the format.
+package scenario
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+)
+
+// SchedulerCount is the size of every cluster's consensus group.
+const SchedulerCount = 3
+
+// Scenario is a validated scenario file with its defaults applied. Sizes are in
+// bytes and rates are per second.
+type Scenario struct {
+	Name                     string
+	Seed                     uint64
+	Warmup, Duration, Settle time.Duration
+	// Config holds the settings that the file names, in the syntax of `config set`.
+	Config map[string]string
+	// Settings are the product's defaults with Config applied.
+	Settings settings.Settings
+	// NetworkLatency is the one-way delay between any two nodes.
+	NetworkLatency time.Duration
+	Gateways       int
+	Workers        []WorkerClass
+	Datasets       []Dataset
+	Queries        Queries
+	Churn          Churn
+	Corrections    Corrections
+	AppendRate     float64
+	// Events are as written in the file. BuildTimeline expands them.
+	Events []Event
+}
+
+// WorkerClass describes identical workers.
+type WorkerClass struct {
+	Name           string
+	Count          int
+	Capacity       int64
+	DownloadBudget float64
+	// Operators is the number of failure domains. Zero gives each worker its own.
+	Operators int
+	// QueryCapacity is the chunk reads per second of one worker. Zero is unlimited.
+	QueryCapacity float64
+}
+
+// Dataset describes a dataset and its initial chunks.
+type Dataset struct {
+	Name           string
+	Chunks         int
+	ChunkSize      int64
+	ChunkSizeSigma float64
+	Replicas       int
+}
+
+// Queries describes the open-loop query load.
+type Queries struct {
+	Rate         float64
+	ResponseSize int64
+	Timeout      time.Duration
+	Zipf         float64
+	NewestFirst  bool
+	LongFraction float64
+	LongChunks   int
+	LongDuration time.Duration
+}
+
+// Churn holds the Poisson rates of worker arrivals and departures.
+type Churn struct {
+	Joins, Crashes, Drains, Restarts float64
+	RestartDowntime                  time.Duration
+}
+
+// Corrections describes the background corrections.
+type Corrections struct {
+	Rate float64
+	Zipf float64
+}
+
+// Action is the kind of an event.
+type Action string
+
+// The actions of a scenario file.
+const (
+	JoinWorkers         Action = "join_workers"
+	CrashWorkers        Action = "crash_workers"
+	DrainWorkers        Action = "drain_workers"
+	PauseWorkers        Action = "pause_workers"
+	LagWorkers          Action = "lag_workers"
+	SlowWorkers         Action = "slow_workers"
+	PartitionWorkers    Action = "partition_workers"
+	CorruptReplicas     Action = "corrupt_replicas"
+	FillDisks           Action = "fill_disks"
+	LagGateways         Action = "lag_gateways"
+	PartitionGateways   Action = "partition_gateways"
+	CrashGateways       Action = "crash_gateways"
+	CrashSchedulers     Action = "crash_schedulers"
+	PauseSchedulers     Action = "pause_schedulers"
+	PartitionSchedulers Action = "partition_schedulers"
+	OriginOutage        Action = "origin_outage"
+	CorrectChunks       Action = "correct_chunks"
+	RepartitionChunks   Action = "repartition_chunks"
+	AppendChunks        Action = "append_chunks"
+	SetQueryRate        Action = "set_query_rate"
+	ShiftPopularity     Action = "shift_popularity"
+	StepClocks          Action = "step_clocks"
+)
+
+// Values of the enumerated keys of an event.
+const (
+	DiskIntact = "intact"
+	DiskEmpty  = "empty"
+	DiskOld    = "old"
+
+	SelectRandom      = "random"
+	SelectHottest     = "hottest"
+	SelectDownloading = "downloading"
+
+	FromSchedulers = "schedulers"
+	FromGateways   = "gateways"
+	FromOrigin     = "origin"
+	FromAll        = "all"
+
+	TargetLeader   = "leader"
+	TargetFollower = "follower"
+	TargetAll      = "all"
+
+	RoleWorker    = "worker"
+	RoleGateway   = "gateway"
+	RoleScheduler = "scheduler"
+)
+
+// Event is one fault or change. Each field holds the key of the same name.
+type Event struct {
+	// At counts from the start of the measured period.
+	At     time.Duration
+	Action Action
+	Every  time.Duration
+	Times  int
+
+	Count, Operators int
+	Class, Select    string
+	// Duration is zero only for a fault that never ends.
+	Duration      time.Duration
+	Disk          string
+	DiskAge       time.Duration
+	Delay, Offset time.Duration
+	Factor, Rate  float64
+	From, Target  string
+	Role          string
+	Dataset       string
+	Atomic        bool
+	Into          int
+
+	// Line is the event's line in the file. It is zero for a background event.
+	Line int
+	// Background marks an arrival of churn, corrections or appends.
+	Background bool
+	seed       uint64
+}
+
+// NewRandom returns the generator of the event's own random choices, so that no
+// event's draws depend on how many another one made.
+func (e Event) NewRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(e.seed, xxhash.Sum64String(string(e.Action))))
+}
+
+// NewRandom returns a generator that depends only on the seed and the stream name.
+func (s *Scenario) NewRandom(stream string) *rand.Rand {
+	return rand.New(rand.NewPCG(s.Seed, xxhash.Sum64String(stream)))
+}

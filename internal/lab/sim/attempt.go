@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"time"
+
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+)
+
+// attempt is one request of a query to one worker.
+type attempt struct {
+	query   *query
+	number  int
+	version uint64
+	host    *workerHost
+	process *workerProcess
+	// outcome and object are the worker's answer.
+	outcome gatewaycore.Outcome
+	object  uint32
+	// foundInjectedLoss means that a fault had destroyed the copy when the request arrived.
+	foundInjectedLoss bool
+	// holdsFile is true while a long read delays the deletion of its file.
+	holdsFile, isCancelled bool
+}
+
+// attemptAnswer is the receiver of an attempt's answer at the gateway.
+type attemptAnswer attempt
+
+func (a *attemptAnswer) receive(any) { a.query.handleAnswer((*attempt)(a)) }
+
+// attemptArrival is the receiver of an attempt's request at the worker's host.
+type attemptArrival attempt
+
+// receive resets the connection of a process that has crashed meanwhile, as TCP does.
+func (arrival *attemptArrival) receive(any) {
+	a, s := (*attempt)(arrival), arrival.query.s
+	if a.process.hasCrashed {
+		a.answer(gatewaycore.Broken, 0)
+		return
+	}
+	s.schedule(s.now, &a.process.process, a, nil)
+}
+
+func (a *attempt) send() {
+	s := a.query.s
+	a.process = a.host.process
+	switch {
+	case s.now < a.host.gatewaysCutUntil:
+		a.answer(gatewaycore.Unreachable, s.settings.HeartbeatInterval)
+	case a.process == nil:
+		a.answer(gatewaycore.Unreachable, s.drawLatency())
+	default:
+		s.schedule(s.now+s.drawLatency(), nil, (*attemptArrival)(a), nil)
+	}
+}
+
+func (a *attempt) answer(outcome gatewaycore.Outcome, delay time.Duration) {
+	s := a.query.s
+	a.outcome = outcome
+	s.schedule(s.now+delay+s.drawLatency(), nil, (*attemptAnswer)(a), nil)
+}
+
+// receive handles the request on the worker.
+func (a *attempt) receive(any) {
+	q, load := a.query, a.query.s.load
+	if a.isCancelled {
+		return
+	}
+	// A read that the replicas have capacity for is refused only in its first round.
+	isFirstRound := a.number < len(q.chunks[q.chunkIndex].Replicas)
+	if acceptance := load.getLoad(a.host).acceptance; acceptance < 1 && (q.isOverloaded || isFirstRound && load.random.Float64() > acceptance) {
+		a.answer(gatewaycore.Overloaded, 0)
+		return
+	}
+	if q.isStale && a.process.worker.IsRefused(a.version, workerapi.NewStaleQuery(q.snapshot.Number(), q.snapshot.Settings(), q.s.now-q.startedAt), a.process.readClock()) {
+		a.answer(gatewaycore.Rejected, 0)
+		return
+	}
+	content, isIntact := a.process.readFile(a.version)
+	if !isIntact {
+		_, a.foundInjectedLoss = a.host.audit.lostCopies[a.version]
+		a.answer(gatewaycore.Missing, 0)
+		return
+	}
+	if a.object, a.holdsFile = content.object, q.isLong; a.holdsFile {
+		a.process.readCounts[a.version]++
+	}
+	a.answer(gatewaycore.Succeeded, load.drawResponseTime(a.host))
+}
+
+func (a *attempt) cancel() {
+	a.isCancelled = true
+	a.releaseFile()
+}
+
+func (a *attempt) releaseFile() {
+	if a.holdsFile && !a.process.hasCrashed {
+		a.process.endRead(a.version)
+	}
+	a.holdsFile = false
+}

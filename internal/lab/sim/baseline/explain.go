@@ -1,0 +1,55 @@
+package baseline
+
+import (
+	"fmt"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// CountEndangered returns the visible chunks with fewer listed replicas on
+// connected workers than their floor, and those with none. It scans the catalog.
+func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
+	for version := range p.state.Versions() {
+		if count := version.CountConnected(state.Listed); version.Phase == state.Visible && count < version.Floor() {
+			belowFloor++
+			if count == 0 {
+				unavailable++
+			}
+		}
+	}
+	return belowFloor, unavailable
+}
+
+// GetDownloadRate returns zero, for unknown: a baseline measures no throughput.
+func (p *Planner) GetDownloadRate(*state.Worker) float64 { return 0 }
+
+// ExplainChange returns how many additions of a pending change have their floor,
+// and what the change waits for.
+func (p *Planner) ExplainChange(change *state.Change) (readyCount int, reason string) {
+	for _, version := range change.Adds {
+		if !p.lacksConfirmations(version) {
+			readyCount++
+		}
+	}
+	if dependency := change.FindPendingDependency(); dependency != nil {
+		return readyCount, fmt.Sprintf("waiting for change %d, which overlaps it", dependency.ID)
+	}
+	return readyCount, fmt.Sprintf("waiting for the downloads of %d chunks", len(change.Adds)-readyCount)
+}
+
+// ExplainVersion names an ideal holder that lacks the version, or returns "".
+func (p *Planner) ExplainVersion(version *state.Version) string {
+	if !version.IsLive() {
+		return ""
+	}
+	for _, memberIndex := range p.ideal.FindHolders(version) {
+		worker := p.members[memberIndex]
+		if replicaState := p.getState(version, worker); replicaState != state.Confirmed && replicaState != state.Listed {
+			return "waiting for worker " + worker.Name
+		}
+	}
+	return ""
+}
+
+// ExplainDownload describes an assigned replica.
+func (p *Planner) ExplainDownload(*state.Version, *state.Worker) string { return "downloading" }

@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file follows each change from its submission until every gateway serves
+// it, and checks P2 and P8.
+
+type trackedChange struct {
+	*scenario.Change
+	// id is zero until a submission commits.
+	id             uint64
+	isAcknowledged bool
+	// resolvedCount is the number of additions that became visible, or were replaced
+	// by a visible successor. All must be resolved by one commit, number.
+	resolvedCount int
+	number        uint64
+}
+
+// submittedVersion is what the publisher submitted under a version ID.
+type submittedVersion struct {
+	size   int64
+	object uint32
+}
+
+type changeTracker struct {
+	changes      []*trackedChange
+	changesByKey map[string]*trackedChange
+	// unresolved holds the change that adds each object that is not yet resolved.
+	unresolved map[uint64]*trackedChange
+	// versions is indexed by the epoch of a version ID, and then by its low bits.
+	versions [][]submittedVersion
+	// unserved holds the resolved changes that a gateway does not serve yet, in
+	// commit order. The first servingCount gateways serve the first of them.
+	unserved     []*trackedChange
+	servingCount int
+}
+
+func newChangeTracker() changeTracker {
+	return changeTracker{changesByKey: map[string]*trackedChange{}, unresolved: map[uint64]*trackedChange{}}
+}
+
+func (t *changeTracker) trackChange(change *scenario.Change) *trackedChange {
+	tracked := &trackedChange{Change: change}
+	t.changes, t.changesByKey[change.IdempotencyKey] = append(t.changes, tracked), tracked
+	for _, chunk := range change.Add {
+		t.unresolved[chunk.Object] = tracked
+	}
+	return tracked
+}
+
+// getVersion returns the zero value for an ID that no submission was given.
+func (t *changeTracker) getVersion(id uint64) submittedVersion {
+	if epoch, index := splitVersionID(id); epoch < len(t.versions) && index < len(t.versions[epoch]) {
+		return t.versions[epoch][index]
+	}
+	return submittedVersion{}
+}
+
+func splitVersionID(id uint64) (epoch, index int) {
+	return int(nodeprotocol.GetEpoch(id)), int(uint32(id))
+}
+
+func extendSlice[T any](items []T, length int) []T {
+	return append(items, make([]T, max(0, length-len(items)))...)
+}
+
+func (t *changeTracker) addVersions(firstID uint64, chunks []scenario.Chunk) {
+	epoch, first := splitVersionID(firstID)
+	t.versions = extendSlice(t.versions, epoch+1)
+	t.versions[epoch] = extendSlice(t.versions[epoch], first+len(chunks))
+	for index, chunk := range chunks {
+		t.versions[epoch][first+index] = submittedVersion{size: chunk.Size, object: uint32(chunk.Object)}
+	}
+}
+
+// checkSubmissions sees every committed submission, also one whose answer is lost.
+func (c *checker) checkSubmissions(command *pb.SubmitChanges, submissions []state.Submission) {
+	for index, submission := range submissions {
+		change := c.changesByKey[command.Requests[index].IdempotencyKey]
+		switch {
+		case submission.Err != nil || change == nil:
+		case change.id == 0:
+			change.id = submission.Change.Id
+			c.addVersions(submission.Change.FirstVersion, change.Add)
+		case change.id != submission.Change.Id:
+			c.addViolation("P8", "request %q was accepted as change %d and again as change %d", change.IdempotencyKey, change.id, submission.Change.Id)
+		}
+	}
+}
+
+// checkVisibility checks the versions that a delta shows and hides.
+func (c *checker) checkVisibility(previous *snapshot.Snapshot, delta *pb.SnapshotDelta) {
+	var touched []*trackedChange
+	for _, chunk := range delta.Chunks {
+		wasVisible := isVisible(previous.Version(chunk.Version))
+		switch {
+		case chunk.ReplacedAt == 0 && !wasVisible:
+			c.checkFloor(chunk, c.newestState.Dataset(chunk.Dataset).Replicas)
+			if chunk.Dataset != c.gappedDataset {
+				touched = c.checkNewVersion(previous, chunk, touched)
+			}
+		case chunk.ReplacedAt != 0 && wasVisible && chunk.Dataset != c.gappedDataset:
+			// No change of a scenario leaves a gap.
+			if start, end, hasGap := c.newest.FindGap(chunk.Dataset, chunk.Start, chunk.End); hasGap {
+				c.addViolation("P2", "snapshot %d hides version %d and shows no version of keys %d:%d", delta.Number, chunk.Version, start, end)
+			}
+		}
+	}
+	for _, change := range touched {
+		if change.resolvedCount < len(change.Add) {
+			c.addViolation("P2", "snapshot %d shows %d of the %d additions of change %d", delta.Number, change.resolvedCount, len(change.Add), change.id)
+		}
+	}
+	c.unserved = append(c.unserved, touched...)
+}
+
+func (c *checker) checkNewVersion(previous *snapshot.Snapshot, chunk *pb.RoutingChunk, touched []*trackedChange) []*trackedChange {
+	submitted := c.getVersion(chunk.Version)
+	if c.unresolved[uint64(submitted.object)] == nil {
+		c.addViolation("P8", "snapshot %d shows version %d, which was never submitted, or was already shown or replaced", c.newest.Number(), chunk.Version)
+		return touched
+	}
+	for former := range previous.Chunks(chunk.Dataset, chunk.Start, chunk.End) {
+		if isVisible(c.newest.Version(former.Version)) {
+			c.addViolation("P2", "snapshot %d shows the overlapping versions %d and %d", c.newest.Number(), former.Version, chunk.Version)
+		}
+	}
+	return c.resolveObject(uint64(submitted.object), touched)
+}
+
+// resolveObject marks an object as shown or replaced, and with it every earlier
+// object that its change removes. It appends the changes that it reaches to touched.
+func (c *checker) resolveObject(object uint64, touched []*trackedChange) []*trackedChange {
+	change := c.unresolved[object]
+	if change == nil {
+		return touched
+	}
+	delete(c.unresolved, object)
+	if change.resolvedCount++; change.resolvedCount > 1 {
+		return touched
+	}
+	change.number = c.newest.Number()
+	for _, removed := range change.Remove {
+		touched = c.resolveObject(removed.Object, touched)
+	}
+	return append(touched, change)
+}
+
+// finishServedChanges must follow each new snapshot and each new fault of a gateway.
+func (c *checker) finishServedChanges() {
+	for ; len(c.unserved) > 0; c.unserved, c.servingCount = c.unserved[1:], 0 {
+		for ; c.servingCount < len(c.s.gateways); c.servingCount++ {
+			if gateway := c.s.gateways[c.servingCount]; gateway.servedNumber < c.unserved[0].number && !gateway.hasFault() {
+				return
+			}
+		}
+		c.s.recorder.FinishChange(c.unserved[0].Change, c.s.now)
+	}
+}
+
+// checkFinalState checks that the cluster still knows every acknowledged change,
+// and that it shows the publisher's catalog once all changes are resolved.
+func (c *checker) checkFinalState() {
+	c.finishServedChanges()
+	for _, change := range c.changes {
+		if _, err := c.newestState.GetChange(change.id); change.isAcknowledged && err != nil {
+			c.addViolation("P8", "acknowledged change %d is lost: %v", change.id, err)
+		}
+	}
+	if len(c.unresolved) > 0 {
+		return
+	}
+	for index, dataset := range c.s.scenario.Datasets {
+		for _, expected := range c.s.catalog.ListChunks(index) {
+			shown := c.newest.Lookup(dataset.Name, expected.Start)
+			if shown == nil || shown.Start != expected.Start || shown.End != expected.End || uint64(c.getVersion(shown.Version).object) != expected.Object {
+				c.addViolation("P8", "the last snapshot does not show the newest version of keys %d:%d of dataset %q", expected.Start, expected.End, dataset.Name)
+			}
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/lab/report"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// checker follows the published commits and checks the promises. This file has
+// the history of snapshots, and the parts of P2 and P4 that concern it.
+type checker struct {
+	s              *simulation
+	violationCount int
+	// isP9Active is set by the first clock step or replaced disk.
+	isP9Active bool
+
+	newestState *state.State
+	newest      *snapshot.Snapshot
+	// publications is indexed by commit number.
+	publications map[uint64]*publication
+	// retained holds the publications that have their snapshot, oldest first.
+	retained []*publication
+	// retainedUntil is the latest end of a query on any superseded snapshot, by
+	// that snapshot's own settings.
+	retainedUntil time.Duration
+	workersByID   []*workerHost
+	// gappedDataset names a dataset whose changes the publisher does not make.
+	gappedDataset string
+
+	changeTracker
+}
+
+type publication struct {
+	// coveredUntil is one grace window after the next commit, or never.
+	coveredUntil time.Duration
+	checksum     uint64
+	hasChange    bool
+	// isRestoring means that its replica lists are incomplete.
+	isRestoring bool
+	// delta and snapshot are kept for the grace window, for lagging gateways.
+	delta    *pb.SnapshotDelta
+	snapshot *snapshot.Snapshot
+}
+
+func newChecker(s *simulation) *checker {
+	empty := snapshot.Empty()
+	return &checker{
+		s: s, newestState: state.New(), newest: empty,
+		publications:  map[uint64]*publication{0: {coveredUntil: timeline.Never, checksum: empty.Checksum()}},
+		changeTracker: newChangeTracker(),
+	}
+}
+
+func (c *checker) addViolation(promise, format string, arguments ...any) {
+	c.violationCount++
+	message := c.s.describeTime() + ": " + fmt.Sprintf(format, arguments...)
+	c.s.recorder.AddViolation(promise, "%s", message)
+	if c.isP9Active {
+		c.s.recorder.AddViolation("P9", "%s was violated after a clock step or a replaced disk", promise)
+	}
+}
+
+// checkCommit is called once for each log entry, after its first application to source.
+func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, source replica) {
+	c.newestState = source.state
+	if commit.SettingsChanged || entry.backup != nil {
+		c.s.settings = source.state.Settings()
+	}
+	if entry.backup != nil {
+		c.observeRestore(source)
+	}
+	c.checkSubmissions(entry.command.GetSubmitChanges(), commit.Submissions)
+	delta := commit.Delta
+	if delta == nil {
+		return
+	}
+	previous := c.newest
+	if cycle := entry.command.GetCycle(); cycle != nil && (cycle.Term != entry.term || cycle.Base != previous.Number()) {
+		c.addViolation("P4", "a cycle of term %d on number %d was published in term %d on number %d", cycle.Term, cycle.Base, entry.term, previous.Number())
+	}
+	if delta.Base != previous.Number() || delta.Number != delta.Base+1 {
+		c.addViolation("P4", "commit %d with base %d follows published commit %d", delta.Number, delta.Base, previous.Number())
+		c.s.abort(errFinished)
+		return
+	}
+	c.addPublication(delta, source.machine.Snapshot())
+	c.publications[delta.Number].hasChange = c.newest.LastChange() > previous.LastChange()
+	c.observeDelta(delta)
+	for _, changed := range commit.Assignments {
+		c.checkRecords(c.s.workersByName[changed.Worker.Name], changed.Assignment)
+	}
+	c.checkListings(previous, delta)
+	c.checkVisibility(previous, delta)
+}
+
+func (c *checker) addPublication(delta *pb.SnapshotDelta, published *snapshot.Snapshot) {
+	if former := c.newest.Settings(); c.newest.Number() > 0 {
+		c.publications[c.newest.Number()].coveredUntil = c.s.now + former.GraceWindow
+		c.retainedUntil = max(c.retainedUntil, c.s.now+former.Retention())
+	}
+	added := &publication{coveredUntil: timeline.Never, checksum: published.Checksum(), isRestoring: c.newestState.IsRestoring(), delta: delta, snapshot: published}
+	c.publications[published.Number()], c.retained, c.newest = added, append(c.retained, added), published
+	for ; c.retained[0].coveredUntil < c.s.now; c.retained = c.retained[1:] {
+		c.retained[0].delta, c.retained[0].snapshot = nil, nil
+	}
+}
+
+func (c *checker) observeDelta(delta *pb.SnapshotDelta) {
+	for _, worker := range delta.Workers {
+		for len(c.workersByID) <= int(worker.Id) {
+			c.workersByID = append(c.workersByID, nil)
+		}
+		c.workersByID[worker.Id] = c.s.workersByName[worker.Name]
+	}
+	c.s.recorder.ObserveDelta(delta, c.s.now)
+}
+
+// isCovered reports whether the snapshot was the newest within the grace window.
+func (c *checker) isCovered(number uint64) bool {
+	known := c.publications[number]
+	return known == nil || known.coveredUntil >= c.s.now
+}
+
+// hasChange reports whether a change became visible in the commit.
+func (c *checker) hasChange(number uint64) bool {
+	known := c.publications[number]
+	return known != nil && known.hasChange
+}
+
+// applyDelta is Snapshot.Apply, which it skips when the result is already known.
+func (c *checker) applyDelta(base *snapshot.Snapshot, delta *pb.SnapshotDelta) (*snapshot.Snapshot, error) {
+	if known := c.publications[delta.Number]; known != nil && known.delta == delta && base.Number() == delta.Base && !base.IsPartial() {
+		return known.snapshot, nil
+	}
+	return base.Apply(delta)
+}
+
+// checkReplica checks that a follower's application of an entry repeats the leader's.
+func (c *checker) checkReplica(name string, entry *logEntry, follower replica) {
+	if outcome := follower.getOutcome(); outcome != entry.outcome {
+		c.addViolation("P4", "%s reached number %d with checksum %x, but number %d with checksum %x was published",
+			name, outcome.number, outcome.checksum, entry.outcome.number, entry.outcome.checksum)
+	}
+}
+
+func (c *checker) checkAssignment(name string, assignment *pb.Assignment) {
+	if assignment.Number > c.newest.Number() {
+		c.addViolation("P4", "%s received assignment %d, but the newest commit is %d", name, assignment.Number, c.newest.Number())
+	}
+}
+
+func (c *checker) checkServedSnapshot(gateway *gatewayHost, served *snapshot.Snapshot) {
+	number := served.Number()
+	if number < gateway.servedNumber {
+		c.addViolation("P2", "%s serves snapshot %d after snapshot %d", gateway.name, number, gateway.servedNumber)
+	}
+	if known := c.publications[number]; known == nil || known.isRestoring || served.Checksum() != known.checksum {
+		c.addViolation("P4", "%s serves a snapshot %d that was never published", gateway.name, number)
+	}
+}
+
+func (c *checker) measureGauges() report.Gauges {
+	gauges := report.Gauges{WatermarkLag: c.newestState.Number() - c.newestState.Watermark()}
+	for _, host := range c.s.workers {
+		if !host.hasLeft {
+			gauges.RetiredBytes += c.measureRetiredBytes(host)
+		}
+	}
+	return gauges
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// editCommands returns options that pass a copy of each command to edit.
+func editCommands(edit func(command *pb.Command)) Options {
+	return Options{InterceptCommand: func(command *pb.Command) *pb.Command {
+		command = proto.CloneOf(command)
+		edit(command)
+		return command
+	}}
+}
+
+// TestChecksCanFail breaks the system in one way for each promise that
+// mutation_test.go does not cover.
+func TestChecksCanFail(t *testing.T) {
+	inventNumber := Options{InterceptMessage: func(_ string, message proto.Message) proto.Message {
+		if update, isUpdate := message.(*pb.WorkerUpdate); isUpdate && update.GetAssignment().GetNumber() > 100 {
+			update = proto.CloneOf(update)
+			update.GetAssignment().Number = math.MaxUint32
+			return update
+		}
+		return message
+	}}
+	// The gateway takes every heartbeat as proof that its snapshot is the newest.
+	hideLag := Options{InterceptMessage: func(_ string, message proto.Message) proto.Message {
+		update, isUpdate := message.(*pb.GatewayUpdate)
+		if isUpdate && update.GetDelta().GetNumber() > 50 {
+			return nil
+		}
+		if isUpdate && update.GetHeartbeat() != nil {
+			update = proto.CloneOf(update)
+			update.GetHeartbeat().Number = 0
+			return update
+		}
+		return message
+	}}
+	doubleBudget := Options{ConfigureWorker: func(_ string, config *workercore.Config) { config.Spec.DownloadBudget *= 2 }}
+	// A repeated request is changed so that it no longer matches its receipt.
+	submittedKeys := map[string]bool{}
+	forgetReceipts := editCommands(func(command *pb.Command) {
+		for _, request := range command.GetSubmitChanges().GetRequests() {
+			if submittedKeys[request.IdempotencyKey] {
+				request.Add[0].Size++
+			}
+			submittedKeys[request.IdempotencyKey] = true
+		}
+	})
+	for promise, options := range map[string]Options{
+		"P4": inventNumber, "P6": hideLag, "P8": forgetReceipts, "P9": doubleBudget,
+	} {
+		t.Run(promise, func(t *testing.T) {
+			t.Parallel()
+			options.Scale = ScaleLarge
+			result := runScenario(t, buildScenario(t, "correct_chunks, count: 40", "step_clocks, role: worker, count: 1, offset: 1h"), options)
+			assert.Positive(t, *result.Violations[promise], result.ViolationExamples)
+		})
+	}
+}
+
+func TestServingAnOlderSnapshotViolatesP2(t *testing.T) {
+	s := newSimulation(buildScenario(t), Options{Scale: ScaleLarge})
+	require.NoError(t, s.startCluster())
+	initial := s.checker.newest
+	for s.gateways[0].servedNumber <= initial.Number() {
+		s.runStep()
+	}
+	s.checker.checkServedSnapshot(s.gateways[0], initial)
+	assert.Equal(t, 1, *s.recorder.Finish(0, s.now).Violations["P2"])
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sort"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// schedulerHost is a scheduler's machine, which outlives its processes.
+type schedulerHost struct {
+	index int
+	// process is nil while the scheduler is down or recovering.
+	process                     *schedulerProcess
+	downUntil, partitionedUntil time.Duration
+	// storedCount is the number of log entries on the disk at the next start.
+	storedCount int
+	isDiskEmpty bool
+}
+
+// getElectionTimeout is half a heartbeat interval, which is about the failover
+// time of the real consensus group.
+func (l *replicatedLog) getElectionTimeout() time.Duration {
+	return l.s.settings.HeartbeatInterval / 2
+}
+
+// isReachable reports whether the scheduler answers its peers.
+func (l *replicatedLog) isReachable(host *schedulerHost) bool {
+	return l.s.now >= max(host.downUntil, host.partitionedUntil) && (host.process == nil || !host.process.isPaused())
+}
+
+func (l *replicatedLog) isVoting(host *schedulerHost) bool {
+	return host.process != nil && l.isReachable(host)
+}
+
+func (l *replicatedLog) listVoters() []*schedulerHost {
+	return slices.DeleteFunc(slices.Clone(l.hosts[:]), func(host *schedulerHost) bool { return !l.isVoting(host) })
+}
+
+func hasQuorum(voters []*schedulerHost) bool { return 2*len(voters) > scenario.SchedulerCount }
+
+// updateMembership must follow the start and the end of every scheduler fault.
+func (l *replicatedLog) updateMembership() {
+	// The recovery gate: a starting scheduler needs an answer from both peers.
+	if !slices.ContainsFunc(l.hosts[:], func(host *schedulerHost) bool { return !l.isReachable(host) }) {
+		for _, host := range l.hosts {
+			if host.process == nil {
+				l.startScheduler(host)
+			}
+		}
+	}
+	if deposed := l.leader; deposed != nil && (!l.isVoting(deposed.host) || !hasQuorum(l.listVoters())) {
+		// It keeps acting as the leader until its lease ends, also after a pause.
+		term := l.term
+		l.leader = nil
+		deposed.runAfter(max(0, deposed.pausedUntil-l.s.now)+l.getElectionTimeout(), func() {
+			if deposed.term == term {
+				deposed.stepDown()
+			}
+		})
+	}
+	if l.leader == nil && !l.isElecting {
+		l.isElecting = true
+		l.s.runAfter(l.getElectionTimeout()/2+l.s.drawDuration(l.getElectionTimeout())+6*l.s.latency, l.electLeader)
+	}
+}
+
+func (l *replicatedLog) electLeader() {
+	l.isElecting = false
+	voters := l.listVoters()
+	if !hasQuorum(voters) {
+		return
+	}
+	leader := voters[l.s.random.IntN(len(voters))].process
+	leader.stepDown()
+	leader.applyEntries(l.committedCount)
+	// Any prefix of the last term's uncommitted entries may have reached this node.
+	inherited := l.uncommitted[:l.s.random.IntN(len(l.uncommitted)+1)]
+	l.leader, l.uncommitted = leader, nil
+	for _, entry := range inherited {
+		entry.answer = nil
+		l.commit(entry)
+	}
+	l.term++
+	leader.term = l.term
+	leader.scheduler.BecomeLeader(l.term, leader.readClock())
+	leader.armTimer()
+}
+
+func (l *replicatedLog) getLeaderIndex() int {
+	if l.leader == nil {
+		return -1
+	}
+	return l.leader.host.index
+}
+
+func (l *replicatedLog) crashScheduler(host *schedulerHost, event scenario.Event) {
+	if host.process != nil {
+		host.process.crash()
+		host.storedCount, host.process = host.process.appliedCount, nil
+	}
+	host.downUntil = max(host.downUntil, l.s.now+event.Duration)
+	switch event.Disk {
+	case scenario.DiskEmpty:
+		host.isDiskEmpty = true
+	case scenario.DiskOld:
+		copiedAt := l.s.now - event.DiskAge
+		host.storedCount = min(host.storedCount, sort.Search(len(l.entries), func(index int) bool { return l.entries[index].committedAt > copiedAt }))
+	}
+}
+
+func (l *replicatedLog) startScheduler(host *schedulerHost) {
+	s := l.s
+	p := &schedulerProcess{
+		process: s.newProcess("scheduler-" + strconv.Itoa(host.index+1)), host: host, startCount: l.committedCount,
+	}
+	switch {
+	case l.shared != nil:
+		p.replica, p.appliedCount = *l.shared, l.committedCount
+	case host.isDiskEmpty:
+		p.replica = newReplica(state.New())
+	default:
+		p.replica, p.appliedCount = l.restoreReplica(host.storedCount), host.storedCount
+	}
+	p.core = p
+	p.scheduler = schedulercore.New(schedulercore.Config{
+		Session: max(1, s.random.Uint64()), ClusterID: clusterID, InitialSettings: s.settings, NewPlanner: s.options.NewPlanner,
+	}, p.machine, p, p.readClock())
+	if host.isDiskEmpty && l.shared == nil {
+		p.replica, p.appliedCount = l.restoreReplica(l.committedCount), l.committedCount
+		p.scheduler.ReplaceMachine(p.machine, p.readClock())
+	}
+	host.process, host.isDiskEmpty = p, false
+	p.armTimer()
+}
+
+// restoreReplica returns the state after entryCount entries. It passes through a
+// checkpoint, so that a field which checkpoints omit makes the replica diverge.
+func (l *replicatedLog) restoreReplica(entryCount int) replica {
+	restored := l.decodeState(l.base)
+	for _, entry := range l.entries[:entryCount] {
+		if entry.backup != nil {
+			restored = l.decodeBackup(entry.backup, restored)
+		} else {
+			restored.Apply(entry.term, entry.command)
+		}
+	}
+	if entryCount > 0 {
+		restored = l.decodeState(l.encodeState(restored))
+	}
+	return newReplica(restored)
+}
+
+func (l *replicatedLog) encodeState(source *state.State) []byte {
+	checkpoint := source.BeginCheckpoint()
+	defer checkpoint.Release()
+	var encoded bytes.Buffer
+	if err := checkpoint.Encode(&encoded, new(sync.Mutex)); err != nil {
+		l.s.abort(fmt.Errorf("encode a checkpoint: %w", err))
+	}
+	return encoded.Bytes()
+}
+
+func (l *replicatedLog) decodeState(encoded []byte) *state.State {
+	if encoded == nil {
+		return state.New()
+	}
+	decoded, err := state.Decode(bytes.NewReader(encoded))
+	if err != nil {
+		l.s.abort(fmt.Errorf("decode a checkpoint: %w", err))
+		return state.New()
+	}
+	return decoded
+}

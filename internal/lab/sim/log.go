@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// fsyncTime is the time to append to a log or to make a file durable.
+const fsyncTime = time.Millisecond
+
+type logEntry struct {
+	term        uint64
+	command     *pb.Command
+	committedAt time.Duration
+	// backup makes the entry a restore, which has no command.
+	backup []byte
+	// answer is called if the entry commits in the term of its proposal.
+	answer func(commit *schedulercore.Commit)
+	// wallTime is the time that the leader took to plan a Cycle.
+	wallTime time.Duration
+	// outcome is that of the first application, which all others must repeat.
+	outcome commitOutcome
+}
+
+type commitOutcome struct{ number, checksum uint64 }
+
+// replicatedLog is an ideal consensus group: a committed entry is never lost,
+// and an entry commits one round trip after a leader with a quorum proposes it.
+type replicatedLog struct {
+	s     *simulation
+	hosts [scenario.SchedulerCount]*schedulerHost
+	// shared is the one state machine of all schedulers, if they share it. They
+	// then apply each entry at once, and entries stays empty.
+	shared *replica
+	// base is the checkpoint of the preloaded state, which precedes entries.
+	base    []byte
+	entries []*logEntry
+	// committedCount is the length of the log.
+	committedCount int
+
+	term   uint64
+	leader *schedulerProcess
+	// uncommitted holds the entries of the last leader that no quorum has confirmed.
+	uncommitted  []*logEntry
+	lastCommitAt time.Duration
+	isElecting   bool
+}
+
+func newReplicatedLog(s *simulation) *replicatedLog {
+	l := &replicatedLog{s: s}
+	for index := range l.hosts {
+		l.hosts[index] = &schedulerHost{index: index}
+	}
+	return l
+}
+
+// propose appends an entry for the leader. A deposed leader's Cycle enters the log
+// in its successor's term, which only the state machine's fencing makes harmless.
+func (l *replicatedLog) propose(proposer *schedulerProcess, entry *logEntry) {
+	if l.leader == nil || proposer != l.leader && entry.command.GetCycle() == nil {
+		return
+	}
+	if intercept := l.s.options.InterceptCommand; intercept != nil {
+		entry.command = intercept(entry.command)
+	}
+	entry.term, l.uncommitted = l.term, append(l.uncommitted, entry)
+	l.lastCommitAt = max(l.lastCommitAt, l.s.now+l.s.drawLatency()+fsyncTime+l.s.drawLatency())
+	l.s.schedule(l.lastCommitAt, nil, l, entry)
+}
+
+// receive handles the quorum's confirmation of an entry.
+func (l *replicatedLog) receive(message any) {
+	if entry := message.(*logEntry); l.leader != nil && entry.term == l.term {
+		l.uncommitted = slices.Delete(l.uncommitted, 0, 1)
+		l.commit(entry)
+	}
+}
+
+// commit applies the entry on the leader, which publishes it, and replicates it.
+func (l *replicatedLog) commit(entry *logEntry) {
+	leader := l.leader
+	entry.committedAt = l.s.now
+	l.committedCount++
+	startedAt := time.Now()
+	commit := leader.applyEntry(entry)
+	leader.handleCommit(commit)
+	if entry.wallTime > 0 {
+		l.s.recorder.ObserveCycle(entry.wallTime + time.Since(startedAt))
+	}
+	entry.outcome = leader.getOutcome()
+	l.s.checker.checkCommit(entry, commit, leader.replica)
+	if afterCommit := l.s.options.AfterCommit; afterCommit != nil {
+		l.s.abort(afterCommit(commit))
+	}
+	if entry.answer != nil {
+		entry.answer(commit)
+	}
+	if l.shared == nil {
+		l.entries = append(l.entries, entry)
+		l.replicateEntries()
+		return
+	}
+	for _, host := range l.hosts {
+		if host.process != nil && host.process != leader {
+			host.process.handleCommit(commit)
+		}
+	}
+}
+
+func (r replica) getOutcome() commitOutcome {
+	return commitOutcome{r.state.Number(), r.machine.Snapshot().Checksum()}
+}
+
+func (p *schedulerProcess) handleCommit(commit *schedulercore.Commit) {
+	p.appliedCount++
+	p.isServing = p.appliedCount > p.startCount
+	p.scheduler.Committed(commit, p.readClock())
+	p.armTimer()
+}
+
+// replicateEntries sends the commit index to the followers that the leader reaches.
+func (l *replicatedLog) replicateEntries() {
+	committedCount := l.committedCount
+	for _, host := range l.hosts {
+		if follower := host.process; l.isVoting(host) && follower.appliedCount < committedCount {
+			follower.runAfter(l.s.drawLatency(), func() { follower.applyEntries(committedCount) })
+		}
+	}
+}
+
+func (p *schedulerProcess) applyEntries(committedCount int) {
+	for p.appliedCount < committedCount {
+		entry := p.s.log.entries[p.appliedCount]
+		commit := p.applyEntry(entry)
+		p.s.checker.checkReplica(p.name, entry, p.replica)
+		p.handleCommit(commit)
+	}
+}

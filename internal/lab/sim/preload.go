@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/lab/sim/baseline"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// preloadBatchSize is the number of chunks in one preloaded change.
+const preloadBatchSize = 2000
+
+// preloader brings a cluster to the state after its initial load. It writes the
+// files, and applies the commands that a leader would have proposed for them.
+type preloader struct {
+	s         *simulation
+	placer    *scenario.Placer
+	state     *state.State
+	workerIDs []uint32
+	batches   []preloadBatch
+	// ideal replaces the balanced placement if the planner is a baseline.
+	ideal *baseline.Ideal
+}
+
+type preloadBatch struct {
+	change *pb.Change
+	chunks []scenario.Chunk
+	// holders has the workers of each added chunk, one floor after another.
+	holders []*workerHost
+}
+
+func (s *simulation) preloadCluster() error {
+	adviseHugePages(estimateHeapBytes(s.catalog.CountChunks()))
+	p := &preloader{s: s, placer: s.fleet.NewPlacer(), state: state.New()}
+	initialize := &pb.Command{Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
+	for _, command := range append([]*pb.Command{initialize}, s.buildDatasetCommands()...) {
+		if err := p.state.Apply(0, command).Err; err != nil {
+			return err
+		}
+	}
+	for index, dataset := range s.scenario.Datasets {
+		for chunks := range slices.Chunk(s.catalog.ListChunks(index), preloadBatchSize) {
+			if err := p.submitBatch(dataset, chunks); err != nil {
+				return err
+			}
+		}
+	}
+	p.computeIdeal()
+	for index := range p.batches {
+		if err := p.placeBatch(&p.batches[index]); err != nil {
+			return err
+		}
+	}
+	if err := p.registerWorkers(); err != nil {
+		return err
+	}
+	for _, batch := range p.batches {
+		if err := p.publishBatch(batch); err != nil {
+			return err
+		}
+	}
+	preloaded := newReplica(p.state)
+	if s.canShareState() {
+		s.log.shared = &preloaded
+	} else {
+		s.log.base = s.log.encodeState(p.state)
+	}
+	s.checker.newestState = p.state
+	s.checker.addPublication(nil, preloaded.machine.Snapshot())
+	for page := range s.checker.newest.Pages() {
+		// Each page only adds entries, so it can be observed like a delta.
+		page.Full = false
+		s.checker.observeDelta(page)
+	}
+	return nil
+}
+
+// estimateHeapBytes is about the peak heap of a run with chunkCount chunks.
+func estimateHeapBytes(chunkCount int) int { return 256<<20 + 2500*chunkCount }
+
+func (p *preloader) submitBatch(dataset scenario.Dataset, chunks []scenario.Chunk) error {
+	request := (&scenario.Change{Dataset: dataset.Name, Add: chunks}).BuildRequest(describeObject)
+	submit := &pb.SubmitChanges{Requests: []*pb.ChangeRequest{request}}
+	submission := p.state.Apply(0, &pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: submit}}).Submissions[0]
+	if submission.Err != nil {
+		return submission.Err
+	}
+	p.s.checker.addVersions(submission.Change.FirstVersion, chunks)
+	p.batches = append(p.batches, preloadBatch{change: submission.Change, chunks: chunks})
+	return nil
+}
+
+// computeIdeal spares a baseline planner from starting with a move of every replica.
+func (p *preloader) computeIdeal() {
+	if p.s.options.NewPlanner == nil {
+		return
+	}
+	if planner, isBaseline := p.s.options.NewPlanner(p.state, 0).(*baseline.Planner); isBaseline {
+		var members []baseline.Member
+		for _, host := range p.s.workers {
+			members = append(members, baseline.Member{Name: host.Name, Operator: host.Operator, Capacity: host.Class.Capacity})
+		}
+		p.ideal = planner.ComputeIdeal(members)
+	}
+}
+
+// placeBatch chooses the holders, and writes their files.
+func (p *preloader) placeBatch(batch *preloadBatch) error {
+	for index, chunk := range batch.chunks {
+		version := batch.change.FirstVersion + uint64(index)
+		holders := p.findHolders(version, chunk)
+		if err := p.s.scenario.CheckHolders(chunk, holders); err != nil {
+			return err
+		}
+		for _, holder := range holders {
+			host := p.s.workers[holder]
+			host.disk.files[version] = file{size: chunk.Size, object: uint32(chunk.Object), state: fileComplete}
+			host.disk.usedBytes += chunk.Size
+			batch.holders = append(batch.holders, host)
+		}
+	}
+	return nil
+}
+
+func (p *preloader) findHolders(version uint64, chunk scenario.Chunk) []int {
+	if p.ideal != nil {
+		return p.ideal.FindHolders(p.state.Version(version))
+	}
+	return p.placer.PlaceChunk(chunk)
+}
+
+func (p *preloader) applyCycle(operations []*pb.Operation) error {
+	result := p.state.Apply(0, &pb.Command{Command: &pb.Command_Cycle{Cycle: &pb.Cycle{Base: p.state.Number(), Operations: operations}}})
+	if len(result.Skipped) > 0 {
+		return fmt.Errorf("the state machine refused the preload operation %v", result.Skipped[0])
+	}
+	return result.Err
+}
+
+// registerWorkers starts the workers, and registers the sessions that they chose.
+func (p *preloader) registerWorkers() error {
+	var registrations, admissions []*pb.Operation
+	for _, host := range p.s.workers {
+		p.s.checker.checkDiskUse(host)
+		host.audit.records, host.audit.recordedBytes = make(map[uint64]struct{}, len(host.disk.files)), host.disk.usedBytes
+		for version := range host.disk.files {
+			host.audit.records[version] = struct{}{}
+		}
+		host.start()
+		status := host.process.worker.GetStatus()
+		registrations = append(registrations, &pb.Operation{Kind: state.OpRegisterWorker, Registration: &pb.Registration{
+			Name: host.Name, Operator: host.Operator, Session: status.Session, Spec: status.Spec,
+		}})
+	}
+	if err := p.applyCycle(registrations); err != nil {
+		return err
+	}
+	for _, host := range p.s.workers {
+		record := p.state.WorkerByName(host.Name)
+		p.workerIDs = append(p.workerIDs, record.ID)
+		for _, kind := range []pb.OperationKind{state.OpRecordProbe, state.OpReconcileWorker} {
+			admissions = append(admissions, &pb.Operation{Kind: kind, Worker: record.ID, Incarnation: record.Incarnation})
+		}
+	}
+	return p.applyCycle(admissions)
+}
+
+func (p *preloader) publishBatch(batch preloadBatch) error {
+	floor := len(batch.holders) / int(batch.change.AddedCount)
+	incarnation := p.state.Worker(p.workerIDs[0]).Incarnation
+	operations := []*pb.Operation{{Kind: state.OpStartChange, Change: batch.change.Id}}
+	for index, host := range batch.holders {
+		version, worker := batch.change.FirstVersion+uint64(index/floor), p.workerIDs[host.Index]
+		operations = append(operations,
+			&pb.Operation{Kind: state.OpAssign, Version: version, Worker: worker, Reason: pb.Reason_REASON_BULK_CHANGE},
+			&pb.Operation{Kind: state.OpRecordComplete, Version: version, Worker: worker, Incarnation: incarnation, Applied: p.state.Number() + 1})
+	}
+	return p.applyCycle(append(operations, &pb.Operation{Kind: state.OpPublishChange, Change: batch.change.Id}))
+}

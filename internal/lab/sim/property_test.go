@@ -1,0 +1,285 @@
+package sim
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+var (
+	firstSeed   = flag.Uint64("first-seed", 1, "first seed of TestRandomClusters")
+	seedCount   = flag.Uint64("seeds", 800, "number of seeds of TestRandomClusters")
+	maxFailures = flag.Int64("max-failures", 10, "number of failed seeds after which TestRandomClusters stops")
+	isTracing   = flag.Bool("trace-commits", false, "print the scenario and every commit of TestRandomClusters; use with -seeds 1")
+)
+
+// sampledQueryRate is the number of queries per second that a seed runs.
+const sampledQueryRate = 10
+
+// TestRandomClusters runs one random cluster for each seed. The promises and the
+// state's invariants must hold at every step, and the cluster must converge once
+// the faults stop. Each seed also runs with query limits that a healthy replica can
+// meet, and its report must then count no avoidable failure.
+func TestRandomClusters(t *testing.T) {
+	// The live heap is tiny, so the default would collect several times in each seed.
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	var startedCount atomic.Uint64
+	var failureCount atomic.Int64
+	var runners sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		runners.Go(func() {
+			for offset := startedCount.Add(1) - 1; offset < *seedCount && failureCount.Load() < *maxFailures; offset = startedCount.Add(1) - 1 {
+				seed := *firstSeed + offset
+				if err := errors.Join(runSeed(seed, false), runSeed(seed, true)); err != nil {
+					failureCount.Add(1)
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run TestRandomClusters -first-seed %d -seeds 1 -trace-commits", seed, err, seed)
+				}
+			}
+		})
+	}
+	runners.Wait()
+}
+
+func runSeed(seed uint64, isSatisfiable bool) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+		if err != nil && isSatisfiable {
+			err = fmt.Errorf("with satisfiable query limits: %w", err)
+		}
+	}()
+	random := rand.New(rand.NewPCG(seed, 0))
+	text, maxMessageDelay := drawScenario(random, seed, isSatisfiable)
+	spec, err := scenario.Parse([]byte(text))
+	if err != nil {
+		return fmt.Errorf("%w in\n%s", err, text)
+	}
+	if *isTracing {
+		fmt.Print(text)
+	}
+	c := newTestCluster(spec, Options{Scale: ScaleSmall, MaxMessageDelay: maxMessageDelay})
+	c.isSatisfiable = isSatisfiable
+	if err := c.start(); err != nil {
+		return err
+	}
+	scheduleOperatorActions(c, random)
+	return c.finish()
+}
+
+// testCluster is a simulation that a test steps, with checks after every commit.
+type testCluster struct {
+	*simulation
+	// planners holds the newest planner of each copy of the state.
+	planners map[*state.State]*planner.Planner
+	edits    editModel
+	// isSatisfiable means that the report may count no avoidable failure but delayedScans.
+	isSatisfiable bool
+	// delayedScans reached their deadline because of an outage.
+	delayedScans map[*query]bool
+	// commitChecks are a test's own checks of each commit.
+	commitChecks []func(commit *schedulercore.Commit) error
+}
+
+func newTestCluster(spec *scenario.Scenario, options Options) *testCluster {
+	c := &testCluster{planners: map[*state.State]*planner.Planner{}, delayedScans: map[*query]bool{}}
+	options.MaxQueries = int(sampledQueryRate * (spec.Duration + spec.Settle).Seconds())
+	options.NewPlanner = func(current *state.State, now time.Duration) schedulercore.Planner {
+		c.planners[current] = planner.New(current, now)
+		return c.planners[current]
+	}
+	options.AfterCommit = c.observeCommit
+	c.simulation = newSimulation(spec, options)
+	c.checker.gappedDataset, c.checkAvoidableFailure, c.observeScan = editedDataset, c.checkFailedRead, c.measureOutage
+	return c
+}
+
+// measureOutage counts each sampling interval that both starts and ends in an outage.
+func (c *testCluster) measureOutage(scan *query) {
+	interval, wasInOutage := scan.snapshot.Settings().HeartbeatInterval/4, c.isInOutage(scan)
+	c.runAfter(interval, func() {
+		if scan.hasEnded || c.now > scan.deadline {
+			return
+		}
+		if wasInOutage && c.isInOutage(scan) {
+			scan.outageTime += interval
+		}
+		c.measureOutage(scan)
+	})
+}
+
+// isInOutage reports whether the scan waits for a chunk that no replica in its
+// pinned snapshot or its gateway's newest can serve.
+func (c *testCluster) isInOutage(scan *query) bool {
+	if scan.read.NextDeadline() == timeline.Never {
+		return false
+	}
+	version := scan.chunks[scan.chunkIndex].Version
+	for _, source := range []*snapshot.Snapshot{scan.snapshot, scan.gateway.gateway.Selector().Snapshot()} {
+		if chunk := source.Version(version); chunk != nil && slices.ContainsFunc(chunk.Replicas, func(id uint32) bool {
+			host := c.workersByName[source.Worker(id).Name]
+			return host.isServing() && host.disk.files[version].isIntact()
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkFailedRead accepts only failures that no choice of the gateway avoids.
+// The report counts these too, because it sees the replica only as the read ends.
+// With satisfiable limits it accepts only a read that lacks the time which the
+// outage of every replica of a chunk has taken from its scan.
+func (c *testCluster) checkFailedRead(failed *query, healthy *workerHost, cause error) error {
+	var attempts []string
+	// A read gets past a hung replica within the silence timeout, and past one that
+	// fails within a heartbeat.
+	current := failed.snapshot.Settings()
+	requiredTime, isTried := current.HeartbeatInterval, map[*workerHost]bool{}
+	isExcused := false
+	for _, made := range failed.attempts {
+		attempts = append(attempts, fmt.Sprint(made.host.Name, ":", made.outcome))
+		// Succeeded is also the outcome of an attempt whose answer is still under way.
+		if made.outcome == gatewaycore.Succeeded {
+			requiredTime += current.SilenceTimeout()
+		} else if !isTried[made.host] {
+			requiredTime += current.HeartbeatInterval
+		}
+		isTried[made.host] = true
+		if made.host == healthy {
+			// It was slow, or refused the read.
+			isExcused = made.outcome == gatewaycore.Succeeded || made.outcome == gatewaycore.Overloaded
+		}
+	}
+	missingTime := max(failed.readStartedAt, failed.resumedAt) + requiredTime - failed.deadline
+	isLate := errors.Is(cause, gatewaycore.ErrDeadline) && missingTime >= 0
+	if isLate && failed.outageTime > missingTime {
+		c.delayedScans[failed] = true
+		return nil
+	}
+	if (isExcused || isLate) && !c.isSatisfiable {
+		return nil
+	}
+	return fmt.Errorf("a read of version %d failed after %s, and %s could have answered: %w; the attempts and their outcomes were %v",
+		failed.chunks[failed.chunkIndex].Version, failed.s.now-failed.readStartedAt, healthy.Name, cause, attempts)
+}
+
+func (c *testCluster) getState() *state.State { return c.checker.newestState }
+
+func (c *testCluster) observeCommit(commit *schedulercore.Commit) error {
+	if commit.Command.GetBarrier() != nil {
+		return nil
+	}
+	if *isTracing {
+		fmt.Printf("%s, number %d: %s\n", c.describeTime(), c.getState().Number(), c.describeCommit(commit))
+	}
+	errs := []error{c.getState().CheckInvariants(), c.edits.checkCommit(commit, c.checker)}
+	for _, check := range c.commitChecks {
+		errs = append(errs, check(commit))
+	}
+	return errors.Join(errs...)
+}
+
+func (c *testCluster) describeCommit(commit *schedulercore.Commit) string {
+	var text strings.Builder
+	switch command := commit.Command; {
+	case command == nil:
+		text.WriteString("restore")
+	case command.GetCycle() == nil:
+		fmt.Fprint(&text, command, commit.Submissions)
+	}
+	describeOperations := func(operations []*pb.Operation) {
+		for _, operation := range operations {
+			fmt.Fprintf(&text, "{%v} ", operation)
+		}
+	}
+	describeOperations(commit.Command.GetCycle().GetOperations())
+	if len(commit.Skipped) > 0 {
+		text.WriteString("skipped: ")
+		describeOperations(commit.Skipped)
+	}
+	if commit.Err != nil {
+		fmt.Fprint(&text, " refused: ", commit.Err)
+	}
+	return strings.NewReplacer("kind:OPERATION_KIND_", "", "reason:REASON_", "", "liveness:LIVENESS_", "").Replace(text.String())
+}
+
+// start runs until the measured period begins.
+func (c *testCluster) start() error {
+	if err := c.startCluster(); err != nil {
+		return err
+	}
+	return c.runUntil(func() bool { return c.measuredFrom != timeline.Never })
+}
+
+// runUntil stops at the first violation of a promise.
+func (c *testCluster) runUntil(isDone func() bool) error {
+	for c.err == nil && c.checker.violationCount == 0 && !isDone() {
+		c.runStep()
+	}
+	if c.checker.violationCount > 0 {
+		return errors.New(c.recorder.Finish(0, c.now).ViolationExamples[0])
+	}
+	if c.err != nil {
+		return fmt.Errorf("%s: %w", c.describeTime(), c.err)
+	}
+	return nil
+}
+
+func (c *testCluster) runFor(duration time.Duration) error {
+	hasElapsed := false
+	c.runAfter(duration, func() { hasElapsed = true })
+	return c.runUntil(func() bool { return hasElapsed })
+}
+
+// finish runs the rest of the measured period, and then requires convergence.
+func (c *testCluster) finish() error {
+	faultsEnd := c.scenario.Duration
+	for _, event := range c.scenario.BuildTimeline() {
+		faultsEnd = max(faultsEnd, event.At+event.Duration)
+	}
+	if err := c.runFor(max(0, c.measuredFrom+faultsEnd-c.now)); err != nil {
+		return err
+	}
+	if err := c.waitForConvergence(); err != nil {
+		return err
+	}
+	c.checker.checkFinalState()
+	result := c.recorder.Finish(0, c.now)
+	switch {
+	case len(result.ViolationExamples) > 0:
+		return errors.New(result.ViolationExamples[0])
+	case c.isSatisfiable && result.Queries.FailedAvoidable > int64(len(c.delayedScans)):
+		return fmt.Errorf("the report counts %d avoidable failures", result.Queries.FailedAvoidable)
+	case result.UnfinishedChanges > 0:
+		return fmt.Errorf("%d changes of the scenario are not served by every gateway", result.UnfinishedChanges)
+	}
+	return nil
+}
+
+// propose sends a command to the leader once. Without a leader it is lost.
+func (c *testCluster) propose(command *pb.Command) {
+	c.log.propose(c.log.leader, &logEntry{command: command})
+}
+
+func (c *testCluster) updateSettings(values map[string]string) {
+	c.propose(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: values}}})
+}

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// repeatOneIn is the share of acknowledged changes that the publisher submits
+// again much later, as a rerun job would.
+const repeatOneIn = 10
+
+// publisher is the API client. It has one call in flight, which keeps overlapping
+// changes in order, and repeats that call until it is acknowledged.
+type publisher struct {
+	s      *simulation
+	queued []*trackedChange
+	// call is the unacknowledged call, or nil.
+	call          *apiCall
+	lastStagingID uint64
+}
+
+type apiCall struct {
+	commands []*pb.Command
+	// acknowledge receives the results of all commands.
+	acknowledge func(commits []*schedulercore.Commit)
+}
+
+func (p *publisher) submitChanges(changes []*scenario.Change) {
+	for _, change := range changes {
+		p.s.recorder.SubmitChange(change, p.s.now)
+		p.queued = append(p.queued, p.s.checker.trackChange(change))
+	}
+	p.submitQueued()
+}
+
+func (p *publisher) submitQueued() {
+	if p.call != nil || len(p.queued) == 0 {
+		return
+	}
+	changes := p.queued
+	requests := make([]*pb.ChangeRequest, len(changes))
+	for index, change := range changes {
+		requests[index] = change.BuildRequest(describeObject)
+	}
+	p.queued = nil
+	p.lastStagingID++
+	p.startCall(state.BuildSubmitCommands(requests, p.lastStagingID), func(commits []*schedulercore.Commit) {
+		for _, commit := range commits {
+			for _, submission := range commit.Submissions {
+				p.acknowledgeChange(changes[0], submission)
+				changes = changes[1:]
+			}
+		}
+	})
+}
+
+func (p *publisher) acknowledgeChange(change *trackedChange, submission state.Submission) {
+	s := p.s
+	if submission.Err != nil {
+		if change.isAcknowledged {
+			s.checker.addViolation("P8", "the repetition of acknowledged change %d was refused: %v", change.id, submission.Err)
+		} else {
+			s.abort(fmt.Errorf("change %q was refused: %w", change.IdempotencyKey, submission.Err))
+		}
+		return
+	}
+	if !change.isAcknowledged && s.random.IntN(repeatOneIn) == 0 {
+		s.runAfter(s.drawDuration(s.settings.Retention()), func() {
+			p.queued = append(p.queued, change)
+			p.submitQueued()
+		})
+	}
+	change.isAcknowledged = true
+}
+
+func (p *publisher) createDatasets() {
+	p.startCall(p.s.buildDatasetCommands(), func([]*schedulercore.Commit) {})
+}
+
+func (p *publisher) startCall(commands []*pb.Command, acknowledge func([]*schedulercore.Commit)) {
+	p.call = &apiCall{commands, acknowledge}
+	p.sendCall(p.call)
+}
+
+func (p *publisher) sendCall(call *apiCall) {
+	s := p.s
+	if p.call != call {
+		return
+	}
+	s.runAfter(s.settings.HeartbeatInterval+4*s.drawLatency()+fsyncTime, func() { p.sendCall(call) })
+	leader := s.log.leader
+	if leader == nil || leader.state.ClusterID() == "" || leader.state.IsRestoring() {
+		return
+	}
+	var commits []*schedulercore.Commit
+	answer := func(commit *schedulercore.Commit) {
+		if commits = append(commits, commit); len(commits) < len(call.commands) {
+			return
+		}
+		s.runAfter(s.drawLatency(), func() {
+			if p.call == call && !leader.hasCrashed {
+				p.call = nil
+				call.acknowledge(commits)
+				p.submitQueued()
+			}
+		})
+	}
+	leader.runAfter(s.drawLatency(), func() {
+		for _, command := range call.commands {
+			s.log.propose(leader, &logEntry{command: command, answer: answer})
+		}
+	})
+}

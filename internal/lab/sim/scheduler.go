@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// replica is one copy of the replicated state machine.
+type replica struct {
+	state   *state.State
+	machine *schedulercore.Machine
+}
+
+func newReplica(initial *state.State) replica {
+	return replica{initial, schedulercore.NewMachine(initial)}
+}
+
+// schedulerProcess drives a scheduler core and is its Output.
+type schedulerProcess struct {
+	process
+	replica
+	host      *schedulerHost
+	scheduler *schedulercore.Core
+	streams   streamTable
+	// appliedCount is the number of log entries in replica.
+	appliedCount int
+	// The process serves once it has applied more than startCount entries.
+	startCount int
+	isServing  bool
+	// term is that of the process's office as it believes it, or zero.
+	term uint64
+	// proposedCycle is the entry of the Cycle that the current call proposed.
+	proposedCycle *logEntry
+}
+
+func (p *schedulerProcess) NextDeadline() time.Duration { return p.scheduler.NextDeadline() }
+
+func (p *schedulerProcess) Tick(now time.Duration) {
+	startedAt := time.Now()
+	p.proposedCycle = nil
+	p.scheduler.Tick(now)
+	if p.proposedCycle != nil {
+		p.proposedCycle.wallTime = time.Since(startedAt)
+	}
+}
+
+func (p *schedulerProcess) stepDown() {
+	if p.term != 0 {
+		p.term = 0
+		p.scheduler.StepDown(p.readClock())
+	}
+}
+
+func (p *schedulerProcess) crash() {
+	for id := range p.streams.nextID {
+		p.CloseStream(id, nil)
+	}
+	p.hasCrashed = true
+}
+
+func (p *schedulerProcess) receiveFromNode(st *stream, message any) {
+	switch message := message.(type) {
+	case *pb.WorkerReport:
+		p.scheduler.ReceiveWorkerReport(st.id, message, p.readClock())
+	case *pb.GatewayReport:
+		p.scheduler.ReceiveGatewayReport(st.id, message, p.readClock())
+	case *pb.Hello:
+		var err error
+		if client := st.client; !client.isGateway() {
+			err = p.scheduler.OpenWorkerStream(st.id, client.name, client.operator, message, p.readClock())
+		} else {
+			err = p.scheduler.OpenGatewayStream(st.id, client.name, message, p.readClock())
+		}
+		if err != nil {
+			p.CloseStream(st.id, err)
+		}
+	case streamReset:
+		st.isClosedByScheduler = true
+		p.scheduler.StreamClosed(st.id)
+	}
+}
+
+func (p *schedulerProcess) Propose(command *pb.Command) {
+	entry := &logEntry{command: command}
+	if command.GetCycle() != nil {
+		p.proposedCycle = entry
+	}
+	p.s.log.propose(p, entry)
+}
+
+func (p *schedulerProcess) Forward(batch *pb.ReportBatch) {
+	if leader := p.s.log.leader; leader != nil && p.s.now >= p.host.partitionedUntil {
+		leader.runAfter(p.s.drawLatency(), func() { leader.scheduler.ReceiveBatch(batch, leader.readClock()) })
+	}
+}
+
+// contactHeartbeat keeps a lagging worker in contact without advancing its number.
+var contactHeartbeat = &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{}}}
+
+func (p *schedulerProcess) SendToWorker(id schedulercore.StreamID, update *pb.WorkerUpdate) {
+	switch st := p.streams.getStream(id); {
+	case st.isClosedByScheduler:
+	case !st.isLagging() || update.GetWelcome() != nil:
+		st.sendToNode(update)
+	default:
+		if update.GetHeartbeat() != nil {
+			st.sendToNode(contactHeartbeat)
+		}
+		st.sendLagged(update)
+	}
+}
+
+func (p *schedulerProcess) SendToGateway(id schedulercore.StreamID, update *pb.GatewayUpdate) {
+	p.sendToGateway(id, update)
+}
+
+func (p *schedulerProcess) sendToGateway(id schedulercore.StreamID, message any) {
+	switch st := p.streams.getStream(id); {
+	case st.isClosedByScheduler:
+	case st.isLagging():
+		st.sendLagged(message)
+	default:
+		st.sendToNode(message)
+	}
+}
+
+func (p *schedulerProcess) SendSnapshot(id schedulercore.StreamID, full *snapshot.Snapshot) {
+	if p.s.isLarge() {
+		p.sendToGateway(id, full)
+		return
+	}
+	for page := range full.Pages() {
+		p.sendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}})
+	}
+}
+
+func (p *schedulerProcess) CloseStream(id schedulercore.StreamID, _ error) {
+	if st := p.streams.getStream(id); !st.isClosedByScheduler {
+		st.isClosedByScheduler = true
+		st.sendToNode(streamReset{})
+	}
+}
+
+var errProbeFailed = errors.New("the advertised address does not answer")
+
+func (p *schedulerProcess) Probe(name, _ string, session uint64) {
+	host := p.s.workersByName[name]
+	// TCP, TLS and the request take one round trip each.
+	delay, err := 6*p.s.latency, error(nil)
+	if host.process == nil {
+		err = errProbeFailed
+	} else if host.process.isPaused() || p.s.now < host.link.partitionedUntil {
+		delay, err = p.s.settings.SilenceTimeout(), errProbeFailed
+	}
+	p.runAfter(delay, func() { p.scheduler.ProbeFinished(name, session, err, p.readClock()) })
+}

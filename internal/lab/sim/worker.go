@@ -1,0 +1,216 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// workerHost is a worker's machine, which outlives its processes.
+type workerHost struct {
+	s *simulation
+	scenario.Worker
+	// process is nil while the worker is down.
+	process             *workerProcess
+	disk                disk
+	isDraining, hasLeft bool
+
+	link linkFaults
+	// Each fault is active until the given time.
+	gatewaysCutUntil, originCutUntil, peersCutUntil time.Duration
+	diskFullUntil, slowUntil                        time.Duration
+	speedFactor                                     float64
+	// unreachableUntil is the end of the last fault that hid the worker from gateways.
+	unreachableUntil time.Duration
+	// downloadBusyUntil is when a slow worker's link is free again.
+	downloadBusyUntil time.Duration
+
+	audit workerAudit
+}
+
+// workerProcess drives a worker core and is its Output.
+type workerProcess struct {
+	streamClient
+	host      *workerHost
+	worker    *workercore.Core
+	transfers []*transfer
+	// readCounts holds the number of long reads in flight, by version.
+	readCounts map[uint64]int
+}
+
+func (s *simulation) addWorker(worker scenario.Worker) *workerHost {
+	host := &workerHost{s: s, Worker: worker, disk: disk{files: map[uint64]file{}}, audit: newWorkerAudit()}
+	s.workers, s.workersByName[worker.Name] = append(s.workers, host), host
+	s.recorder.AddWorker(worker, s.now)
+	return host
+}
+
+func (h *workerHost) getSpec() *pb.WorkerSpec {
+	return &pb.WorkerSpec{
+		Address: h.Name + ":1", Capacity: h.Class.Capacity, DownloadBudget: h.Class.DownloadBudget, QueryCapacity: h.Class.QueryCapacity,
+	}
+}
+
+// getSpeed returns the worker's speed relative to normal.
+func (h *workerHost) getSpeed() float64 {
+	if h.s.now < h.slowUntil {
+		return h.speedFactor
+	}
+	return 1
+}
+
+// isServing reports whether the worker answers gateways now.
+func (h *workerHost) isServing() bool { return h.process != nil && h.s.now >= h.unreachableUntil }
+
+func (h *workerHost) start() {
+	s := h.s
+	config := workercore.Config{
+		Seed: s.random.Uint64(), Spec: h.getSpec(), ClusterID: h.disk.clusterID, Epoch: h.disk.epoch, Leaving: h.isDraining,
+		Copies: make([]workercore.Copy, 0, len(h.disk.files)),
+	}
+	var deleted, corrupt []uint64
+	for version, content := range h.disk.files {
+		switch content.state {
+		case fileComplete:
+			config.Copies = append(config.Copies, workercore.Copy{Version: version, Size: content.size, SHA256: formatDigest(content.object)})
+			if content.isCorrupt {
+				corrupt = append(corrupt, version)
+			}
+		case filePartial:
+			config.Partials = append(config.Partials, workercore.Partial{Version: version, Received: content.size})
+		default:
+			deleted = append(deleted, version)
+		}
+	}
+	slices.SortFunc(config.Copies, func(a, b workercore.Copy) int { return cmp.Compare(a.Version, b.Version) })
+	slices.SortFunc(config.Partials, func(a, b workercore.Partial) int { return cmp.Compare(a.Version, b.Version) })
+	// The crash closed the last descriptors of the unlinked files.
+	for _, version := range deleted {
+		h.writeFile(version, file{})
+	}
+	if s.options.ConfigureWorker != nil {
+		s.options.ConfigureWorker(h.Name, &config)
+	}
+	p := &workerProcess{
+		streamClient: streamClient{process: s.newProcess(h.Name), operator: h.Operator, faults: &h.link},
+		host:         h, readCounts: map[uint64]int{},
+	}
+	p.worker = workercore.New(config, p, p.readClock())
+	h.process, h.unreachableUntil = p, max(h.unreachableUntil, s.now)
+	p.start(p, p.worker)
+	slices.Sort(corrupt)
+	for _, version := range corrupt {
+		p.scheduleScrub(version)
+	}
+}
+
+func (h *workerHost) crash() {
+	h.process.crash()
+	h.process = nil
+}
+
+// leave ends a worker permanently.
+func (h *workerHost) leave() {
+	if h.process != nil {
+		h.crash()
+	}
+	h.hasLeft = true
+	h.s.recorder.LoseWorker(h.Index, h.s.now)
+}
+
+func (p *workerProcess) receiveUpdate(message any) {
+	update := message.(*pb.WorkerUpdate)
+	if assignment := update.GetAssignment(); assignment != nil {
+		p.s.checker.checkAssignment(p.name, assignment)
+	}
+	p.worker.Receive(update, p.readClock())
+}
+
+func (p *workerProcess) handleStreamOpened() { p.worker.StreamOpened(p.readClock()) }
+
+func (p *workerProcess) handleStreamClosed() { p.worker.StreamClosed() }
+
+func (p *workerProcess) SendHello(hello *pb.Hello) { p.send(hello) }
+
+func (p *workerProcess) SendReport(report *pb.WorkerReport) { p.send(report) }
+
+func (p *workerProcess) Reconnect(error) { p.reconnect() }
+
+func (p *workerProcess) SaveCluster(clusterID string, epoch uint64) {
+	p.host.disk.clusterID, p.host.disk.epoch = clusterID, epoch
+}
+
+func (p *workerProcess) Verify(request workercore.VerifyRequest) {
+	p.runAfter(fsyncTime, func() {
+		host, chunk := p.host, request.Order.Chunk
+		content := host.disk.files[request.Version]
+		if object, _ := findObject(chunk.Url); chunk.Size == 0 {
+			// An empty chunk has no range, so nothing has created its file.
+			content = file{object: object, state: filePartial}
+		}
+		fault, message := workercore.FaultNone, ""
+		switch {
+		case p.s.now < host.diskFullUntil:
+			fault, message = workercore.FaultDisk, diskFullMessage
+		case content.state != filePartial || content.isCorrupt || content.size != chunk.Size || formatDigest(content.object) != chunk.Sha256:
+			fault, message = workercore.FaultObject, "the file has another SHA-256 than the order"
+		default:
+			content.state = fileComplete
+			host.writeFile(request.Version, content)
+			delete(host.audit.lostCopies, request.Version)
+		}
+		p.worker.VerifyFinished(request.Version, fault, message, p.readClock())
+	})
+}
+
+func (p *workerProcess) Delete(version uint64, _ workercore.DeleteCause) {
+	if content := p.host.disk.files[version]; content.state != fileAbsent {
+		if content.isIntact() {
+			p.s.checker.checkDeletion(p.host, version)
+		}
+		content.state = fileDeleting
+		p.host.writeFile(version, content)
+	}
+	if p.readCounts[version] == 0 {
+		p.finishDelete(version)
+	}
+}
+
+func (p *workerProcess) finishDelete(version uint64) {
+	p.runAfter(fsyncTime, func() {
+		p.host.writeFile(version, file{})
+		p.worker.DeleteFinished(version, p.readClock())
+	})
+}
+
+// endRead ends a long read, which may be the last one that delays a deletion.
+func (p *workerProcess) endRead(version uint64) {
+	if p.readCounts[version]--; p.readCounts[version] > 0 {
+		return
+	}
+	delete(p.readCounts, version)
+	if p.host.disk.files[version].state == fileDeleting {
+		p.finishDelete(version)
+	}
+}
+
+// readFile returns the version's file if it is complete and passes its checksums.
+// It must be called by an event that the process owns.
+func (p *workerProcess) readFile(version uint64) (content file, isIntact bool) {
+	content = p.host.disk.files[version]
+	if content.state == fileComplete && content.isCorrupt {
+		p.worker.CopyCorrupted(version, p.readClock())
+	}
+	return content, content.isIntact()
+}
+
+// scheduleScrub finds a corrupt copy that no query reads. One pass over the disk
+// is taken to last as long as filling it at the download budget.
+func (p *workerProcess) scheduleScrub(version uint64) {
+	passSeconds := min(float64(p.host.disk.usedBytes)/p.host.Class.DownloadBudget, 1e9)
+	p.runAfter(p.s.drawDuration(time.Duration(passSeconds*float64(time.Second))), func() { p.readFile(version) })
+}

@@ -1,0 +1,158 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"unique"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// editor applies one delta to a copy-on-write clone of a snapshot's content.
+type editor struct {
+	*content
+	number uint64
+	owner  *treeOwner
+	// isFull is true for a page of a full snapshot.
+	isFull bool
+	// clonedDatasets are the datasets that this editor may modify.
+	clonedDatasets map[string]*Dataset
+	// replicaChanges batches the updates of replicaCounts.
+	replicaChanges map[uint32]int
+	// pending are ascending visible chunks of pendingDataset that its indexes still lack.
+	// A full snapshot is in key order, so its chunks are inserted a block at a time.
+	pending        []Chunk
+	pendingDataset *Dataset
+	// pendingLimit is the Start of the first indexed chunk above pending, or math.MaxInt64.
+	pendingLimit int64
+}
+
+// cloneTree returns a copy-on-write clone. The library's Copy writes to its
+// receiver, so it runs on a shallow copy: a published tree is never written.
+func cloneTree[T any, P interface {
+	*T
+	Copy() P
+}](tree P) P {
+	shallow := *tree
+	return P(&shallow).Copy()
+}
+
+func newEditor(base *content, number uint64) *editor {
+	next := *base
+	next.datasets = cloneTree(base.datasets)
+	return &editor{content: &next, number: number, owner: new(treeOwner), clonedDatasets: map[string]*Dataset{}, replicaChanges: map[uint32]int{}}
+}
+
+func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
+	e.isFull, e.partial = delta.Full, delta.MorePages
+	e.historyStart = max(e.historyStart, delta.HistoryStart)
+	e.lastVersion = max(e.lastVersion, delta.LastVersion)
+	if delta.Settings != nil {
+		if err := e.setConfig(delta.Settings, delta.RevokedNodes); err != nil {
+			return err
+		}
+	}
+	for _, message := range delta.Datasets {
+		if err := e.putDataset(message); err != nil {
+			return err
+		}
+	}
+	for _, message := range delta.Workers {
+		worker := &Worker{ID: message.GetId(), Name: message.GetName(), Address: message.GetAddress(), Liveness: message.GetLiveness()}
+		if old, found := e.workers.getValue(int64(worker.ID)); found {
+			e.entrySum -= hashWorker(old)
+		}
+		e.workers.putValue(int64(worker.ID), worker, e.owner)
+		e.entrySum += hashWorker(worker)
+	}
+	if err := e.updateChunks(delta); err != nil {
+		return err
+	}
+	return e.updateReplicaCounts(delta.RemovedWorkers)
+}
+
+func (e *editor) setConfig(message *pb.Settings, revokedNodes []string) error {
+	decoded, err := settings.FromProto(message)
+	if err != nil {
+		return err
+	}
+	revokedNodes = slices.Sorted(slices.Values(revokedNodes))
+	e.config = &clusterConfig{settings: decoded, message: message, revokedNodes: revokedNodes, hash: hashConfig(message, revokedNodes)}
+	return nil
+}
+
+// editDataset returns a modifiable clone of the dataset, or nil if it is unknown.
+func (e *editor) editDataset(name string) *Dataset {
+	if e.pendingDataset != nil && e.pendingDataset.Name == name {
+		return e.pendingDataset
+	}
+	if dataset := e.clonedDatasets[name]; dataset != nil {
+		return dataset
+	}
+	shared, found := e.datasets.Get(name)
+	if !found {
+		return nil
+	}
+	dataset := *shared
+	dataset.replaced = cloneTree(shared.replaced)
+	e.datasets.Set(name, &dataset)
+	e.clonedDatasets[name] = &dataset
+	return &dataset
+}
+
+func (e *editor) putDataset(message *pb.Dataset) error {
+	name := message.GetName()
+	if name == "" {
+		return errors.New("dataset name is empty")
+	}
+	dataset := e.editDataset(name)
+	if dataset != nil {
+		e.entrySum -= hashDataset(dataset)
+	} else {
+		dataset = &Dataset{
+			Name:     name,
+			handle:   unique.Make(name),
+			replaced: btree.NewBTreeGOptions(isBeforeByEnd, btree.Options{NoLocks: true}),
+		}
+		e.datasets.Set(name, dataset)
+		e.clonedDatasets[name] = dataset
+	}
+	dataset.KeyField, dataset.Replicas = message.KeyField, message.Replicas
+	e.entrySum += hashDataset(dataset)
+	return nil
+}
+
+func isBeforeByEnd(a, b *Chunk) bool {
+	return a.End < b.End || a.End == b.End && a.Version < b.Version
+}
+
+// updateReplicaCounts removes the workers, and checks that no chunk names an absent one.
+func (e *editor) updateReplicaCounts(removedWorkers []uint32) error {
+	maps.DeleteFunc(e.replicaChanges, func(_ uint32, change int) bool { return change == 0 })
+	for _, id := range slices.Sorted(maps.Keys(e.replicaChanges)) {
+		key, change := int64(id), e.replicaChanges[id]
+		if _, known := e.workers.getValue(key); !known {
+			return fmt.Errorf("a replica names unknown worker %d", id)
+		}
+		if count, _ := e.replicaCounts.getValue(key); count+change == 0 {
+			e.replicaCounts.deleteKey(key, e.owner)
+		} else {
+			e.replicaCounts.putValue(key, count+change, e.owner)
+		}
+	}
+	for _, id := range removedWorkers {
+		if count, _ := e.replicaCounts.getValue(int64(id)); count > 0 {
+			return fmt.Errorf("removed worker %d is still a replica of %d versions", id, count)
+		}
+		if worker, found := e.workers.getValue(int64(id)); found {
+			e.workers.deleteKey(int64(id), e.owner)
+			e.entrySum -= hashWorker(worker)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package snapshot
+
+import (
+	"iter"
+	"math"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+)
+
+// Lookup returns the visible chunk of the dataset that contains key, or nil.
+func (s *Snapshot) Lookup(dataset string, key int64) *Chunk {
+	if index := s.Dataset(dataset); index != nil {
+		return index.Lookup(key)
+	}
+	return nil
+}
+
+// Lookup returns the visible chunk that contains key, or nil.
+func (d *Dataset) Lookup(key int64) *Chunk { return d.visible.findChunk(key) }
+
+// Chunks returns the visible chunks of the dataset that overlap [from, to), in key order.
+func (s *Snapshot) Chunks(dataset string, from, to int64) iter.Seq[*Chunk] {
+	return func(yield func(*Chunk) bool) {
+		if index := s.Dataset(dataset); index != nil {
+			index.visible.scanRange(from, to, yield)
+		}
+	}
+}
+
+// ChunksAsOf returns the chunks that Chunks returned in the earlier snapshot
+// `number`, with their current replicas. ok is false unless number is in
+// [HistoryStart, Number] and in the same epoch, because a restore loses history.
+func (s *Snapshot) ChunksAsOf(number uint64, dataset string, from, to int64) (chunks iter.Seq[*Chunk], ok bool) {
+	if number < s.historyStart || number > s.number || nodeprotocol.GetEpoch(number) != nodeprotocol.GetEpoch(s.number) {
+		return nil, false
+	}
+	index := s.Dataset(dataset)
+	if number == s.number || index == nil || from >= to {
+		return s.Chunks(dataset, from, to), true
+	}
+	return func(yield func(*Chunk) bool) {
+		// The chunks of one snapshot are disjoint, so the order by End is their key order.
+		replaced := index.replaced.Iter()
+		defer replaced.Release()
+		valid := replaced.Seek(&Chunk{End: from + 1})
+		yieldReplacedThrough := func(end int64) bool {
+			for ; valid && replaced.Item().End <= end; valid = replaced.Next() {
+				chunk := replaced.Item()
+				if chunk.VisibleFrom <= number && number < chunk.ReplacedAt && (chunk.Start >= to || !yield(chunk)) {
+					return false
+				}
+			}
+			return true
+		}
+		running := true
+		index.visible.scanRange(from, to, func(chunk *Chunk) bool {
+			running = chunk.VisibleFrom > number || yieldReplacedThrough(chunk.End) && yield(chunk)
+			return running
+		})
+		if running {
+			yieldReplacedThrough(math.MaxInt64)
+		}
+	}, true
+}

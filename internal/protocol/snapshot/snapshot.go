@@ -1,0 +1,235 @@
+// Package snapshot holds the routing snapshot: the chunk versions that gateways
+// serve and the workers that hold them.
+//
+// A Snapshot is immutable and safe for concurrent use. Applying a delta returns
+// a new one that shares every unchanged B-tree node with its base, so a query
+// pins a snapshot by keeping a pointer. Callers must not modify what they read.
+package snapshot
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"unique"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Chunk is one version of a chunk, with the key range [Start, End).
+type Chunk struct {
+	// Start and End are 48 bytes apart, half the size of a Chunk, so that the search
+	// of a chunkBlock loads every cache line of the chunk that it finds.
+	Start   int64
+	Version uint64
+	Size    int64
+	// Replicas are worker IDs, ascending. Each is a worker of the same snapshot.
+	Replicas []uint32
+	End      int64
+	// The version is visible in snapshots [VisibleFrom, ReplacedAt). ReplacedAt
+	// is zero while it is visible.
+	VisibleFrom uint64
+	ReplacedAt  uint64
+	// A handle is half the size of a string.
+	dataset unique.Handle[string]
+	// inlineReplicas is the array behind Replicas, if they fit.
+	inlineReplicas [4]uint32
+}
+
+// setReplicas copies replicas into c.
+func (c *Chunk) setReplicas(replicas []uint32) {
+	if len(replicas) > len(c.inlineReplicas) {
+		c.Replicas = slices.Clone(replicas)
+		return
+	}
+	c.Replicas = slices.Clip(append(c.inlineReplicas[:0], replicas...))
+}
+
+// relocateReplicas must follow a copy of c by value. Until then, Replicas points
+// into the original, and keeps its block from the garbage collector.
+func (c *Chunk) relocateReplicas() {
+	if count := len(c.Replicas); count <= len(c.inlineReplicas) {
+		c.Replicas = c.inlineReplicas[:count:count]
+	}
+}
+
+// Dataset returns the name of the chunk's dataset.
+func (c *Chunk) Dataset() string { return c.dataset.Value() }
+
+// Worker is a worker that can hold replicas.
+type Worker struct {
+	ID       uint32
+	Liveness pb.Liveness
+	Name     string
+	Address  string
+}
+
+// Dataset is a dataset and its chunks in one snapshot.
+type Dataset struct {
+	Name     string
+	KeyField string
+	// Replicas is the replica floor.
+	Replicas uint32
+
+	handle  unique.Handle[string]
+	visible chunkIndex
+	// runs maps the start of each run to its end; see coverage.go.
+	runs tree[int64]
+	// replaced holds the retained versions, ordered by (End, Version).
+	replaced    *btree.BTreeG[*Chunk]
+	visibleSize int64
+}
+
+// ChunkCount returns the number of visible chunks.
+func (d *Dataset) ChunkCount() int { return d.visible.length }
+
+// Size returns the bytes of the visible chunks.
+func (d *Dataset) Size() int64 { return d.visibleSize }
+
+// Bounds returns the start of the first visible chunk and the end of the last.
+// ok is false if the dataset has no visible chunk.
+func (d *Dataset) Bounds() (start, end int64, ok bool) {
+	start, _ = d.runs.findFloor(math.MinInt64)
+	if _, lastEnd := d.runs.findFloor(math.MaxInt64); lastEnd != nil {
+		return start, *lastEnd, true
+	}
+	return 0, 0, false
+}
+
+// Snapshot is the routing state after one commit.
+type Snapshot struct {
+	number uint64
+	// Snapshots that differ only in their number share one content.
+	*content
+}
+
+type content struct {
+	// partial is true between the first and the last page of a full snapshot.
+	partial bool
+	// entrySum is the sum of the hashes of all datasets, workers and chunks.
+	entrySum     uint64
+	historyStart uint64
+	lastVersion  uint64
+	lastChange   uint64
+	config       *clusterConfig
+	datasets     *btree.Map[string, *Dataset]
+	workers      tree[*Worker]
+	versions     tree[versionLocation]
+	// replicaCounts has the number of chunks that name each worker, if not zero.
+	replicaCounts tree[int]
+}
+
+// versionLocation locates a version in its dataset's indexes. It is not a pointer,
+// because an edit of a chunkBlock moves all of its chunks.
+type versionLocation struct {
+	dataset unique.Handle[string]
+	end     int64
+}
+
+// clusterConfig holds the values that a delta replaces together.
+type clusterConfig struct {
+	settings settings.Settings
+	// message keeps the keys of a newer release, which count in the checksum.
+	message      *pb.Settings
+	revokedNodes []string // sorted
+	hash         uint64
+}
+
+// Empty returns snapshot zero, which has default settings and nothing else.
+func Empty() *Snapshot {
+	return &Snapshot{content: &content{
+		config:   &clusterConfig{settings: settings.Default()},
+		datasets: btree.NewMap[string, *Dataset](0),
+	}}
+}
+
+// Number returns the number of the commit that published the snapshot.
+func (s *Snapshot) Number() uint64 { return s.number }
+
+// IsPartial reports whether further pages of a full snapshot are missing. Until the
+// last page, its chunks cannot be found by version.
+func (s *Snapshot) IsPartial() bool { return s.partial }
+
+// Settings returns the cluster settings.
+func (s *Snapshot) Settings() settings.Settings { return s.config.settings }
+
+// IsRevoked reports whether the node name is revoked.
+func (s *Snapshot) IsRevoked(name string) bool {
+	_, found := slices.BinarySearch(s.config.revokedNodes, name)
+	return found
+}
+
+// HistoryStart returns the lowest number that ChunksAsOf accepts.
+func (s *Snapshot) HistoryStart() uint64 { return s.historyStart }
+
+// LastVersion returns the highest version ID issued.
+func (s *Snapshot) LastVersion() uint64 { return s.lastVersion }
+
+// LastChange returns the highest VisibleFrom or ReplacedAt that the snapshot has
+// held. It increases whenever a change becomes visible.
+func (s *Snapshot) LastChange() uint64 { return s.lastChange }
+
+// Dataset returns the named dataset, or nil.
+func (s *Snapshot) Dataset(name string) *Dataset {
+	dataset, _ := s.datasets.Get(name)
+	return dataset
+}
+
+// Datasets returns all datasets, by name.
+func (s *Snapshot) Datasets() iter.Seq[*Dataset] {
+	return func(yield func(*Dataset) bool) {
+		s.datasets.Scan(func(_ string, dataset *Dataset) bool { return yield(dataset) })
+	}
+}
+
+// Worker returns the worker with the ID, or nil.
+func (s *Snapshot) Worker(id uint32) *Worker {
+	worker, _ := s.workers.getValue(int64(id))
+	return worker
+}
+
+// Workers returns all workers, by ID.
+func (s *Snapshot) Workers() iter.Seq[*Worker] {
+	return func(yield func(*Worker) bool) {
+		s.workers.scanAll(func(_ int64, worker *Worker) bool { return yield(worker) })
+	}
+}
+
+// Version returns the visible or retained chunk version with the ID, or nil.
+func (s *Snapshot) Version(id uint64) *Chunk { return s.findVersion(id) }
+
+func (c *content) findVersion(id uint64) *Chunk {
+	if location, found := c.versions.getValue(int64(id)); found {
+		return c.resolveLocation(id, location)
+	}
+	return nil
+}
+
+func (c *content) resolveLocation(id uint64, location versionLocation) *Chunk {
+	dataset, _ := c.datasets.Get(location.dataset.Value())
+	if chunk := dataset.Lookup(location.end - 1); chunk != nil && chunk.Version == id {
+		return chunk
+	}
+	chunk, _ := dataset.replaced.Get(&Chunk{End: location.end, Version: id})
+	return chunk
+}
+
+// Versions returns all visible and retained chunk versions, by ID.
+func (s *Snapshot) Versions() iter.Seq[*Chunk] {
+	return func(yield func(*Chunk) bool) {
+		s.versions.scanAll(func(id int64, location versionLocation) bool { return yield(s.resolveLocation(uint64(id), location)) })
+	}
+}
+
+// VersionCount returns the number of visible and retained chunk versions.
+func (s *Snapshot) VersionCount() int { return s.versions.length }
+
+// IsExpired reports whether the version ID was issued and is neither visible
+// nor retained. That also holds for the version of a pending change, so the
+// answer is final only for a version that was visible at or before this snapshot.
+func (s *Snapshot) IsExpired(id uint64) bool {
+	_, found := s.versions.getValue(int64(id))
+	return id != 0 && id <= s.lastVersion && !found
+}

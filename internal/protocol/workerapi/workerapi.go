@@ -1,0 +1,82 @@
+// Package workerapi defines the HTTP interface of a worker's query server, which
+// gateways, schedulers and other workers call over mutual TLS.
+//
+//	GET  /v1/versions/{id}                  the version's bytes; supports HEAD and one Range
+//	GET  /v1/versions/{id}/rows?from=&to=   its rows with keys in [from, to), without the first skip bytes
+//	POST /v1/versions/{id}/query?from=&to=  the answer of the worker's engine to the request body
+//	GET  /healthz                           200; the reachability probe
+//
+// The first two have a Content-Length, and give identical bytes on every replica,
+// so a broken read resumes elsewhere at the same offset. Every row ends with a
+// line feed. A failure after the first byte aborts the response. An error has one
+// of the statuses below and a plain-text body.
+package workerapi
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+)
+
+// Paths and query parameters.
+const (
+	VersionPrefix = "/v1/versions/"
+	RowsSuffix    = "/rows"
+	QuerySuffix   = "/query"
+	ProbePath     = "/healthz"
+
+	FromParameter = "from"
+	ToParameter   = "to"
+	SkipParameter = "skip"
+)
+
+// RefuseReplacedHeader carries the StaleQuery of a stale gateway's read.
+const RefuseReplacedHeader = "Chunksched-Refuse-Replaced"
+
+// StaleQuery makes a worker answer StatusReplaced for a version that it knows to
+// be replaced, if it also knows that the query's snapshot was outside the grace
+// window: it had applied a number above Snapshot at least Horizon ago.
+type StaleQuery struct {
+	Snapshot uint64
+	Horizon  time.Duration
+}
+
+// NewStaleQuery describes a query that started queryAge ago. The worker counts
+// back from the request's arrival, so the horizon includes the longest transit
+// after which the gateway still takes the answer.
+func NewStaleQuery(snapshot uint64, current settings.Settings, queryAge time.Duration) StaleQuery {
+	return StaleQuery{snapshot, queryAge + current.GraceWindow + current.AttemptTimeout()}
+}
+
+const staleQueryFormat = "snapshot=%d horizon-ns=%d"
+
+// String returns the value of RefuseReplacedHeader.
+func (q StaleQuery) String() string { return fmt.Sprintf(staleQueryFormat, q.Snapshot, q.Horizon) }
+
+// ParseStaleQuery is the inverse of String.
+func ParseStaleQuery(value string) (StaleQuery, error) {
+	var query StaleQuery
+	if _, err := fmt.Sscanf(value, staleQueryFormat, &query.Snapshot, &query.Horizon); err != nil {
+		return StaleQuery{}, fmt.Errorf("invalid %s header %.100q: %w", RefuseReplacedHeader, value, err)
+	}
+	return query, nil
+}
+
+// Error statuses. The caller tries another replica after any status but
+// StatusReplaced, StatusNotRows and 400.
+const (
+	StatusNotHeld    = http.StatusNotFound
+	StatusReplaced   = http.StatusGone
+	StatusNotRows    = http.StatusUnprocessableEntity
+	StatusOverloaded = http.StatusTooManyRequests
+	StatusCorrupt    = http.StatusInternalServerError
+	StatusNoEngine   = http.StatusNotImplemented
+)
+
+// GetVersionPath returns the path of a version's bytes.
+func GetVersionPath(version uint64) string {
+	return VersionPrefix + strconv.FormatUint(version, 10)
+}

@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+)
+
+// A compaction keeps this fraction of its threshold, so that a follower that lags a little needs no snapshot.
+const trailingDivisor = 4
+
+// compactor bounds the log in entries and in bytes; Raft's own trigger counts only entries.
+type compactor struct {
+	store         *store
+	maxEntryCount int64
+	maxByteCount  int64
+	isDue         signal
+	// entryCount and byteCount measure what was applied since the last compaction.
+	entryCount, byteCount atomic.Int64
+}
+
+func newCompactor(store *store, config *Config) *compactor {
+	return &compactor{
+		store:         store,
+		maxEntryCount: int64(cmp.Or(config.SnapshotEntryCount, defaultSnapshotEntryCount)),
+		maxByteCount:  cmp.Or(config.SnapshotByteCount, defaultSnapshotByteCount),
+		isDue:         newSignal(),
+	}
+}
+
+func (c *compactor) getMaxByteCount() int64 {
+	_, snapshotSize := c.store.getSnapshot()
+	return max(c.maxByteCount, snapshotSize)
+}
+
+func (c *compactor) exceedsThreshold() bool {
+	return c.entryCount.Load() >= c.maxEntryCount || c.byteCount.Load() >= c.getMaxByteCount()
+}
+
+func (c *compactor) recordEntry(size int) {
+	c.entryCount.Add(1)
+	c.byteCount.Add(int64(size))
+	if c.exceedsThreshold() {
+		c.isDue.notify()
+	}
+}
+
+func (c *compactor) compact(instance *raft.Raft) error {
+	entryCount, byteCount := c.entryCount.Load(), c.byteCount.Load()
+	meanEntrySize := byteCount/entryCount + 1
+	config := instance.ReloadableConfig()
+	config.TrailingLogs = uint64(min(c.maxEntryCount, c.getMaxByteCount()/meanEntrySize) / trailingDivisor)
+	if err := instance.ReloadConfig(config); err != nil {
+		return err
+	}
+	if err := instance.Snapshot().Error(); err != nil {
+		return err
+	}
+	c.entryCount.Add(-entryCount)
+	c.byteCount.Add(-byteCount)
+	return nil
+}
+
+func (n *Node) runCompaction(instance *raft.Raft) {
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.compactor.isDue:
+		}
+		// Raft logs the cause of a failure.
+		for n.compactor.exceedsThreshold() && n.compactor.compact(instance) != nil {
+			if !ctxtime.Sleep(n.ctx, n.timeouts.query) {
+				return
+			}
+		}
+	}
+}

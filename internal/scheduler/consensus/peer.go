@@ -1,0 +1,122 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+)
+
+// peer is this node's view of another member.
+type peer struct {
+	name        string
+	addresses   *addressBook
+	client      *http.Client
+	progress    *progress
+	connections *connectionSet
+	tieBreaker  tieBreaker
+	// commandVersion is the one that the peer last announced.
+	commandVersion atomic.Uint32
+
+	mutex sync.Mutex
+	// status is the answer to the latest poll, or nil if that failed.
+	status *nodeStatus
+}
+
+func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
+	var stored addressRecord
+	if err := n.store.loadJSON(keyPeerAddressPrefix+name, &stored); err != nil {
+		return nil, err
+	}
+	save := func(record addressRecord) error { return n.store.saveJSON(keyPeerAddressPrefix+name, record) }
+	dial := func(_ context.Context, _, address string) (net.Conn, error) {
+		// net/http detaches a dial from the cancellation of its request.
+		ctx, cancel := context.WithTimeout(n.ctx, n.timeouts.query)
+		defer cancel()
+		return n.config.Dial(ctx, name, address)
+	}
+	return &peer{
+		name:        name,
+		addresses:   newAddressBook(configuredAddress, stored, save),
+		client:      &http.Client{Transport: &http.Transport{DialContext: dial}},
+		progress:    &progress{changed: newSignal()},
+		connections: &connectionSet{members: map[*peerConnection]struct{}{}},
+	}, nil
+}
+
+// pollPeer queries a peer until Close. The answers feed the recovery rule, and
+// a failure frees the RPCs that are blocked on a dead connection.
+func (n *Node) pollPeer(p *peer) {
+	var lastWarning time.Time
+	for {
+		address := p.addresses.getActive()
+		status, err := n.queryPeer(n.ctx, p, address)
+		if n.ctx.Err() != nil {
+			return
+		}
+		wasReachable := p.swapStatus(status) != nil
+		if err == nil {
+			if !wasReachable {
+				n.logger.Info("scheduler is reachable", "peer", p.name, "address", address)
+			}
+			n.handleAnswer(p, address, status)
+		} else {
+			if wasReachable || time.Since(lastWarning) >= n.timeouts.rpc {
+				n.logger.Warn("scheduler is unreachable", "peer", p.name, "address", address, "error", err)
+				lastWarning = time.Now()
+			}
+			p.addresses.recordFailure()
+			p.connections.closeIdle(n.timeouts.query)
+			p.client.CloseIdleConnections()
+		}
+		interval := n.timeouts.election
+		if !n.IsReady() {
+			interval = n.timeouts.retry
+		}
+		if !ctxtime.Sleep(n.ctx, interval) {
+			return
+		}
+	}
+}
+
+func (n *Node) handleAnswer(p *peer, address string, status *nodeStatus) {
+	n.recovery.recordAnswer(p.name, status.Term, status.Last)
+	if err := p.addresses.recordSuccess(address, status.Address); err != nil {
+		n.fail(fmt.Errorf("save the address of %q: %w", p.name, err))
+	}
+	p.connections.closeOtherProcesses(status.ProcessID)
+	// A new connection takes three round trips, which can exceed the election
+	// timeout, so a follower opens those that it will need as candidate and leader.
+	if status.State != StateRecovering && p.connections.countOutbound() < pooledConnectionCount {
+		if connection, err := n.streams.connect(p); err == nil {
+			p.connections.addSpare(connection)
+		}
+	}
+}
+
+func (p *peer) swapStatus(status *nodeStatus) (previous *nodeStatus) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previous, p.status = p.status, status
+	return previous
+}
+
+// checkDuplicate refuses a second process with the peer's name while the first one answers.
+func (p *peer) checkDuplicate(advertised string) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.status != nil && p.status.Address != advertised {
+		return fmt.Errorf("scheduler %q is already running at %s; refusing another at %s", p.name, p.status.Address, advertised)
+	}
+	return nil
+}
+
+func (p *peer) close() {
+	p.connections.close()
+	p.client.CloseIdleConnections()
+}

@@ -1,0 +1,135 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// ListDatasets lists the datasets by name.
+func (c *Core) ListDatasets() *pb.ListDatasetsResponse {
+	response := &pb.ListDatasetsResponse{}
+	for dataset := range c.state.Datasets() {
+		response.Datasets = append(response.Datasets, &pb.DatasetInfo{Dataset: dataset.ToProto(), VisibleChunks: dataset.VisibleChunks, VisibleBytes: dataset.VisibleBytes})
+	}
+	return response
+}
+
+// ListChunks returns a page of visible chunks.
+func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb.ListChunksResponse, error) {
+	const maxLimit = 1000
+	if c.leader == nil {
+		return nil, ErrNotLeader
+	}
+	if _, err := c.state.RequireDataset(request.GetDataset()); err != nil {
+		return nil, err
+	}
+	keys := cmp.Or(request.GetRange(), &pb.KeyRange{Start: math.MinInt64, End: math.MaxInt64})
+	if err := state.ValidateRange(keys.GetStart(), keys.GetEnd()); err != nil {
+		return nil, err
+	}
+	response := &pb.ListChunksResponse{Snapshot: c.state.Number()}
+	limit := int(min(cmp.Or(request.GetLimit(), maxLimit), maxLimit))
+	for chunk := range c.machine.routing.Chunks(request.GetDataset(), keys.GetStart(), keys.GetEnd()) {
+		if len(response.Chunks) == limit {
+			response.NextRange = &pb.KeyRange{Start: chunk.Start, End: keys.GetEnd()}
+			break
+		}
+		response.Chunks = append(response.Chunks, c.describeVersion(c.state.Version(chunk.Version), now))
+	}
+	return response, nil
+}
+
+// ExplainChunk describes the retained, visible and pending versions that contain a key, oldest first.
+func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) (*pb.ExplainChunkResponse, error) {
+	if c.leader == nil {
+		return nil, ErrNotLeader
+	}
+	dataset, err := c.state.RequireDataset(request.GetDataset())
+	if err != nil {
+		return nil, err
+	}
+	key, response := request.GetKey(), &pb.ExplainChunkResponse{Snapshot: c.state.Number()}
+	addIfContaining := func(version *state.Version) {
+		if version.Dataset == dataset && version.Start <= key && key < version.End {
+			response.Versions = append(response.Versions, c.describeVersion(version, now))
+		}
+	}
+	for version := range c.state.ReplacedVersions() {
+		addIfContaining(version)
+	}
+	if chunk := c.machine.routing.Lookup(dataset.Name, key); chunk != nil {
+		addIfContaining(c.state.Version(chunk.Version))
+	}
+	for change := range c.state.PendingChanges() {
+		for _, version := range state.FindOverlapping(change.Adds, key, key+1) {
+			addIfContaining(version)
+		}
+	}
+	if len(response.Versions) == 0 {
+		return nil, state.Errorf(state.NotFound, "no chunk of dataset %q contains key %d", dataset.Name, key)
+	}
+	return response, nil
+}
+
+func (c *Core) describeVersion(version *state.Version, now time.Duration) *pb.ChunkInfo {
+	info := &pb.ChunkInfo{Version: version.ID, Chunk: version.ToSpec(), Phase: version.Phase.String(), WaitingReason: c.leader.planner.ExplainVersion(version)}
+	if version.IsLive() {
+		info.TargetReplicas = uint32(version.Floor()) + uint32(version.ExtraReplicas)
+	}
+	if version.Change != nil {
+		info.Change = version.Change.ID
+	}
+	for i := range version.Replicas {
+		replica := &version.Replicas[i]
+		info.Replicas = append(info.Replicas, &pb.ReplicaInfo{
+			Worker: replica.Worker.Name, Operator: replica.Worker.Operator, Liveness: replica.Worker.Liveness,
+			State: replica.State, Reason: replica.Reason, Since: replica.Since, WaitingReason: c.explainReplica(version, replica, now),
+		})
+	}
+	return info
+}
+
+func (c *Core) explainReplica(version *state.Version, replica *state.Replica, now time.Duration) string {
+	switch replica.State {
+	case state.Assigned:
+		return c.leader.planner.ExplainDownload(version, replica.Worker)
+	case state.Cancelling, state.Dropping:
+		return "waiting for the worker to acknowledge"
+	case state.Confirmed:
+		return "waiting for the change to become visible"
+	case state.Retired:
+		switch remaining := c.state.Retention() - c.commitTimes.GetAgeAbove(replica.Since-1, now); {
+		case remaining > 0:
+			return fmt.Sprintf("retained for another %s", remaining.Round(time.Second))
+		case c.state.Settings().AreDeletionsPaused():
+			return "deletions are paused"
+		case replica.Since > c.state.Watermark():
+			return fmt.Sprintf("waiting for the watermark %d to reach %d", c.state.Watermark(), replica.Since)
+		default:
+			return "waiting for the worker, or for the floor of listed replicas"
+		}
+	default:
+		return ""
+	}
+}
+
+// GetChunkSources returns a live version's origin URL, as submitted, and the alive
+// workers that hold a complete copy. Any scheduler answers.
+func (c *Core) GetChunkSources(id uint64) (*pb.GetChunkSourcesResponse, error) {
+	version := c.state.Version(id)
+	if version == nil || !version.IsLive() {
+		return nil, state.Errorf(state.NotFound, "version %d is neither pending nor visible", id)
+	}
+	sources := &pb.GetChunkSourcesResponse{Url: version.URL}
+	for _, replica := range version.Replicas {
+		if replica.Worker.Liveness == state.Alive && (replica.State == state.Confirmed || replica.State == state.Listed || replica.State == state.Retired) {
+			sources.Peers = append(sources.Peers, replica.Worker.ToRouting())
+		}
+	}
+	return sources, nil
+}

@@ -1,0 +1,232 @@
+// Package core is the logic of one scheduler, without I/O or clock.
+//
+// Every scheduler pushes commits to its own workers and gateways and forwards
+// their reports. The leader also tracks liveness, and proposes cycles and
+// barriers. The driver must:
+//
+//  1. apply each committed command to the Machine, and pass the result to Committed;
+//  2. call BecomeLeader once the Machine has every command of earlier terms, and
+//     StepDown when leadership or a proposal is lost;
+//  3. call Tick at NextDeadline, which any event can move;
+//  4. serialize all calls, with a monotonic time.
+package core
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// StreamID is the driver's name for the stream of a worker or gateway.
+type StreamID uint64
+
+// Output receives the core's actions. A method must not block or call the core.
+type Output interface {
+	// Propose appends a command to the log, after earlier proposals.
+	Propose(command *pb.Command)
+	// Forward passes a batch to the leader's ReceiveBatch. It may be lost.
+	Forward(batch *pb.ReportBatch)
+	SendToWorker(stream StreamID, update *pb.WorkerUpdate)
+	SendToGateway(stream StreamID, update *pb.GatewayUpdate)
+	// SendSnapshot sends the snapshot's pages, in order with the other updates.
+	SendSnapshot(stream StreamID, full *snapshot.Snapshot)
+	// CloseStream ends a stream that the core has already forgotten.
+	CloseStream(stream StreamID, reason error)
+	// Probe checks that the named worker answers at address. The driver follows
+	// it with ProbeFinished, unless StepDown comes first.
+	Probe(name, address string, session uint64)
+}
+
+// Planner is the placement policy; see planner.Planner.
+type Planner interface {
+	ObserveCommit(result *state.Result, now time.Duration)
+	ObserveReport(worker *state.Worker, report *pb.WorkerReport, lag planner.Lag, now time.Duration)
+	ObserveOverdue(worker *state.Worker, isOverdue bool)
+	ObserveReads(report *pb.GatewayReport, now time.Duration)
+	Plan(step *planner.Step)
+	IsIdle() bool
+	Explainer
+}
+
+// Explainer is the part of a Planner that only status queries use.
+type Explainer interface {
+	CountEndangered() (belowFloor, unavailable int64)
+	GetDownloadRate(worker *state.Worker) float64
+	ExplainChange(change *state.Change) (readyCount int, reason string)
+	ExplainVersion(version *state.Version) string
+	ExplainDownload(version *state.Version, worker *state.Worker) string
+}
+
+// Config configures a Core.
+type Config struct {
+	// Session is random, and new at every start.
+	Session uint64
+	// ClusterID and InitialSettings are used only if this scheduler is the first
+	// leader of a new cluster. Zero settings select the defaults.
+	ClusterID       string
+	InitialSettings settings.Settings
+	// NewPlanner is called at the start of each term. Nil selects planner.New.
+	NewPlanner func(current *state.State, now time.Duration) Planner
+}
+
+// Core is one scheduler. It is not safe for concurrent use.
+type Core struct {
+	config  Config
+	machine *Machine
+	state   *state.State
+	output  Output
+
+	// commitTimes holds when this process applied each number, and barrierTimes
+	// when a heartbeat first announced it.
+	commitTimes, barrierTimes timeline.Timeline
+	// suspectedAt holds when this process applied the verdict on each suspect
+	// worker, so that a failover does not restart repair_delay.
+	suspectedAt map[*state.Worker]time.Duration
+
+	workers   streamSet[*workerStream]
+	gateways  streamSet[*gatewayStream]
+	forwarder forwarder
+	// sharedSnapshot, if not nil, is the recent snapshot that gateways get in full,
+	// followed by deltas, so that the driver encodes it once for a mass restart.
+	sharedSnapshot *snapshot.Snapshot
+	// leader is nil on a follower.
+	leader *leader
+}
+
+// New returns a follower.
+func New(config Config, machine *Machine, output Output, now time.Duration) *Core {
+	if config.NewPlanner == nil {
+		config.NewPlanner = func(current *state.State, now time.Duration) Planner { return planner.New(current, now) }
+	}
+	if config.InitialSettings == (settings.Settings{}) {
+		config.InitialSettings = settings.Default()
+	}
+	c := &Core{config: config, output: output, forwarder: forwarder{sequence: 1, flushAt: now}}
+	c.ReplaceMachine(machine, now)
+	return c
+}
+
+// ReplaceMachine follows the installation of a checkpoint. It closes every stream,
+// restarts every retention, and restarts the leader's term state if there is one.
+func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
+	c.machine, c.state, c.sharedSnapshot = machine, machine.state, nil
+	c.commitTimes, c.barrierTimes, c.suspectedAt = timeline.Timeline{}, timeline.Timeline{}, map[*state.Worker]time.Duration{}
+	c.commitTimes.Record(c.state.Number(), now)
+	c.closeStreams(func(string) error { return state.Errorf(state.Unavailable, "the scheduler's state was replaced") })
+	if c.leader != nil {
+		c.BecomeLeader(c.leader.term, now)
+	}
+}
+
+// Committed handles a command that the machine has just applied.
+func (c *Core) Committed(commit *Commit, now time.Duration) {
+	if commit.Delta != nil {
+		c.commitTimes.Record(c.state.Number(), now)
+		c.commitTimes.Trim(now - c.state.Retention())
+		if commit.SettingsChanged {
+			c.closeStreams(c.checkRevocation)
+		}
+		c.recordSuspects(commit, now)
+		c.pushAssignments(commit)
+		c.pushDelta(commit)
+	}
+	if barrier := commit.Command.GetBarrier(); barrier != nil && commit.Err == nil {
+		if barrier.GetPeriodic() {
+			c.barrierTimes.Record(c.state.Number(), now)
+			c.barrierTimes.Trim(now - c.state.Settings().SilenceTimeout())
+			c.pushWorkerHeartbeats(barrier)
+		}
+		c.pushGatewayHeartbeats(barrier)
+	}
+	if c.leader != nil {
+		c.leader.observeCommit(commit, now)
+	}
+}
+
+// BecomeLeader starts a term of leadership.
+func (c *Core) BecomeLeader(term uint64, now time.Duration) {
+	c.leader = newLeader(c, term, now)
+	if c.state.ClusterID() == "" {
+		initialize := &pb.Initialize{ClusterId: c.config.ClusterID, Settings: c.config.InitialSettings.ToProto()}
+		c.output.Propose(&pb.Command{Command: &pb.Command_Initialize{Initialize: initialize}})
+	}
+}
+
+// StepDown ends leadership, if any.
+func (c *Core) StepDown(time.Duration) { c.leader = nil }
+
+// Tick runs the timers that are due.
+func (c *Core) Tick(now time.Duration) {
+	if now >= c.forwarder.flushAt || (c.leader != nil && now >= c.leader.getDeadline()) {
+		c.flushReports(now)
+	}
+	if c.leader != nil {
+		c.leader.tick(now)
+	}
+}
+
+// NextDeadline is the time of the next Tick. It can be in the past.
+func (c *Core) NextDeadline() time.Duration {
+	if c.leader == nil {
+		return c.forwarder.flushAt
+	}
+	return min(c.forwarder.flushAt, c.leader.getDeadline())
+}
+
+// StreamClosed forgets a stream. An unknown ID is ignored.
+func (c *Core) StreamClosed(id StreamID) {
+	c.workers.remove(id)
+	c.gateways.remove(id)
+}
+
+// ReleaseGateways closes the gateways' streams, so that they try another scheduler.
+func (c *Core) ReleaseGateways() {
+	for _, header := range c.gateways.listHeaders() {
+		c.closeStream(header.id, state.Errorf(state.Unavailable, "this scheduler has lost contact with the leader"))
+	}
+}
+
+func (c *Core) closeStream(id StreamID, reason error) {
+	c.StreamClosed(id)
+	c.output.CloseStream(id, reason)
+}
+
+// closeStreams closes the stream of each node for which getReason gives an error.
+func (c *Core) closeStreams(getReason func(name string) error) {
+	for _, header := range append(c.workers.listHeaders(), c.gateways.listHeaders()...) {
+		if reason := getReason(header.name); reason != nil {
+			c.closeStream(header.id, reason)
+		}
+	}
+}
+
+func (c *Core) checkRevocation(name string) error {
+	if c.state.IsRevoked(name) {
+		return state.Errorf(state.Conflict, "node %q is revoked", name)
+	}
+	return nil
+}
+
+// acceptHello returns the answer to a node's Hello, or why it is refused.
+func (c *Core) acceptHello(name string, hello *pb.Hello) (*pb.Welcome, error) {
+	clusterID := c.state.ClusterID()
+	switch {
+	case clusterID == "":
+		return nil, state.Errorf(state.Unavailable, "the cluster is not yet initialized")
+	case hello.GetProtocolVersion() < nodeprotocol.MinProtocolVersion:
+		return nil, state.Errorf(state.Conflict, "node %q is too old: it speaks protocol version %d, and the scheduler needs at least %d",
+			name, hello.GetProtocolVersion(), nodeprotocol.MinProtocolVersion)
+	case hello.GetClusterId() != "" && hello.GetClusterId() != clusterID:
+		return nil, state.Errorf(state.Conflict, "node %q belongs to cluster %.100q, and this is cluster %q", name, hello.GetClusterId(), clusterID)
+	}
+	if err := c.checkRevocation(name); err != nil {
+		return nil, err
+	}
+	return &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID, Settings: c.state.Settings().ToProto()}, nil
+}

@@ -1,0 +1,127 @@
+package core
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxUnacknowledged limits the reports that a stream remembers while there is no leader.
+const maxUnacknowledged = 16
+
+// maxSharedSnapshotAge is the number of deltas that may follow Core.sharedSnapshot.
+const maxSharedSnapshotAge = 64
+
+type gatewayStream struct {
+	streamHeader
+	// isSynchronized means that the gateway has been sent the newest snapshot.
+	isSynchronized bool
+	// unacknowledged holds the reports that no barrier has followed, oldest first.
+	unacknowledged []forwardedReport
+	acknowledged   uint64
+}
+
+type forwardedReport struct{ batch, sequence uint64 }
+
+// OpenGatewayStream accepts the stream of an authenticated gateway, or returns a *state.Error.
+func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, _ time.Duration) error {
+	welcome, err := c.acceptHello(name, hello)
+	if err != nil {
+		return err
+	}
+	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}}
+	c.gateways.add(stream, c.output)
+	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
+	c.synchronizeGateway(stream)
+	return nil
+}
+
+// ReceiveGatewayReport takes ownership of the report, and sets its name.
+func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now time.Duration) {
+	const maxListEntries = 1 << 16
+	stream := c.gateways.byID[id]
+	if stream == nil {
+		return
+	}
+	if longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers())); longest > maxListEntries {
+		c.closeStream(id, state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, maxListEntries))
+		return
+	}
+	report.Name = stream.name
+	if len(stream.unacknowledged) == maxUnacknowledged {
+		stream.unacknowledged = stream.unacknowledged[1:]
+	}
+	stream.unacknowledged = append(stream.unacknowledged, forwardedReport{c.forwarder.sequence, report.GetSequence()})
+	c.queueGatewayReport(report, now)
+}
+
+// synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
+// it or has no snapshot to publish.
+func (c *Core) synchronizeGateway(stream *gatewayStream) {
+	if c.state.IsRestoring() || c.state.Number() < stream.applied {
+		return
+	}
+	stream.isSynchronized = true
+	deltas, found := c.machine.findDeltas(stream.applied)
+	if !found {
+		if c.expireSharedSnapshot(); c.sharedSnapshot == nil || c.sharedSnapshot.Number() < stream.applied {
+			c.sharedSnapshot = c.machine.routing
+		}
+		c.output.SendSnapshot(stream.id, c.sharedSnapshot)
+		deltas, _ = c.machine.findDeltas(c.sharedSnapshot.Number())
+	}
+	for _, delta := range deltas {
+		c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}})
+	}
+}
+
+func (c *Core) expireSharedSnapshot() {
+	if c.sharedSnapshot == nil {
+		return
+	}
+	if deltas, found := c.machine.findDeltas(c.sharedSnapshot.Number()); !found || len(deltas) > maxSharedSnapshotAge {
+		c.sharedSnapshot = nil
+	}
+}
+
+func (c *Core) pushDelta(commit *Commit) {
+	c.expireSharedSnapshot()
+	update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: commit.Delta}}
+	for _, stream := range c.gateways.all {
+		switch {
+		case !stream.isSynchronized:
+			c.synchronizeGateway(stream)
+		case commit.isOversized:
+			c.output.SendSnapshot(stream.id, commit.Snapshot)
+		default:
+			c.output.SendToGateway(stream.id, update)
+		}
+	}
+}
+
+// pushGatewayHeartbeats acknowledges the reports that this scheduler had received
+// before it sent the batch that the barrier names. The barrier was proposed after
+// that, so the current number was the newest after those reports were sent.
+func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
+	var batch uint64
+	for _, id := range barrier.GetBatches() {
+		if id.GetSession() == c.config.Session {
+			batch = id.GetSequence()
+		}
+	}
+	for _, stream := range c.gateways.all {
+		if !stream.isSynchronized {
+			continue
+		}
+		count := 0
+		for ; count < len(stream.unacknowledged) && stream.unacknowledged[count].batch <= batch; count++ {
+			stream.acknowledged = stream.unacknowledged[count].sequence
+		}
+		stream.unacknowledged = append(stream.unacknowledged[:0], stream.unacknowledged[count:]...)
+		if count > 0 || barrier.GetPeriodic() {
+			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.acknowledged, ReportNow: barrier.GetFirstOfTerm()}
+			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package core
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Durations in multiples of repair_delay.
+const (
+	// massFailureDelays is how long the mass-failure guard holds at most.
+	massFailureDelays = 10
+	// removalDelays is how long a dead worker stays in the node list.
+	removalDelays = 30
+)
+
+// workerTable holds the leader's observations of the workers.
+type workerTable struct {
+	byName map[string]*workerTracker
+	// byLiveness holds the trackers of each verdict, longest silent first.
+	byLiveness [state.Dead + 1]list.List
+	// overdue holds the trackers that are alive and overdue.
+	overdue list.List
+	// registrations holds the reports of unregistered sessions.
+	registrations []*pb.WorkerReport
+	// changed holds the trackers that may need operations, and proposed those
+	// that have operations in the cycle in flight.
+	changed, proposed []*workerTracker
+	// massFailureAt is when over a third of the fleet became silent, or never.
+	massFailureAt time.Duration
+}
+
+type workerTracker struct {
+	worker *state.Worker
+	// liveness is the leader's verdict, which a cycle then commits.
+	liveness pb.Liveness
+	element  *list.Element
+	heardAt  time.Duration
+	// source forwarded the report of heardAt. It is nil before the first of this term.
+	source *batchSource
+	// jitter is a decaying maximum of how late its reports have been.
+	jitter    time.Duration
+	isOverdue bool
+	// queue is source.responsive or workerTable.overdue. It is nil unless the worker is alive and has a source.
+	queue        *list.List
+	queueElement *list.Element
+	// isRemovable means that it has been dead for removalDelays.
+	isRemovable bool
+
+	// session and sequence order the reports. formerSession was registered before.
+	session, formerSession, sequence uint64
+	applied                          uint64
+	isLagging                        bool
+	laggingUntil                     time.Duration
+	// offeredBelow is that of the latest report, or zero while it has unrecorded copies.
+	offeredBelow uint64
+	// report is the latest one if it needs operations, until they are applied.
+	report         *pb.WorkerReport
+	proposedReport *pb.WorkerReport
+	isChanged      bool
+
+	reachability reachability
+}
+
+func (c *Core) recordSuspects(commit *Commit, now time.Duration) {
+	for _, delta := range commit.Assignments {
+		if !delta.StatusChanged {
+			continue
+		}
+		if _, isKnown := c.suspectedAt[delta.Worker]; delta.Worker.Liveness != state.Suspect {
+			delete(c.suspectedAt, delta.Worker)
+		} else if !isKnown {
+			c.suspectedAt[delta.Worker] = now
+		}
+	}
+}
+
+func (t *workerTable) initialize(core *Core, now time.Duration) {
+	t.byName, t.massFailureAt = map[string]*workerTracker{}, timeline.Never
+	getHeardAt := func(worker *state.Worker) time.Duration {
+		if suspectedAt, isSuspect := core.suspectedAt[worker]; isSuspect {
+			return suspectedAt - core.state.Settings().SilenceTimeout()
+		}
+		return now
+	}
+	for _, worker := range slices.SortedStableFunc(core.state.Workers(), func(a, b *state.Worker) int { return cmp.Compare(getHeardAt(a), getHeardAt(b)) }) {
+		t.addTracker(worker, getHeardAt(worker))
+	}
+}
+
+func (t *workerTable) addTracker(worker *state.Worker, heardAt time.Duration) *workerTracker {
+	tracker := &workerTracker{worker: worker, session: worker.Session, liveness: worker.Liveness, heardAt: heardAt}
+	tracker.element = t.byLiveness[tracker.liveness].PushBack(tracker)
+	t.byName[worker.Name] = tracker
+	return tracker
+}
+
+func (t *workerTable) setVerdict(tracker *workerTracker, liveness pb.Liveness) {
+	if liveness != state.Alive {
+		tracker.leaveQueue()
+	}
+	if tracker.liveness == liveness {
+		t.byLiveness[liveness].MoveToBack(tracker.element)
+		return
+	}
+	t.byLiveness[tracker.liveness].Remove(tracker.element)
+	tracker.liveness, tracker.element, tracker.isRemovable = liveness, t.byLiveness[liveness].PushBack(tracker), false
+	t.markChanged(tracker)
+}
+
+func (t *workerTable) markChanged(tracker *workerTracker) {
+	if !tracker.isChanged {
+		tracker.isChanged = true
+		t.changed = append(t.changed, tracker)
+	}
+}
+
+// findExpired returns the longest silent tracker of a verdict, if it was last heard before limit.
+func (t *workerTable) findExpired(liveness pb.Liveness, limit time.Duration) *workerTracker {
+	if front := t.byLiveness[liveness].Front(); front != nil {
+		if tracker := front.Value.(*workerTracker); tracker.heardAt <= limit {
+			return tracker
+		}
+	}
+	return nil
+}
+
+// observeWorkerStatus follows a registration, a removal or an operator's verdict.
+func (l *leader) observeWorkerStatus(worker *state.Worker, now time.Duration) {
+	t := &l.workers
+	tracker := t.byName[worker.Name]
+	switch {
+	case l.state.Worker(worker.ID) == nil:
+		t.byLiveness[tracker.liveness].Remove(tracker.element)
+		tracker.leaveQueue()
+		if t.byName[worker.Name] == tracker {
+			delete(t.byName, worker.Name)
+		}
+		return
+	case tracker == nil:
+		tracker = t.addTracker(worker, now)
+	case tracker.session != worker.Session:
+		tracker.formerSession, tracker.session = tracker.session, worker.Session
+		// A restart is no evidence that gateways can reach the worker.
+		tracker.sequence, tracker.report, tracker.reachability = 0, nil, reachability{gatewayFailures: tracker.reachability.gatewayFailures}
+	case worker.Liveness == state.Dead && tracker.liveness != state.Dead && (tracker.liveness == state.Suspect || l.state.IsRevoked(worker.Name)):
+		t.setVerdict(tracker, state.Dead)
+	}
+	t.markChanged(tracker)
+	if worker.Incarnation == l.state.Number() {
+		l.probeWorker(tracker, now)
+	}
+}
+
+func (l *leader) expireSilentWorkers(now time.Duration) {
+	t := &l.workers
+	for now >= l.graceUntil {
+		tracker := t.findExpired(state.Alive, now-l.settings.SilenceTimeout())
+		if tracker == nil {
+			break
+		}
+		t.setVerdict(tracker, state.Suspect)
+	}
+	suspectCount := t.byLiveness[state.Suspect].Len()
+	if 3*suspectCount <= suspectCount+t.byLiveness[state.Alive].Len() {
+		t.massFailureAt = timeline.Never
+	} else if t.massFailureAt == timeline.Never {
+		t.massFailureAt = now
+	}
+	for now >= l.graceUntil && !l.isMassFailure(now) {
+		tracker := t.findExpired(state.Suspect, now-l.settings.RepairDelay)
+		if tracker == nil {
+			break
+		}
+		t.setVerdict(tracker, state.Dead)
+	}
+	if tracker := t.findExpired(state.Dead, now-removalDelays*l.settings.RepairDelay); tracker != nil {
+		// If it still has listed replicas, it comes up again after the same time.
+		tracker.isRemovable, tracker.heardAt = true, now
+		t.byLiveness[state.Dead].MoveToBack(tracker.element)
+		t.markChanged(tracker)
+	}
+}
+
+func (l *leader) isMassFailure(now time.Duration) bool {
+	return l.workers.massFailureAt != timeline.Never && now-l.workers.massFailureAt < massFailureDelays*l.settings.RepairDelay
+}
+
+// computeWatermark returns the highest number applied by two thirds of the workers
+// that are neither silent nor lagging, and by a majority of those not dead.
+func (t *workerTable) computeWatermark() uint64 {
+	notDeadCount := t.byLiveness[state.Alive].Len() + t.byLiveness[state.Suspect].Len()
+	if notDeadCount == 0 {
+		return 0
+	}
+	notDead, current := make([]uint64, 0, notDeadCount), make([]uint64, 0, notDeadCount)
+	for _, liveness := range []pb.Liveness{state.Alive, state.Suspect} {
+		for element := t.byLiveness[liveness].Front(); element != nil; element = element.Next() {
+			tracker := element.Value.(*workerTracker)
+			notDead = append(notDead, tracker.applied)
+			if liveness == state.Alive && !tracker.isLagging {
+				current = append(current, tracker.applied)
+			}
+		}
+	}
+	watermark := findQuorumNumber(notDead, notDeadCount/2+1)
+	if len(current) > 0 {
+		watermark = min(watermark, findQuorumNumber(current, (2*len(current)+2)/3))
+	}
+	return watermark
+}
+
+// findQuorumNumber returns the highest number that quorum of the numbers reach.
+func findQuorumNumber(numbers []uint64, quorum int) uint64 {
+	slices.Sort(numbers)
+	return numbers[len(numbers)-quorum]
+}

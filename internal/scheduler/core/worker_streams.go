@@ -1,0 +1,139 @@
+package core
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+type workerStream struct {
+	streamHeader
+	operator string
+	// session is that of the latest report, and incarnation the one that it has
+	// been given, as far as this stream knows.
+	session, incarnation uint64
+	// isSynchronized means that the session has its full assignment, and gets deltas.
+	isSynchronized bool
+	// isUnregistered means that the session has been told so.
+	isUnregistered bool
+}
+
+// OpenWorkerStream accepts the stream of an authenticated worker, or returns a *state.Error.
+func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.Hello, _ time.Duration) error {
+	welcome, err := c.acceptHello(name, hello)
+	if err != nil {
+		return err
+	}
+	c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator}, c.output)
+	c.output.SendToWorker(id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}})
+	return nil
+}
+
+// ReceiveWorkerReport takes ownership of the report, and sets its name and operator.
+func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now time.Duration) {
+	stream := c.workers.byID[id]
+	if stream == nil {
+		return
+	}
+	if err := validateWorkerReport(report); err != nil {
+		c.closeStream(id, err)
+		return
+	}
+	report.Name, report.Operator = stream.name, stream.operator
+	if report.GetIncarnation() == 0 {
+		// A restore needs the epoch on the worker's disk, which only the Hello has.
+		report.Applied = stream.applied
+	}
+	if report.GetSession() != stream.session {
+		stream.session, stream.incarnation = report.GetSession(), report.GetIncarnation()
+		stream.isSynchronized, stream.isUnregistered = false, false
+	}
+	if !stream.isSynchronized {
+		c.synchronizeWorker(stream)
+	}
+	c.queueWorkerReport(report, now)
+}
+
+func validateWorkerReport(report *pb.WorkerReport) error {
+	longest := max(len(report.GetComplete()), len(report.GetAbsent()), len(report.GetUnknown()), len(report.GetFailures()), len(report.GetProgress()))
+	switch {
+	case longest > nodeprotocol.MaxReportEntries:
+		return state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, nodeprotocol.MaxReportEntries)
+	case report.GetSession() == 0:
+		return state.Errorf(state.Invalid, "the report has no session")
+	case report.GetIncarnation() == 0:
+		return state.ValidateWorkerSpec(report.GetSpec())
+	}
+	return nil
+}
+
+// synchronizeWorker sends the full assignment once the stream's session is
+// registered, or tells the worker that it no longer is.
+func (c *Core) synchronizeWorker(stream *workerStream) {
+	stream.isSynchronized = false
+	if stream.session == 0 || stream.isUnregistered || c.state.Number() < max(stream.applied, stream.incarnation) {
+		return
+	}
+	worker := c.state.WorkerByName(stream.name)
+	switch {
+	case worker != nil && worker.Session == stream.session && (stream.incarnation == 0 || stream.incarnation == worker.Incarnation):
+		stream.isSynchronized, stream.incarnation = true, worker.Incarnation
+		for _, page := range c.state.BuildFullAssignment(worker) {
+			c.sendAssignment(stream, page)
+		}
+	case stream.incarnation != 0:
+		stream.isUnregistered = true
+		c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Unregistered{Unregistered: &pb.Unregistered{}}})
+	}
+}
+
+func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
+	c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Assignment{Assignment: message}})
+}
+
+func (c *Core) pushAssignments(commit *Commit) {
+	// maxDeltaEntries keeps a delta below the message limit.
+	const maxDeltaEntries = 1024
+	for _, delta := range commit.Assignments {
+		stream := c.workers.byName[delta.Worker.Name]
+		switch {
+		case stream == nil:
+		case stream.isSynchronized && stream.incarnation == delta.Worker.Incarnation &&
+			c.state.Worker(delta.Worker.ID) != nil && len(delta.Assignment.GetEntries()) <= maxDeltaEntries:
+			c.sendAssignment(stream, delta.Assignment)
+		default:
+			c.synchronizeWorker(stream)
+		}
+	}
+	if commit.SettingsChanged {
+		c.pushSettings(commit.Delta)
+	}
+}
+
+// pushSettings follows the commit's other assignments, because its deltas have no
+// entries and the checksum after the commit.
+func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
+	for _, stream := range c.workers.all {
+		if !stream.isSynchronized {
+			continue
+		}
+		message := c.state.BuildAssignment(c.state.WorkerByName(stream.name), nil)
+		message.Settings, message.RevokedNodes = delta.GetSettings(), delta.GetRevokedNodes()
+		c.sendAssignment(stream, message)
+	}
+}
+
+func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
+	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm()}
+	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
+	for _, stream := range c.workers.all {
+		if !stream.isSynchronized {
+			c.synchronizeWorker(stream)
+		}
+		if stream.isSynchronized {
+			c.output.SendToWorker(stream.id, update)
+		}
+	}
+}

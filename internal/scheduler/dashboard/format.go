@@ -1,0 +1,67 @@
+package dashboard
+
+import (
+	"fmt"
+	"html/template"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/fathom-archive/chunksched/internal/base/enumname"
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+var templateFunctions = template.FuncMap{
+	"size":     units.FormatSize,
+	"count":    formatCount,
+	"percent":  formatPercent,
+	"ratio":    getRatio[int64],
+	"join":     strings.Join,
+	"rate":     func(bytesPerSecond float64) string { return units.FormatSize(int64(bytesPerSecond*3600)) + "/h" },
+	"duration": formatSeconds,
+	"enum":     formatEnum,
+	"isBulk":   func(change *pb.Change) bool { return change.GetPriority() == pb.ChangePriority_CHANGE_PRIORITY_BULK },
+}
+
+func formatCount(value any) (string, error) {
+	switch count := value.(type) {
+	case int:
+		return humanize.Comma(int64(count)), nil
+	case int64:
+		return humanize.Comma(count), nil
+	case uint32:
+		return humanize.Comma(int64(count)), nil
+	case uint64:
+		return humanize.Comma(int64(count)), nil
+	}
+	return "", fmt.Errorf("cannot format a %T as a count", value)
+}
+
+func formatPercent(ratio float64) string { return fmt.Sprintf("%.0f%%", 100*ratio) }
+
+func formatSeconds(seconds float64) string {
+	duration := time.Duration(seconds * float64(time.Second))
+	if duration < time.Minute {
+		return duration.Round(100 * time.Millisecond).String()
+	}
+	return duration.Round(time.Second).String()
+}
+
+// formatEnum returns the words of a value's name, or "" for the unspecified value.
+func formatEnum(value protoreflect.Enum) string {
+	if value.Number() == 0 {
+		return ""
+	}
+	return strings.ReplaceAll(enumname.Format(value), "_", " ")
+}
+
+// getRatio returns zero if total is zero.
+func getRatio[Number int | int64 | float64](part, total Number) float64 {
+	if total == 0 {
+		return 0
+	}
+	return float64(part) / float64(total)
+}

@@ -1,0 +1,150 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// These tests are about small or nearly full fleets, where one chunk matters.
+
+func (h *harness) setFloor(floor uint32) {
+	h.MustRun(&pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: &pb.Dataset{Name: statetest.DatasetName, Replicas: floor}}})
+}
+
+// fillWorker lists count chunks of floor 1 on the worker, from key start on.
+func (h *harness) fillWorker(worker *state.Worker, start, count int64) {
+	for key := start; key < start+count; key++ {
+		h.AddVisible(key, key+1, chunkSize, worker)
+	}
+}
+
+// putChunks submits one change that adds count chunks, from key start on.
+func (h *harness) putChunks(start, count, size int64) *state.Change {
+	var chunks []*pb.ChunkSpec
+	for key := start; key < start+count; key++ {
+		chunks = append(chunks, h.NewChunk(key, key+1, size))
+	}
+	return h.Put(chunks...)
+}
+
+func TestBalanceMovesEnd(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(1)
+	// The balancer then searches in every cycle, also in the one that ends a move.
+	h.SetSetting("heartbeat_interval", "1s")
+	h.fillWorker(h.AddWorkers(1, 12*chunkSize)[0], 0, 12)
+	h.AddWorkers(1, 12*chunkSize)
+	h.AddWorkers(1, 6*chunkSize)
+	h.runCycles(300)
+	assert.Less(t, h.assignedCount[pb.Reason_REASON_BALANCE], 12)
+	assert.NoError(t, h.planner.CheckSettled())
+}
+
+// newFragmentedChange starts a change of which two of the three chunks fit.
+func newFragmentedChange(t *testing.T) (*harness, *state.Change) {
+	h := newHarness(t)
+	h.setFloor(1)
+	h.AddWorkers(2, 19*chunkSize/10)
+	change := h.putChunks(0, 3, chunkSize)
+	h.runCycles(1)
+	require.True(t, change.Started)
+	return h, change
+}
+
+func TestSuspensionReleasesTheSpaceOfDependents(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(1)
+	workers := h.AddWorkers(3, 19*chunkSize/10)
+	change, dependent := h.putChunks(0, 3, chunkSize), h.putChunks(0, 1, chunkSize/2)
+	h.runCycles(2)
+	require.True(t, change.Started && dependent.Started)
+	h.SetLiveness(workers[0], state.Dead)
+	h.SetLiveness(workers[1], state.Dead)
+	h.runUntil(100, func() bool { return h.Totals().UsedBytes == 0 })
+}
+
+func TestSuspendedChangeStartsOnceCapacityIsAdded(t *testing.T) {
+	h, change := newFragmentedChange(t)
+	h.runUntil(300, func() bool { return !change.Started })
+	h.AddWorkers(1, 2*chunkSize)
+	h.runUntilVisible(30, change)
+}
+
+func TestChangeThatNoLongerFitsGivesItsSpaceToADrain(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(1)
+	leaving := h.AddWorkers(1, 2*chunkSize)[0]
+	h.fillWorker(leaving, 10, 2)
+	h.AddWorkers(2, 19*chunkSize/10)
+	change := h.putChunks(0, 3, chunkSize)
+	h.runCycles(15)
+	require.True(t, change.Started)
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, leaving))
+	h.runUntil(300, func() bool { return len(leaving.Versions) == 0 })
+}
+
+func TestStarvedChangeBlocksNothingWhileItsDependencyIsSuspended(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(1)
+	workers := h.AddWorkers(2, 19*chunkSize/10)
+	h.SetSetting("pause_downloads", "true")
+	change := h.putChunks(0, 2, chunkSize)
+	h.runCycles(2)
+	// The dependent waits for space for more than a retention.
+	h.putChunks(0, 1, 18*chunkSize/10)
+	h.runCycles(50)
+	h.SetSetting("pause_downloads", "false")
+	h.SetLiveness(workers[0], state.Dead)
+	h.runUntil(30, func() bool { return !change.Started })
+	h.runUntilVisible(30, h.putChunks(10, 1, chunkSize/10))
+}
+
+func TestChangeThatOneOperatorHasNoSpaceForDoesNotStart(t *testing.T) {
+	h := newHarness(t)
+	h.AddWorkers(2, 20*chunkSize)
+	h.AddWorkers(1, 2*chunkSize)
+	change := h.putChunks(0, 3, chunkSize)
+	h.runCycles(5)
+	assert.Contains(t, h.getWaitingReason(change), "do not fit on distinct operators")
+	assert.Zero(t, h.Totals().UsedBytes)
+}
+
+func TestDemandsWithoutSpaceDoNotKeepAnotherFromAFullWorker(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(1)
+	h.SetSetting("pause_rebalance", "true")
+	first, second := h.Connect(h.Register("first", "shared", 100*chunkSize)), h.Connect(h.Register("second", "shared", 100*chunkSize))
+	other := h.AddWorkers(1, 11*chunkSize)[0]
+	h.AddVisible(0, 1, 8*chunkSize, first, other)
+	small := h.AddVisible(1, 2, 2*chunkSize, first, second)
+	for key := range int64(3) {
+		h.AddVisible(2+key, 3+key, 4*chunkSize, first, second)
+	}
+	h.setFloor(2)
+	h.SetSetting("pause_rebalance", "false")
+	h.runUntil(100, func() bool { return statetest.GetReplicaState(small, other) == state.Listed })
+}
+
+func TestCorrectionLeavesSpaceToTheBulkChangeThatItWaitsFor(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(2)
+	h.AddWorkers(1, 10*chunkSize)
+	h.AddWorkers(1, 15*chunkSize/10)
+	h.SetSetting("pause_downloads", "true")
+	status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{h.NewChunk(0, 1, chunkSize)}, Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
+	require.NoError(t, err)
+	backfill := h.PendingChange(status.GetId())
+	h.runCycles(1)
+	correction := h.putChunks(0, 1, chunkSize)
+	h.runCycles(1)
+	require.True(t, backfill.Started)
+	assert.False(t, correction.Started)
+	h.SetSetting("pause_downloads", "false")
+	h.runUntilVisible(15, backfill)
+}

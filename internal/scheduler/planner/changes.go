@@ -1,0 +1,253 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file follows a change from its start to its publication. admission.go
+// decides when it starts.
+
+// maxExtraWaitCycles bounds the wait of a ready change for its extra replicas,
+// without which the floor alone would take a hot chunk's whole load.
+const maxExtraWaitCycles = 3
+
+// changeTask is the planner's bookkeeping for one pending change.
+type changeTask struct {
+	change *state.Change
+	// reason is that of its downloads.
+	reason pb.Reason
+	// isAppend means that it has normal priority and removes nothing.
+	isAppend bool
+	// isStarted includes a start that the last step proposed.
+	isStarted     bool
+	waitingReason string
+	// inheritedExtras holds the extra replicas of its additions that replace hot chunks.
+	inheritedExtras map[*state.Version]int
+
+	readyCount int64
+	// readySince is when every addition first had its floor, or zero.
+	readySince time.Duration
+	// noSpaceSince is when it first lacked disk space that it could get, or zero.
+	noSpaceSince time.Duration
+	// After backoffCount suspensions for lack of space, it does not start again before
+	// restartAt, unless the fleet's space for changes exceeds spaceAtSuspension.
+	backoffCount      int
+	restartAt         time.Duration
+	spaceAtSuspension int64
+	// proposedIn is the last step with an operation on the change.
+	proposedIn uint64
+}
+
+// changeSet is ordered by submission.
+type changeSet = btree.Map[uint64, *changeTask]
+
+// admission tracks the pending changes and the disk space reserved for them.
+type admission struct {
+	changes     map[*state.Change]*changeTask
+	appendCount int64
+	started     changeSet
+	// waiting holds the unstarted changes to consider: corrections, appends and bulk
+	// changes apart. The others are in timers.
+	waiting [3]changeSet
+	timers  timerQueue[*changeTask]
+	// publishable holds the changes that may be ready.
+	publishable changeSet
+	// proposed holds the changes on which the last step had an operation.
+	proposed []*changeTask
+	// reservedBytes is the part of the started changes' footprints not yet assigned.
+	reservedBytes int64
+	// starved is the oldest change that has waited too long for disk space. No
+	// younger change of its priority or below starts before it has its space.
+	starved *changeTask
+}
+
+func newAdmission() admission { return admission{changes: map[*state.Change]*changeTask{}} }
+
+func (a *admission) getWaiting(current *changeTask) *changeSet {
+	switch {
+	case current.change.IsBulk():
+		return &a.waiting[2]
+	case current.isAppend:
+		return &a.waiting[1]
+	default:
+		return &a.waiting[0]
+	}
+}
+
+// findStarted returns the bookkeeping of the change if it is started. Otherwise
+// it releases what the version's task has counted toward a change.
+func (a *admission) findStarted(change *state.Change, task *task) *changeTask {
+	if current := a.changes[change]; current != nil && current.isStarted {
+		return current
+	}
+	if task.change != nil {
+		setCountedFlag(&task.isReady, &task.change.readyCount, false)
+		a.setReservation(task, 0)
+	}
+	return nil
+}
+
+func (a *admission) setReservation(task *task, size int64) {
+	a.reservedBytes += size - task.reservedBytes
+	task.reservedBytes = size
+}
+
+// reserveReplicas reserves nothing for an adoption, whose bytes are already on a disk.
+func (p *Planner) reserveReplicas(task *task, replicaCount int) {
+	if p.isAdoptionOnly(task) {
+		replicaCount = 0
+	}
+	p.admission.setReservation(task, task.version.Size*int64(replicaCount))
+}
+
+// observeChange brings the bookkeeping in line with the committed change.
+func (p *Planner) observeChange(change *state.Change) {
+	a := &p.admission
+	current := a.changes[change]
+	if !change.IsPending() {
+		if current != nil {
+			p.setStarted(current, false)
+			a.getWaiting(current).Delete(change.ID)
+			setCountedFlag(&current.isAppend, &a.appendCount, false)
+			delete(a.changes, change)
+			a.clearStarved(current)
+		}
+		for _, dependent := range change.Dependents {
+			if waiting := a.changes[dependent]; waiting != nil {
+				a.publishable.Set(dependent.ID, waiting)
+			}
+		}
+		return
+	}
+	if current == nil {
+		current = &changeTask{change: change}
+		a.changes[change] = current
+		setCountedFlag(&current.isAppend, &a.appendCount, !change.IsBulk() && len(change.Removes) == 0)
+	}
+	p.setStarted(current, change.Started)
+	if !change.Started && current.waitingReason == "" {
+		a.getWaiting(current).Set(change.ID, current)
+	}
+}
+
+func (p *Planner) setStarted(current *changeTask, isStarted bool) {
+	if current.isStarted == isStarted {
+		return
+	}
+	a, change := &p.admission, current.change
+	current.isStarted, current.readySince = isStarted, 0
+	if isStarted {
+		current.reason, current.waitingReason, current.noSpaceSince = p.classifyChange(current), "", 0
+		a.started.Set(change.ID, current)
+		a.publishable.Set(change.ID, current)
+		a.getWaiting(current).Delete(change.ID)
+	} else {
+		a.started.Delete(change.ID)
+	}
+	for _, version := range change.Adds {
+		task := p.getTask(version)
+		p.markDirty(task)
+		if isStarted {
+			task.change = current
+			p.reserveReplicas(task, version.Floor())
+		}
+	}
+}
+
+// classifyChange keeps a change, or a burst of appends, that would occupy much of
+// the fleet from delaying repairs and small corrections.
+func (p *Planner) classifyChange(current *changeTask) pb.Reason {
+	const minLargeReplicas = 32
+	change := current.change
+	versionCount := len(change.Adds)
+	if current.isAppend {
+		versionCount += int(p.admission.appendCount) - 1
+	}
+	switch {
+	case change.IsBulk():
+		return bulkChange
+	case versionCount*change.Dataset.Replicas > max(len(p.fleet.nodes)/2, minLargeReplicas):
+		return largeChange
+	default:
+		return smallChange
+	}
+}
+
+func (p *Planner) proposeOnChange(current *changeTask, kind pb.OperationKind, message string) {
+	p.step.Add(&pb.Operation{Kind: kind, Change: current.change.ID, Message: message})
+	current.proposedIn = p.stepCount
+	p.admission.proposed = append(p.admission.proposed, current)
+}
+
+// resynchronizeChanges corrects the bookkeeping for operations that took no effect.
+func (p *Planner) resynchronizeChanges() {
+	for _, current := range p.admission.proposed {
+		if p.observeChange(current.change); current.isStarted {
+			p.admission.publishable.Set(current.change.ID, current)
+		}
+	}
+	p.admission.proposed = nil
+}
+
+func (p *Planner) failChange(task *task, message string) {
+	p.proposeOnChange(task.change, state.OpFailChange, message)
+	p.markDirty(task)
+}
+
+// updateReadiness counts a pending version toward its change.
+func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
+	version, current := task.version, task.change
+	var confirmed []*state.Worker
+	for _, worker := range c.holders {
+		if !p.fleet.getNode(worker).isHeard {
+			// It may have died while there was no leader.
+			p.markDirty(task)
+		} else if worker.IsConnected() {
+			confirmed = append(confirmed, worker)
+		}
+	}
+	setCountedFlag(&task.isReady, &current.readyCount, len(listOperators(confirmed)) >= version.Floor())
+	p.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.incoming), 0))
+	if current.readyCount == int64(len(current.change.Adds)) {
+		p.admission.publishable.Set(current.change.ID, current)
+	}
+}
+
+func (p *Planner) publishChanges() {
+	a := &p.admission
+	var deferred []*changeTask
+	for a.publishable.Len() > 0 && !p.step.IsFull() {
+		_, current, _ := a.publishable.PopMin()
+		change := current.change
+		if !current.isStarted || current.readyCount < int64(len(change.Adds)) || change.FindPendingDependency() != nil {
+			continue
+		}
+		if current.readySince == 0 {
+			current.readySince = p.now
+		}
+		if p.now-current.readySince < maxExtraWaitCycles*p.settings.Cycle && p.isAwaitingExtras(current) {
+			deferred = append(deferred, current)
+			continue
+		}
+		p.proposeOnChange(current, state.OpPublishChange, "")
+	}
+	for _, current := range deferred {
+		a.publishable.Set(current.change.ID, current)
+	}
+}
+
+func (p *Planner) isAwaitingExtras(current *changeTask) bool {
+	for version := range current.inheritedExtras {
+		for i := range version.Replicas {
+			if p.getState(version, &version.Replicas[i]) == state.Assigned {
+				return true
+			}
+		}
+	}
+	return false
+}

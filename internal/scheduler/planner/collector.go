@@ -1,0 +1,111 @@
+package planner
+
+import (
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Collector orders the deletion of retired copies and the expiry of replaced
+// versions once their retention has ended. It is independent of the placement
+// policy, and is called like a Planner.
+type Collector struct {
+	state *state.State
+	// retired and replaced are keyed by the commit from which the retention counts.
+	retired  priorityQueue[uint64, retiredCopy]
+	replaced priorityQueue[uint64, *state.Version]
+	// retries and expiryRetries hold what was due, until it is seen to be done.
+	retries       timerQueue[retiredCopy]
+	expiryRetries []*state.Version
+}
+
+type retiredCopy struct {
+	version *state.Version
+	worker  *state.Worker
+	since   uint64
+}
+
+// NewCollector scans the unsettled versions.
+func NewCollector(current *state.State) *Collector {
+	c := &Collector{state: current}
+	for version := range current.UnsettledVersions() {
+		c.trackVersion(version, 0)
+	}
+	return c
+}
+
+// ObserveCommit tracks the copies that a command retired.
+func (c *Collector) ObserveCommit(result *state.Result) {
+	if result.Delta == nil {
+		return
+	}
+	for _, version := range result.Versions {
+		c.trackVersion(version, c.state.Number())
+	}
+}
+
+// trackVersion tracks what was retired or replaced by commit first or later.
+func (c *Collector) trackVersion(version *state.Version, first uint64) {
+	for i := range version.Replicas {
+		if replica := &version.Replicas[i]; replica.State == state.Retired && replica.Since >= first {
+			c.retired.push(replica.Since, retiredCopy{version, replica.Worker, replica.Since})
+		}
+	}
+	if version.Phase == state.Replaced && version.ReplacedAt >= first {
+		c.replaced.push(version.ReplacedAt, version)
+	}
+}
+
+// Plan adds the operations that are due to step.
+func (c *Collector) Plan(step *Step) {
+	if hold := c.state.RetentionHold(); hold != 0 && hold <= step.ExpiredNumber {
+		step.Add(&pb.Operation{Kind: state.OpEndRetentionHold})
+	}
+	c.expireVersions(step)
+	if c.state.Settings().AreDeletionsPaused() || c.state.IsRestoring() {
+		return
+	}
+	for entry := range c.retries.popDue(step.Now) {
+		if c.dropCopy(step, entry); step.IsFull() {
+			return
+		}
+	}
+	for entry := range c.retired.popDue(min(step.ExpiredNumber, c.state.Watermark())) {
+		if c.dropCopy(step, entry); step.IsFull() {
+			return
+		}
+	}
+}
+
+func (c *Collector) expireVersions(step *Step) {
+	for _, version := range c.expiryRetries {
+		if version.Phase == state.Replaced {
+			c.replaced.push(version.ReplacedAt, version)
+		}
+	}
+	c.expiryRetries = nil
+	for version := range c.replaced.popDue(step.ExpiredNumber) {
+		step.Add(&pb.Operation{Kind: state.OpExpireVersion, Version: version.ID})
+		if c.expiryRetries = append(c.expiryRetries, version); step.IsFull() {
+			return
+		}
+	}
+}
+
+func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
+	version, worker := entry.version, entry.worker
+	replica := version.FindReplica(worker)
+	if replica == nil || replica.State != state.Retired || replica.Since != entry.since {
+		return
+	}
+	c.retries.push(step.Now+c.state.Settings().SilenceTimeout(), entry)
+	operation := &pb.Operation{Version: version.ID, Worker: worker.ID, Incarnation: worker.Incarnation}
+	switch {
+	case c.state.CanDrop(version, replica, step.ExpiredNumber):
+		operation.Kind = state.OpDrop
+	case version.Phase == state.Visible && worker.IsConnected() && version.CountConnected(state.Listed) < version.Floor():
+		operation.Kind = state.OpList
+	default:
+		return
+	}
+	step.Add(operation)
+}

@@ -1,0 +1,109 @@
+package planner
+
+import (
+	"fmt"
+
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// This file tells operators what the planner knows and waits for.
+
+// CountEndangered returns the visible chunks with fewer listed replicas on
+// connected workers than their floor, and those with none.
+func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
+	return p.belowFloorCount, p.unavailableCount
+}
+
+// GetDownloadRate returns the worker's last observed bytes per second, or zero.
+func (p *Planner) GetDownloadRate(worker *state.Worker) float64 {
+	if current := p.fleet.nodes[worker]; current != nil {
+		return current.throughput.rate
+	}
+	return 0
+}
+
+// ExplainChange returns how many additions of a pending change have their floor,
+// and what the change waits for.
+func (p *Planner) ExplainChange(change *state.Change) (readyCount int, reason string) {
+	current := p.admission.changes[change]
+	switch {
+	case p.state.IsRestoring():
+		return 0, "waiting for the restore to finish"
+	case current == nil || (!current.isStarted && current.waitingReason == ""):
+		return 0, "queued"
+	case !current.isStarted:
+		return 0, current.waitingReason
+	}
+	readyCount = int(current.readyCount)
+	for _, version := range change.Adds {
+		if task := p.tasks[version]; task != nil && !task.isReady {
+			return readyCount, fmt.Sprintf("chunk %d:%d: %s", version.Start, version.End, p.ExplainVersion(version))
+		}
+	}
+	if dependency := change.FindPendingDependency(); dependency != nil {
+		return readyCount, fmt.Sprintf("waiting for change %d, which overlaps it", dependency.ID)
+	}
+	return readyCount, "about to become visible"
+}
+
+// ExplainVersion returns what a version waits for, or "" if it needs nothing.
+func (p *Planner) ExplainVersion(version *state.Version) string {
+	if version.Phase == state.Pending && !version.Change.Started {
+		if current := p.admission.changes[version.Change]; current != nil && current.waitingReason != "" {
+			return current.waitingReason
+		}
+		return "queued"
+	}
+	task := p.tasks[version]
+	switch {
+	case task == nil || !version.IsLive():
+		return ""
+	case task.queuedAs != noReason && p.settings.PauseDownloads:
+		return "downloads are paused"
+	case task.waitingReason != "":
+		return task.waitingReason
+	case task.queuedAs != noReason:
+		return "queued for download"
+	}
+	reason := ""
+	for _, replica := range version.Replicas {
+		if entry := p.findDownload(version, replica.Worker); entry != nil && (reason == "" || entry.lastError != "") {
+			reason = fmt.Sprintf("worker %s is %s", replica.Worker.Name, p.ExplainDownload(version, replica.Worker))
+		}
+	}
+	if reason == "" && task.isBelowFloor {
+		return "waiting for silent workers to return, or for repair_delay"
+	}
+	return reason
+}
+
+// ExplainDownload describes the progress of an assigned replica.
+func (p *Planner) ExplainDownload(version *state.Version, worker *state.Worker) string {
+	entry := p.findDownload(version, worker)
+	if entry == nil {
+		return "downloading"
+	}
+	text := fmt.Sprintf("downloading, %s of %s", units.FormatSize(entry.received), units.FormatSize(version.Size))
+	if entry.lastError != "" {
+		text += ": " + entry.lastError
+	}
+	return text
+}
+
+func (p *Planner) findDownload(version *state.Version, worker *state.Worker) *download {
+	if current := p.fleet.nodes[worker]; current != nil {
+		return current.findDownload(version)
+	}
+	return nil
+}
+
+// describeUnusableWorkers names the other cause of a lack of space, if there is one.
+func (p *Planner) describeUnusableWorkers() string {
+	count := p.fleet.members.Len() - p.fleet.usable.Len()
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d of %d workers take no downloads, because they are starting, silent, unreachable, lagging or had a disk error (see `node list`)",
+		count, p.fleet.members.Len())
+}

@@ -1,0 +1,178 @@
+package planner_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// chunkSize takes ten cycles at the fixture's budget.
+const chunkSize = 1000
+
+// harness runs a planner against ideal workers, one cycle a second.
+type harness struct {
+	*statetest.Fixture
+	t         *testing.T
+	planner   *planner.Planner
+	collector *planner.Collector
+	now       time.Duration
+	// numberAt holds the number at the start of each cycle.
+	numberAt    []uint64
+	massFailure bool
+	// stalled workers receive no bytes, and lagging ones are reported as lagging.
+	stalled, lagging map[*state.Worker]bool
+	// overdue workers neither download nor report.
+	overdue map[*state.Worker]bool
+	delays  map[*state.Worker]time.Duration
+	// bytesPerCycle overrides a worker's rate, which is otherwise its budget.
+	bytesPerCycle map[*state.Worker]int64
+	// failure, if set, makes every download fail.
+	failure  *pb.DownloadFailure
+	reports  map[*state.Worker]*pb.WorkerReport
+	received map[*state.Worker]map[uint64]int64
+	// assignedCount counts new downloads by reason.
+	assignedCount map[pb.Reason]int
+}
+
+func newHarness(t *testing.T) *harness {
+	h := &harness{
+		t: t, now: time.Second, stalled: map[*state.Worker]bool{}, lagging: map[*state.Worker]bool{}, overdue: map[*state.Worker]bool{},
+		reports: map[*state.Worker]*pb.WorkerReport{}, received: map[*state.Worker]map[uint64]int64{}, assignedCount: map[pb.Reason]int{},
+	}
+	h.Fixture = statetest.New(t, func(_ *pb.Command, result *state.Result) {
+		if h.planner != nil {
+			h.planner.ObserveCommit(result, h.now)
+			h.collector.ObserveCommit(result)
+		}
+	})
+	h.SetSetting("grace_window", "20s")
+	h.SetSetting("max_query_duration", "20s")
+	h.SetSetting("repair_delay", "10s")
+	h.ExpiredNumber = h.Number()
+	h.RunCycle(&pb.Operation{Kind: state.OpEndRetentionHold})
+	h.ExpiredNumber = 0
+	h.changeLeader()
+	return h
+}
+
+func (h *harness) changeLeader() {
+	h.planner, h.collector = planner.New(h.State, h.now), planner.NewCollector(h.State)
+}
+
+// addChunks lists count chunks round robin on the workers.
+func (h *harness) addChunks(count int, workers []*state.Worker) []*state.Version {
+	versions := make([]*state.Version, count)
+	for i := range versions {
+		start := int64(i) * 10
+		versions[i] = h.AddVisible(start, start+10, chunkSize, workers[3*i%len(workers)], workers[(3*i+1)%len(workers)], workers[(3*i+2)%len(workers)])
+	}
+	return versions
+}
+
+func (h *harness) runWorker(worker *state.Worker, step *planner.Step) {
+	if h.reports[worker] == nil {
+		h.reports[worker], h.received[worker] = &pb.WorkerReport{}, map[uint64]int64{}
+	}
+	previous := h.reports[worker]
+	report := &pb.WorkerReport{Session: worker.Session, Applied: h.Number(), ReceivedBytes: previous.GetReceivedBytes(), BusyNanoseconds: previous.GetBusyNanoseconds()}
+	var downloads []*state.Version
+	for _, version := range worker.Versions {
+		switch statetest.GetReplicaState(version, worker) {
+		case state.Assigned:
+			downloads = append(downloads, version)
+		case state.Cancelling, state.Dropping:
+			delete(h.received[worker], version.ID)
+			step.Add(h.NewOperation(state.OpRecordAbsent, version, worker))
+		}
+	}
+	if len(downloads) > 0 {
+		version := slices.MinFunc(downloads, func(a, b *state.Version) int {
+			return int(a.FindReplica(worker).Since) - int(b.FindReplica(worker).Since)
+		})
+		report.BusyNanoseconds += int64(time.Second)
+		if h.failure != nil {
+			report.Failures = []*pb.DownloadFailure{{Version: version.ID, Kind: h.failure.GetKind(), Message: h.failure.GetMessage()}}
+		} else if !h.stalled[worker] {
+			byteCount := cmp.Or(h.bytesPerCycle[worker], 100)
+			h.received[worker][version.ID] += byteCount
+			report.ReceivedBytes += byteCount
+		}
+		report.Progress = []*pb.DownloadProgress{{Version: version.ID, Received: h.received[worker][version.ID]}}
+		if h.received[worker][version.ID] >= version.Size {
+			step.Add(h.NewOperation(state.OpRecordComplete, version, worker))
+		}
+	}
+	h.reports[worker] = report
+	h.planner.ObserveReport(worker, report, planner.Lag{IsLagging: h.lagging[worker], Delay: h.delays[worker]}, h.now)
+}
+
+func (h *harness) planCycle() *planner.Step {
+	h.now += time.Second
+	h.numberAt = append(h.numberAt, h.Number())
+	if index := len(h.numberAt) - 1 - int(h.Retention().Seconds()); index >= 0 {
+		h.ExpiredNumber = h.numberAt[index]
+	}
+	step := &planner.Step{Now: h.now, ExpiredNumber: h.ExpiredNumber, MassFailure: h.massFailure}
+	for worker := range h.Workers() {
+		if worker.Liveness == state.Alive && !h.overdue[worker] {
+			h.runWorker(worker, step)
+		}
+	}
+	h.planner.Plan(step)
+	h.collector.Plan(step)
+	return step
+}
+
+func (h *harness) runCycles(count int) {
+	for range count {
+		step := h.planCycle()
+		for _, operation := range step.Operations {
+			if operation.GetKind() == state.OpAssign && h.Version(operation.GetVersion()).FindReplica(h.Worker(operation.GetWorker())) == nil {
+				h.assignedCount[operation.GetReason()]++
+			}
+		}
+		h.TryCycle(step.Operations...)
+		h.AdvanceWatermark()
+	}
+}
+
+// runUntil returns the number of cycles that it took.
+func (h *harness) runUntil(maxCycles int, isDone func() bool) int {
+	h.t.Helper()
+	for count := range maxCycles {
+		if isDone() {
+			return count
+		}
+		h.runCycles(1)
+	}
+	require.FailNow(h.t, "condition not reached", "after %d cycles", maxCycles)
+	return 0
+}
+
+func (h *harness) runUntilVisible(maxCycles int, change *state.Change) int {
+	h.t.Helper()
+	return h.runUntil(maxCycles, func() bool { return change.State == pb.ChangeState_CHANGE_STATE_VISIBLE })
+}
+
+func (h *harness) getWaitingReason(change *state.Change) string {
+	_, reason := h.planner.ExplainChange(change)
+	return reason
+}
+
+func listWorkers(version *state.Version, replicaState pb.ReplicaState) []*state.Worker {
+	var workers []*state.Worker
+	for _, replica := range version.Replicas {
+		if replica.State == replicaState {
+			workers = append(workers, replica.Worker)
+		}
+	}
+	return workers
+}

@@ -1,0 +1,184 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// replicaLoadShare is the share of a worker's query capacity that one replica
+	// should take, and hotLoadShare the share for all of its hot replicas.
+	replicaLoadShare = 0.3
+	hotLoadShare     = 0.5
+	// growthMargin places more extras than needed, so that noise does not add them one by one.
+	growthMargin = 1.15
+	// The extras shrink only after the need has stayed below shrinkShare of the
+	// replicas for coolingDelays times repair_delay.
+	shrinkShare      = 0.6
+	coolingDelays    = 5
+	maxExtraReplicas = 1000
+	// maxReportedVersions limits what is kept of one gateway's report.
+	maxReportedVersions = 64
+)
+
+// hotspots sums the read rates that gateways report, to size extra replicas.
+type hotspots struct {
+	// samples holds each gateway's latest report, by name.
+	samples btree.Map[string, readSample]
+	// tracked holds the versions with extra replicas, by ID.
+	tracked btree.Map[uint64, *hotVersion]
+	// loaded holds the nodes that had a hot load at the last evaluation.
+	loaded      []*node
+	rates       map[uint64]float64
+	evaluatedAt time.Duration
+}
+
+type readSample struct {
+	rates      []readRate
+	receivedAt time.Duration
+}
+
+type readRate struct {
+	version   uint64
+	perSecond float64
+}
+
+type hotVersion struct {
+	version *state.Version
+	// neededAt is when the load last justified its extra replicas.
+	neededAt time.Duration
+}
+
+func newHotspots() hotspots { return hotspots{rates: map[uint64]float64{}} }
+
+func (h *hotspots) track(version *state.Version, now time.Duration) {
+	if version.ExtraReplicas == 0 {
+		return
+	}
+	if _, found := h.tracked.Get(version.ID); !found {
+		h.tracked.Set(version.ID, &hotVersion{version, now})
+	}
+}
+
+// ObserveReads takes a gateway's report of its most read versions.
+func (p *Planner) ObserveReads(report *pb.GatewayReport, now time.Duration) {
+	window, reads := report.GetHotWindow().AsDuration(), report.GetHotVersions()
+	if window <= 0 {
+		return
+	}
+	previous, _ := p.hotspots.samples.Get(report.GetName())
+	rates := previous.rates[:0]
+	for _, entry := range reads[:min(len(reads), maxReportedVersions)] {
+		rates = append(rates, readRate{entry.GetVersion(), float64(entry.GetReadCount()) / window.Seconds()})
+	}
+	p.hotspots.samples.Set(report.GetName(), readSample{rates, now})
+}
+
+// getReplicaLoad returns the reads per second that one replica should take.
+func (p *Planner) getReplicaLoad() float64 {
+	f := &p.fleet
+	total := f.queryCapacity + float64(f.defaultedCount)*p.settings.WorkerQueryCapacity
+	return max(replicaLoadShare*total/float64(max(f.members.Len(), 1)), math.SmallestNonzeroFloat32)
+}
+
+func (p *Planner) isHot(task *task) bool {
+	return task.version.ExtraReplicas > 0 || (task.change != nil && task.change.inheritedExtras[task.version] > 0)
+}
+
+func (p *Planner) hasQueryHeadroom(candidate *node) bool {
+	capacity := candidate.entry.queryCapacity
+	if capacity == 0 {
+		capacity = p.settings.WorkerQueryCapacity
+	}
+	return candidate.hotLoad+p.getReplicaLoad() <= hotLoadShare*capacity
+}
+
+// adjustExtraReplicas compares read rates with replica counts, twice a heartbeat.
+func (p *Planner) adjustExtraReplicas() {
+	h := &p.hotspots
+	if p.now-h.evaluatedAt < p.settings.HeartbeatInterval/2 {
+		return
+	}
+	h.evaluatedAt = p.now
+	p.sumReadRates()
+	replicaLoad := p.getReplicaLoad()
+	var busyIDs []uint64
+	for id, rate := range h.rates {
+		if rate > replicaLoad/2 {
+			busyIDs = append(busyIDs, id)
+		}
+	}
+	slices.Sort(busyIDs)
+	for _, current := range h.loaded {
+		current.hotLoad = 0
+	}
+	h.loaded = h.loaded[:0]
+	for _, id := range busyIDs {
+		version := p.state.Version(id)
+		if version == nil || version.Phase != state.Visible {
+			continue
+		}
+		p.addHotLoad(version, h.rates[id]/float64(getTarget(version)))
+		if needed := h.rates[id] / replicaLoad; needed > float64(getTarget(version)) {
+			p.resizeExtras(version, needed)
+		}
+	}
+	for _, tracked := range h.tracked.Values() {
+		version := tracked.version
+		switch needed := h.rates[version.ID] / replicaLoad; {
+		case !version.IsLive() || version.ExtraReplicas == 0:
+			h.tracked.Delete(version.ID)
+		case version.Phase == state.Pending:
+			tracked.neededAt = p.now
+			p.addHotLoad(version, replicaLoad)
+		case needed >= shrinkShare*float64(getTarget(version)):
+			tracked.neededAt = p.now
+		case p.now-tracked.neededAt > coolingDelays*p.settings.RepairDelay:
+			tracked.neededAt = p.now
+			p.resizeExtras(version, needed)
+		}
+	}
+}
+
+func (p *Planner) sumReadRates() {
+	h := &p.hotspots
+	clear(h.rates)
+	var silent []string
+	h.samples.Scan(func(name string, sample readSample) bool {
+		if p.now-sample.receivedAt > 2*p.settings.SilenceTimeout() {
+			silent = append(silent, name)
+			return true
+		}
+		for _, rate := range sample.rates {
+			h.rates[rate.version] += rate.perSecond
+		}
+		return true
+	})
+	for _, name := range silent {
+		h.samples.Delete(name)
+	}
+}
+
+func (p *Planner) addHotLoad(version *state.Version, load float64) {
+	for _, replica := range version.Replicas {
+		if replica.State == state.Assigned || replica.State == state.Confirmed || replica.State == state.Listed {
+			current := p.fleet.getNode(replica.Worker)
+			current.hotLoad += load
+			p.hotspots.loaded = append(p.hotspots.loaded, current)
+		}
+	}
+}
+
+// resizeExtras sets the extra replicas for a load that needs this many replicas in all.
+func (p *Planner) resizeExtras(version *state.Version, needed float64) {
+	target := int(min(math.Ceil(needed*growthMargin), float64(p.fleet.members.Len())))
+	if extra := min(max(target-version.Floor(), 0), maxExtraReplicas); extra != int(version.ExtraReplicas) {
+		p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: version.ID, Amount: int64(extra)})
+	}
+}

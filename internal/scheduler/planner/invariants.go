@@ -1,0 +1,45 @@
+package planner
+
+import (
+	"fmt"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// CheckSettled returns the first piece of bookkeeping that stands for unfinished
+// work. If every version is at its floor and no change is pending, that is a leak.
+// It scans every worker.
+func (p *Planner) CheckSettled() error {
+	a := &p.admission
+	switch {
+	case len(p.tasks) > 0 || !p.IsIdle():
+		return fmt.Errorf("the planner has %d tasks, and %d versions to review", len(p.tasks), len(p.dirty)+p.sweep.getLength())
+	case len(a.changes)+a.started.Len()+a.waiting[0].Len()+a.waiting[1].Len()+a.waiting[2].Len() > 0 || a.starved != nil:
+		return fmt.Errorf("the planner tracks %d changes, of which %d are started", len(a.changes), a.started.Len())
+	case a.reservedBytes != 0:
+		return fmt.Errorf("the planner has reserved %d bytes", a.reservedBytes)
+	case p.belowFloorCount != 0 || p.unavailableCount != 0:
+		return fmt.Errorf("the planner counts %d chunks below their floor and %d unavailable", p.belowFloorCount, p.unavailableCount)
+	case p.hotspots.tracked.Len() > 0:
+		return fmt.Errorf("the planner tracks %d hot versions", p.hotspots.tracked.Len())
+	}
+	var workerCount int
+	var capacity, activeBytes, freeBytes int64
+	for worker := range p.state.Workers() {
+		workerCount++
+		if current := p.fleet.nodes[worker]; current == nil || len(current.downloads) > 0 || current.plannedBytes != 0 || current.outgoingBytes != 0 {
+			return fmt.Errorf("the planner has no entry for worker %s, or one with downloads or moves", worker.Name)
+		}
+		if worker.IsMember() {
+			capacity += worker.Spec.GetCapacity()
+			activeBytes += worker.Usage.Bytes[state.Listed]
+			freeBytes += max(worker.Spec.GetCapacity()-worker.Usage.UsedBytes, 0)
+		}
+	}
+	f := &p.fleet
+	if actual, expected := [...]int64{int64(len(f.nodes)), f.capacity, f.activeBytes, f.freeBytes, f.downloadingBudget},
+		[...]int64{int64(workerCount), capacity, activeBytes, freeBytes, 0}; actual != expected {
+		return fmt.Errorf("the planner's worker count, capacity, active bytes, free bytes and downloading budget are %v, expected %v", actual, expected)
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// An overdue worker has missed a report, and may not yet be suspect. The planner then
+// does only what is urgent and can be undone: it starts the first copy of a version
+// that has no responsive one, and races the worker's urgent downloads.
+
+// maxOverdueChecksPerStep limits the versions of overdue workers that one step examines.
+const maxOverdueChecksPerStep = 4 * maxReviewsPerStep
+
+// ObserveOverdue takes each change of whether the worker's report is overdue.
+func (p *Planner) ObserveOverdue(worker *state.Worker, isOverdue bool) {
+	current := p.fleet.getNode(worker)
+	if isOverdue {
+		p.fleet.overdue[worker] = true
+	} else {
+		delete(p.fleet.overdue, worker)
+	}
+	p.fleet.markStale(current)
+	p.reviewDownloads(current)
+	p.overdueChanges = append(p.overdueChanges, worker)
+}
+
+// isResponsive reports whether the worker is neither overdue, suspect nor dead.
+func (f *fleet) isResponsive(worker *state.Worker) bool {
+	return worker.Liveness == state.Alive && !f.overdue[worker]
+}
+
+// markOverdueVersions marks the versions whose review can depend on overdueChanges.
+// The sweep would take several steps to find them.
+func (p *Planner) markOverdueVersions() {
+	isResponsive := func(replica state.Replica) bool { return p.fleet.isResponsive(replica.Worker) }
+	for checkCount := 0; checkCount < maxOverdueChecksPerStep && len(p.overdueChanges) > 0; p.overdueChanges = p.overdueChanges[1:] {
+		worker := p.overdueChanges[0]
+		if worker.Liveness != state.Alive {
+			// The commit that changes its liveness sweeps its versions.
+			continue
+		}
+		checkCount += len(worker.Versions)
+		for _, version := range worker.Versions {
+			if p.tasks[version] != nil || version.IsLive() && (!isSettled(version) || !slices.ContainsFunc(version.Replicas, isResponsive)) {
+				p.markDirty(p.getTask(version))
+			}
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func (h *harness) setOverdue(isOverdue bool, workers ...*state.Worker) {
+	for _, worker := range workers {
+		h.overdue[worker] = isOverdue
+		h.planner.ObserveOverdue(worker, isOverdue)
+	}
+}
+
+// startHalfOfAChange returns a change that needs five more cycles, and one of its workers.
+func (h *harness) startHalfOfAChange() (*state.Change, *state.Worker) {
+	h.AddWorkers(6, 10*chunkSize)
+	change := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runCycles(6)
+	return change, listWorkers(change.Adds[0], state.Assigned)[0]
+}
+
+func TestOnlyAChunkWithoutAResponsiveHolderIsCopiedUntilOneReturns(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(6, 10*chunkSize)
+	version := h.AddVisible(0, 1, chunkSize, workers[:3]...)
+	h.AddVisible(1, 2, chunkSize, workers[1:4]...)
+	h.SetSetting("pause_rebalance", "true")
+	h.runCycles(3)
+	h.setOverdue(true, workers[:3]...)
+	h.runCycles(1)
+	assert.Equal(t, []pb.Reason{pb.Reason_REASON_UNAVAILABLE}, listDownloadReasons(version))
+	h.runCycles(3)
+	h.setOverdue(false, workers[0])
+	h.runCycles(1)
+	assert.Empty(t, listDownloadReasons(version))
+	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_UNAVAILABLE: 1}, h.assignedCount)
+}
+
+func TestNoReplicaIsRetiredWhileAHolderIsOverdue(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(4, 10*chunkSize)
+	version := h.AddVisible(0, 1, chunkSize, workers[:3]...)
+	h.setOverdue(true, workers[:3]...)
+	h.runCycles(15)
+	assert.Len(t, listWorkers(version, state.Listed), 4)
+	h.setOverdue(false, workers[:3]...)
+	h.runCycles(1)
+	assert.Len(t, listWorkers(version, state.Listed), 3)
+}
+
+func TestChangeDownloadOnAnOverdueWorkerIsReplacedAtOnce(t *testing.T) {
+	h := newHarness(t)
+	change, worker := h.startHalfOfAChange()
+	version := change.Adds[0]
+	h.setOverdue(true, worker)
+	assert.Equal(t, 11, h.runUntilVisible(20, change))
+	h.runCycles(1)
+	assert.Equal(t, []*state.Worker{worker}, listWorkers(version, state.Cancelling))
+}
+
+func TestOverdueWorkerGetsNoDownload(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(12, 10*chunkSize)
+	h.runCycles(1)
+	h.setOverdue(true, workers[3:]...)
+	change := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runCycles(1)
+	assert.ElementsMatch(t, workers[:3], listWorkers(change.Adds[0], state.Assigned))
+}
+
+func TestChangeDownloadThatCanStillFinishFirstIsKept(t *testing.T) {
+	for name, injectFault := range map[string]func(*harness, *state.Worker){
+		"lagging":  func(h *harness, worker *state.Worker) { h.lagging[worker] = true },
+		"draining": func(h *harness, worker *state.Worker) { h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, worker)) },
+		"briefly overdue": func(h *harness, worker *state.Worker) {
+			h.setOverdue(true, worker)
+			h.runCycles(3)
+			h.setOverdue(false, worker)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			change, worker := h.startHalfOfAChange()
+			version := change.Adds[0]
+			injectFault(h, worker)
+			assert.Equal(t, 5, h.runUntilVisible(20, change))
+			h.runCycles(1)
+			assert.NotContains(t, listDownloadReasons(version), pb.Reason_REASON_CHANGE)
+		})
+	}
+}

@@ -1,0 +1,265 @@
+// Package planner turns the committed state and the leader's observations into
+// one feasible step toward the ideal placement.
+//
+// The ideal is a set of conditions: every chunk at its target replica count on
+// distinct operators, and disk fill within a band around the fleet's mean. The
+// planner is level-triggered. An event only marks a version, worker or change for
+// review, and a review derives its operations from the state. So the work of a
+// step is proportional to what changed, a rejected step needs no undo, and a new
+// leader starts from the state alone. It has no I/O and no clock.
+package planner
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Limits on the work of one step. What exceeds them waits for the next.
+const (
+	maxReviewsPerStep = 4096
+	maxVisitsPerStep  = 100_000
+	// A step sweeps half of the waiting versions, but at least minSweepPerStep. That halves
+	// the burst of a lost worker's repairs, and later of their confirmations.
+	minSweepPerStep = 128
+)
+
+// Planner plans for one term of one leader. The caller passes every commit to
+// ObserveCommit, and calls Plan only once the previous step is applied or rejected.
+type Planner struct {
+	state    *state.State
+	settings settings.Settings
+	now      time.Duration
+	step     *Step
+	// stepCount numbers the steps.
+	stepCount uint64
+	// visitsLeft counts down the workers that the current step may still examine.
+	visitsLeft int
+
+	fleet     fleet
+	admission admission
+	hotspots  hotspots
+	balancer  balancer
+
+	// tasks has an entry for each version that is not settled.
+	tasks map[*state.Version]*task
+	// dirty holds the tasks to review. sweep holds versions to review after those:
+	// all versions of a worker or dataset whose condition changed.
+	dirty  []*task
+	sweep  sweepQueue
+	timers timerQueue[*task]
+	queues [len(tiersByReason)]demandQueue
+	// overdueChanges holds the workers that have become overdue, or have ceased to be.
+	overdueChanges []*state.Worker
+	// confirming holds the replicas that the current step confirms.
+	confirming map[replicaKey]bool
+
+	belowFloorCount, unavailableCount int64
+}
+
+type replicaKey struct {
+	version uint64
+	worker  uint32
+}
+
+// task is the planner's bookkeeping for one unsettled version.
+type task struct {
+	version *state.Version
+	isDirty bool
+	// reviewedIn is the last step that reviewed the version, and planned holds
+	// the workers to which that step adds it.
+	reviewedIn uint64
+	planned    []*state.Worker
+
+	// queuedAs is the queue in which it waits for a destination, if any.
+	queuedAs pb.Reason
+	queuedAt time.Duration
+	// retryAt is the end of a backoff, during which it is not queued.
+	retryAt       time.Duration
+	retryCount    int
+	waitingReason string
+
+	// failedOn holds the workers that found the object at fault, one for each attempt.
+	failedOn       []*state.Worker
+	failureMessage string
+	// replaceAfter delays the replacement of slow downloads, longer each time.
+	replaceAfter     time.Duration
+	replacementCount int
+	// moveSource is the worker that a balance move relieves.
+	moveSource *node
+
+	// change, isReady and reservedBytes belong to a version of a started change.
+	change        *changeTask
+	isReady       bool
+	reservedBytes int64
+
+	isBelowFloor, isUnavailable bool
+}
+
+// New scans the unsettled versions, for work that an earlier leader left.
+func New(current *state.State, now time.Duration) *Planner {
+	p := &Planner{
+		state: current, settings: current.Settings(), now: now,
+		fleet: newFleet(), admission: newAdmission(), hotspots: newHotspots(), balancer: balancer{startedAt: now, inflowAt: now},
+		tasks: map[*state.Version]*task{}, confirming: map[replicaKey]bool{},
+	}
+	for worker := range current.Workers() {
+		p.fleet.markStale(p.fleet.getNode(worker))
+	}
+	for change := range current.PendingChanges() {
+		p.observeChange(change)
+	}
+	for version := range current.UnsettledVersions() {
+		if isSettled(version) {
+			continue
+		}
+		p.sweep.addVersions(version)
+		p.hotspots.track(version, now)
+		for _, replica := range version.Replicas {
+			if replica.State == state.Assigned {
+				p.fleet.getNode(replica.Worker).setDownload(version, replica.Reason, now)
+			}
+		}
+	}
+	return p
+}
+
+// isSettled is a fast, sufficient test that a version needs no review.
+func isSettled(version *state.Version) bool {
+	if version.Phase != state.Visible || version.ExtraReplicas > 0 || len(version.Replicas) != version.Floor() {
+		return false
+	}
+	isHealthy := func(replica *state.Replica) bool {
+		return replica.State == state.Listed && replica.Worker.IsConnected() && !replica.Worker.Draining
+	}
+	return version.CountOperators(isHealthy) == version.Floor()
+}
+
+// ObserveCommit marks what a command changed for review.
+func (p *Planner) ObserveCommit(result *state.Result, now time.Duration) {
+	if p.settings.Migrating != p.state.Settings().Migrating {
+		p.reviewStartedChanges()
+	}
+	p.now, p.settings = now, p.state.Settings()
+	for _, delta := range result.Assignments {
+		p.observeAssignment(delta)
+	}
+	for _, change := range result.Changes {
+		p.observeChange(change)
+	}
+	for _, version := range result.Versions {
+		p.markDirty(p.getTask(version))
+		p.hotspots.track(version, now)
+	}
+	for _, dataset := range result.Datasets {
+		if dataset.VisibleChunks == 0 && p.state.PendingChangeCount() == 0 {
+			continue
+		}
+		for version := range p.state.Versions() {
+			if version.Dataset == dataset {
+				p.sweep.addVersions(version)
+			}
+		}
+	}
+}
+
+// Plan adds the operations of one cycle to step, after those that record reports.
+func (p *Planner) Plan(step *Step) {
+	p.step, p.now, p.settings = step, step.Now, p.state.Settings()
+	p.stepCount++
+	p.visitsLeft = maxVisitsPerStep
+	p.refreshFleet()
+	p.collectConfirmations()
+	if p.state.IsRestoring() {
+		p.reviewVersions()
+		return
+	}
+	p.adjustExtraReplicas()
+	p.startChanges()
+	p.reviewVersions()
+	p.publishChanges()
+	if !p.settings.PauseDownloads {
+		p.serveDemands()
+		p.balanceFill()
+	}
+}
+
+// IsIdle reports whether every marked version has been reviewed.
+func (p *Planner) IsIdle() bool { return len(p.dirty) == 0 && p.sweep.getLength() == 0 }
+
+func (p *Planner) collectConfirmations() {
+	if len(p.confirming) > 0 {
+		p.confirming = map[replicaKey]bool{}
+	}
+	for _, operation := range p.step.Operations {
+		if operation.GetKind() != state.OpRecordComplete {
+			continue
+		}
+		if version := p.state.Version(operation.GetVersion()); version != nil {
+			p.confirming[replicaKey{version.ID, operation.GetWorker()}] = true
+			p.markDirty(p.getTask(version))
+		}
+	}
+}
+
+func (p *Planner) reviewVersions() {
+	for task := range p.timers.popDue(p.now) {
+		if p.tasks[task.version] == task {
+			p.markDirty(task)
+		}
+	}
+	p.markOverdueVersions()
+	// A review can mark its task again, for the next step.
+	reviewCount := 0
+	for limit := min(len(p.dirty), maxReviewsPerStep); reviewCount < limit && !p.step.IsFull(); reviewCount++ {
+		task := p.dirty[0]
+		p.dirty[0], p.dirty = nil, p.dirty[1:]
+		task.isDirty = false
+		p.review(task)
+	}
+	sweepCount := min(max(p.sweep.getLength()/2, minSweepPerStep), maxReviewsPerStep)
+	if p.step.MassFailure {
+		// Chunks without a reachable copy are likely among them.
+		sweepCount = maxReviewsPerStep
+	}
+	for limit := reviewCount + sweepCount; reviewCount < limit && p.sweep.getLength() > 0 && !p.step.IsFull(); reviewCount++ {
+		version := p.sweep.popVersion()
+		if p.tasks[version] != nil || !isSettled(version) {
+			p.review(p.getTask(version))
+		}
+	}
+}
+
+func (p *Planner) getTask(version *state.Version) *task {
+	current := p.tasks[version]
+	if current == nil {
+		current = &task{version: version}
+		p.tasks[version] = current
+	}
+	return current
+}
+
+func (p *Planner) markDirty(task *task) {
+	if !task.isDirty {
+		task.isDirty = true
+		p.dirty = append(p.dirty, task)
+	}
+}
+
+// emit adds an operation on one of the task's replicas. The task is reviewed
+// again in the next step, whether or not the operation took effect.
+func (p *Planner) emit(task *task, kind pb.OperationKind, worker *state.Worker, reason pb.Reason) {
+	p.step.Add(&pb.Operation{Kind: kind, Version: task.version.ID, Worker: worker.ID, Reason: reason})
+	p.markDirty(task)
+}
+
+// backOff keeps the task out of the queues for a time that doubles with each call.
+func (p *Planner) backOff(task *task, reason string) {
+	const maxDoublings = 3
+	task.waitingReason = reason
+	task.retryAt = p.now + p.settings.HeartbeatInterval<<min(task.retryCount, maxDoublings)
+	task.retryCount++
+	p.timers.push(task.retryAt, task)
+}

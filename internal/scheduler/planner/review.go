@@ -1,0 +1,282 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// maxObjectFailures is the number of downloads that must find the object at fault
+// before its change fails.
+const maxObjectFailures = 3
+
+// review emits every operation that a version needs and that takes no download,
+// and queues the version if it needs downloads.
+func (p *Planner) review(task *task) {
+	if p.tasks[task.version] != task {
+		return
+	}
+	if task.reviewedIn == p.stepCount {
+		// The state does not yet show what this step has planned.
+		p.markDirty(task)
+		return
+	}
+	task.reviewedIn, task.planned = p.stepCount, nil
+	version := task.version
+	p.releaseUselessRecords(task)
+	p.updateAvailability(task)
+	task.change = p.admission.findStarted(version.Change, task)
+	if version.Phase != state.Visible && task.change == nil {
+		p.finishTask(task)
+		return
+	}
+
+	c := p.classifyReplicas(task)
+	if version.Phase == state.Visible {
+		p.updateListing(task, &c)
+	}
+	p.reuseRetiredCopies(task, &c)
+	p.promoteDownloads(task, &c)
+	p.cancelSurplusDownloads(task, &c)
+	p.handleObjectFailures(task, &c)
+	if task.change != nil {
+		p.updateReadiness(task, &c)
+	}
+
+	reason := p.getDeficit(task, &c, c.incoming)
+	switch {
+	case reason != noReason && p.isAdoptionOnly(task):
+		task.queuedAs, task.waitingReason = noReason, migrationReason
+	case reason != noReason:
+		if task.waitingReason == migrationReason {
+			task.waitingReason = ""
+		}
+		p.enqueue(task, reason)
+	case task.change == nil && len(c.incoming)+len(c.doubtful) == 0:
+		p.finishTask(task)
+	default:
+		task.queuedAs, task.waitingReason = noReason, ""
+	}
+}
+
+// finishTask forgets a version that needs nothing, unless a step or a count still refers to it.
+func (p *Planner) finishTask(task *task) {
+	task.queuedAs, task.waitingReason = noReason, ""
+	if task.isDirty {
+		return
+	}
+	p.setMoveSource(task, nil)
+	if !task.isBelowFloor {
+		delete(p.tasks, task.version)
+	}
+}
+
+func (p *Planner) releaseUselessRecords(task *task) {
+	version := task.version
+	for i := range version.Replicas {
+		worker, replicaState := version.Replicas[i].Worker, p.getState(version, &version.Replicas[i])
+		if worker.Liveness == state.Dead && replicaState != state.Listed {
+			p.emit(task, state.OpForget, worker, noReason)
+		} else if replicaState == state.Assigned {
+			if entry := p.fleet.getNode(worker).findDownload(version); worker.Draining && !isUrgent(version.Replicas[i].Reason) || entry != nil && entry.hasFailed {
+				p.emit(task, state.OpCancel, worker, noReason)
+			}
+		}
+	}
+}
+
+func (p *Planner) updateAvailability(task *task) {
+	version := task.version
+	isVisible, listedCount := version.Phase == state.Visible, version.CountConnected(state.Listed)
+	setCountedFlag(&task.isBelowFloor, &p.belowFloorCount, isVisible && listedCount < version.Floor())
+	setCountedFlag(&task.isUnavailable, &p.unavailableCount, isVisible && listedCount == 0)
+}
+
+// setCountedFlag sets a flag and maintains the count of such flags that are true.
+func setCountedFlag(flag *bool, count *int64, value bool) {
+	if *flag == value {
+		return
+	}
+	*flag = value
+	if value {
+		*count++
+	} else {
+		*count--
+	}
+}
+
+// updateListing lists the confirmed replicas or, if there are none, retires one
+// that is surplus. So a move lists its new replica before it retires the old one.
+func (p *Planner) updateListing(task *task, c *replicaSummary) {
+	version := task.version
+	isListing := false
+	for i := range version.Replicas {
+		if replica := &version.Replicas[i]; p.getState(version, replica) == state.Confirmed && replica.Worker.IsConnected() {
+			p.emit(task, state.OpList, replica.Worker, noReason)
+			isListing = true
+		}
+	}
+	// The surplus may be the replacement of an overdue holder.
+	if isListing || c.responsiveCount < c.aliveCount {
+		return
+	}
+	if surplus := p.selectSurplusReplica(task, c); surplus != nil {
+		p.emit(task, state.OpRetire, surplus, noReason)
+	}
+}
+
+func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *state.Worker {
+	version := task.version
+	var selected *state.Worker
+	var selectedScore float64
+	for _, replica := range version.Replicas {
+		worker := replica.Worker
+		if replica.State != state.Listed || !state.CanUnlist(version, worker) || (worker.IsMember() && !isSurplusHolder(version, c, worker)) {
+			continue
+		}
+		// The fill, which is at most about 1, orders workers of the same rank.
+		current := p.fleet.getNode(worker)
+		ranks := []bool{current == task.moveSource, !worker.IsConnected(), worker.Draining, worker.Liveness == state.Dead}
+		score := current.entry.fill
+		for rank, applies := range ranks {
+			if applies {
+				score += float64(int(4) << rank)
+			}
+		}
+		if selected == nil || score > selectedScore {
+			selected, selectedScore = worker, score
+		}
+	}
+	return selected
+}
+
+// isSurplusHolder reports whether the other holders meet the target, with no fewer operators.
+func isSurplusHolder(version *state.Version, c *replicaSummary, worker *state.Worker) bool {
+	if len(c.holders) <= getTarget(version) {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(c.holders), func(holder *state.Worker) bool { return holder == worker })
+	return len(listOperators(others)) >= min(version.Floor(), len(listOperators(c.holders)))
+}
+
+// reuseRetiredCopies meets a deficit from copies that are already on disk, in
+// preference also to downloads that are under way.
+func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
+	version := task.version
+	for _, replica := range version.Replicas {
+		worker := replica.Worker
+		if replica.State != state.Retired || !worker.IsConnected() || p.fleet.overdue[worker] {
+			continue
+		}
+		counted := task.planned
+		if version.Phase == state.Pending {
+			// An adoption looks like a download until it is confirmed.
+			counted = c.incoming
+		}
+		reason := p.getDeficit(task, c, counted)
+		operators := listOperators(c.holders, counted)
+		addsOperator := len(operators) >= version.Floor() || !slices.Contains(operators, worker.Operator)
+		switch {
+		case reason == noReason:
+			return
+		case !isEmergency(reason) && (worker.Draining || !addsOperator):
+			continue
+		case version.Phase == state.Visible:
+			p.emit(task, state.OpList, worker, noReason)
+		case p.fleet.getNode(worker).isLagging:
+			p.fleet.getNode(worker).hasDeferredAdoption = true
+			continue
+		default:
+			p.emit(task, state.OpAssign, worker, reason)
+		}
+		task.planned, c.incoming = append(task.planned, worker), append(c.incoming, worker)
+	}
+}
+
+// promoteDownloads raises the priority of downloads that have become more urgent.
+func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
+	version := task.version
+	if version.Phase != state.Visible || len(c.incoming) == len(task.planned) {
+		return
+	}
+	var downloads []*state.Replica
+	for _, worker := range c.incoming {
+		if replica := version.FindReplica(worker); replica.State == state.Assigned && worker.IsConnected() {
+			downloads = append(downloads, replica)
+		}
+	}
+	slices.SortStableFunc(downloads, func(a, b *state.Replica) int {
+		return nodeprotocol.ComparePriority(a.Reason, b.Reason)
+	})
+	// Each download meets the most urgent need that those before it leave.
+	counted := slices.Clone(task.planned)
+	for _, replica := range downloads {
+		if urgency := p.getDeficit(task, c, counted); urgency != noReason && nodeprotocol.Precedes(urgency, replica.Reason) {
+			p.emit(task, state.OpAssign, replica.Worker, urgency)
+		}
+		counted = append(counted, replica.Worker)
+	}
+}
+
+// cancelSurplusDownloads cancels each download without which there is no deficit.
+// A doubtful download thus runs on until its replacement is assigned, and a racing one
+// until its replacement is complete.
+func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
+	version := task.version
+	if len(c.incoming)+len(c.doubtful) == 0 {
+		return
+	}
+	if reason := p.getDeficit(task, c, c.incoming); reason != noReason && reason != balance {
+		return
+	}
+	for _, worker := range c.doubtful {
+		if len(c.incoming) == 0 || !slices.Contains(c.racing, worker) {
+			p.emit(task, state.OpCancel, worker, noReason)
+		}
+	}
+	if c.hasSlowDownload {
+		// When the origin is slow for everyone, a replacement gains nothing.
+		task.replacementCount++
+		task.replaceAfter = p.now + p.settings.SilenceTimeout()<<min(task.replacementCount, maxSlowDoublings)
+		p.timers.push(task.replaceAfter, task)
+	}
+	getReceived := func(worker *state.Worker) int64 {
+		if entry := p.fleet.getNode(worker).findDownload(version); entry != nil {
+			return entry.received
+		}
+		return version.Size
+	}
+	leastAdvancedFirst := slices.SortedStableFunc(slices.Values(c.incoming), func(a, b *state.Worker) int {
+		return cmp.Compare(getReceived(a), getReceived(b))
+	})
+	for _, worker := range leastAdvancedFirst {
+		replica := version.FindReplica(worker)
+		if replica.State != state.Assigned || (replica.Reason == balance && !p.settings.IsRebalancePaused()) {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(c.incoming), func(other *state.Worker) bool { return other == worker })
+		if reason := p.getDeficit(task, c, others); reason == noReason {
+			p.emit(task, state.OpCancel, worker, noReason)
+			c.incoming = others
+		}
+	}
+}
+
+func (p *Planner) handleObjectFailures(task *task, c *replicaSummary) {
+	if len(task.failedOn) < maxObjectFailures {
+		return
+	}
+	version := task.version
+	message := fmt.Sprintf("chunk %d:%d: %s (%d attempts)", version.Start, version.End, task.failureMessage, len(task.failedOn))
+	// A complete copy proves the object right, and other workers can fetch it from there.
+	if task.change != nil && len(c.holders) == 0 {
+		p.failChange(task, message)
+		return
+	}
+	task.failedOn = nil
+	task.waitingReason, task.retryAt = message, p.now+p.settings.RepairDelay
+	p.timers.push(task.retryAt, task)
+}

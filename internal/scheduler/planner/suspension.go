@@ -1,0 +1,94 @@
+package planner
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// This file decides which started change releases its disk space when there is not enough for all.
+
+func (c *changeTask) recordNoSpace(now time.Duration) time.Duration {
+	if c.noSpaceSince == 0 {
+		c.noSpaceSince = now
+	}
+	return now - c.noSpaceSince
+}
+
+// outranks reports whether c has the first claim to disk space.
+func (c *changeTask) outranks(other *changeTask) bool {
+	if c.change.IsBulk() != other.change.IsBulk() {
+		return other.change.IsBulk()
+	}
+	return c.change.ID < other.change.ID
+}
+
+func (a *admission) setStarved(current *changeTask) {
+	if a.starved == nil || current.outranks(a.starved) {
+		a.starved = current
+	}
+}
+
+func (a *admission) clearStarved(current *changeTask) {
+	if a.starved == current {
+		a.starved = nil
+	}
+}
+
+// resolveStarvation handles a started change for which no worker has space,
+// because the reserved space is fragmented or has left the fleet.
+func (p *Planner) resolveStarvation(current *changeTask) {
+	a := &p.admission
+	waited := current.recordNoSpace(p.now)
+	if waited < p.settings.RepairDelay || current.proposedIn == p.stepCount {
+		return
+	}
+	if reason := p.explainNoCapacity(current.change); reason != "" {
+		p.suspendWithBackoff(current, reason)
+		return
+	}
+	if waited > p.settings.RepairDelay+3*p.state.Retention() {
+		p.suspendWithBackoff(current, "no capacity: the free disk space is too fragmented for its chunks")
+		return
+	}
+	p.suspendDependents(current)
+	if a.setStarved(current); a.starved != current {
+		return
+	}
+	// Younger changes that cannot finish by themselves give up what they hold.
+	for _, other := range a.started.Values() {
+		if other.isStarted && current.outranks(other) && other.proposedIn != p.stepCount && (other.noSpaceSince != 0 || other.change.FindPendingDependency() != nil) {
+			p.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID))
+		}
+	}
+}
+
+// suspendWithBackoff keeps the change suspended until its copies have been dropped and
+// repairs have had their turn. An earlier start would adopt the copies again.
+func (p *Planner) suspendWithBackoff(current *changeTask, reason string) {
+	const maxDoublings = 3
+	current.restartAt = p.now + 3*p.state.Retention()<<min(current.backoffCount, maxDoublings)
+	current.spaceAtSuspension = p.getSpaceForChanges(current.change)
+	current.backoffCount++
+	p.suspendChange(current, reason)
+}
+
+func (p *Planner) suspendChange(current *changeTask, reason string) {
+	p.proposeOnChange(current, state.OpSuspendChange, "")
+	p.setStarted(current, false)
+	p.admission.clearStarved(current)
+	current.noSpaceSince = 0
+	p.postponeChange(current, reason, max(p.settings.HeartbeatInterval, 2*p.settings.Cycle))
+	p.suspendDependents(current)
+}
+
+// suspendDependents suspends the changes that wait for this one, because they could
+// hold the very space that it needs.
+func (p *Planner) suspendDependents(current *changeTask) {
+	for _, change := range current.change.Dependents {
+		if dependent := p.admission.changes[change]; dependent != nil && dependent.isStarted {
+			p.suspendChange(dependent, fmt.Sprintf("waiting for change %d, which overlaps it", current.change.ID))
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Result is the outcome of one command and everything that it changed.
+type Result struct {
+	// Err is the refusal of the whole command.
+	Err error
+	// Submissions answers the requests of a SubmitChanges command.
+	Submissions []Submission
+	// Skipped holds the operations of a Cycle whose preconditions did not hold.
+	Skipped []*pb.Operation
+
+	// Delta is the change of the routing snapshot, without its checksum. It is
+	// nil unless the command took a number.
+	Delta *pb.SnapshotDelta
+	// Assignments has a delta for each worker whose records or status changed.
+	Assignments []WorkerAssignment
+	// SettingsChanged is also true when a node was revoked.
+	SettingsChanged bool
+
+	// The entities that were created, changed or removed.
+	Versions []*Version
+	Changes  []*Change
+	Datasets []*Dataset
+}
+
+// WorkerAssignment is one worker's view of a commit.
+type WorkerAssignment struct {
+	Worker     *Worker
+	Assignment *pb.Assignment
+	// StatusChanged is also true after a registration and a removal.
+	StatusChanged bool
+}
+
+// Apply executes the command of a log entry of the given Raft term.
+func (s *State) Apply(term uint64, command *pb.Command) *Result {
+	if term != s.term {
+		s.term = term
+		s.staged.Clear()
+	}
+	result := s.beginTransaction()
+	result.Err = s.dispatchCommand(command)
+	s.commitTransaction()
+	return result
+}
+
+func (s *State) dispatchCommand(command *pb.Command) error {
+	if initialize := command.GetInitialize(); initialize != nil {
+		return s.applyInitialize(initialize)
+	}
+	if s.clusterID == "" {
+		return Errorf(Unavailable, "the cluster is not yet initialized")
+	}
+	recordsDeletions := command.GetRecordsDeletions()
+	switch command := command.GetCommand().(type) {
+	case *pb.Command_Cycle:
+		return s.applyCycle(command.Cycle)
+	case *pb.Command_Barrier:
+		s.applyBarrier(command.Barrier)
+		return nil
+	case *pb.Command_SubmitChanges:
+		return s.applySubmitChanges(command.SubmitChanges, recordsDeletions)
+	case *pb.Command_StageChunks:
+		s.applyStageChunks(command.StageChunks)
+		return nil
+	case *pb.Command_CancelChange:
+		return s.applyCancelChange(command.CancelChange.GetId())
+	case *pb.Command_CreateDataset:
+		return s.applyCreateDataset(command.CreateDataset)
+	case *pb.Command_UpdateDataset:
+		return s.applyUpdateDataset(command.UpdateDataset)
+	case *pb.Command_UpdateSettings:
+		return s.applyUpdateSettings(command.UpdateSettings)
+	case *pb.Command_SetDraining:
+		return s.applySetDraining(command.SetDraining)
+	case *pb.Command_MarkDead:
+		return s.applyMarkDead(command.MarkDead)
+	case *pb.Command_RevokeNode:
+		return s.applyRevokeNode(command.RevokeNode)
+	default:
+		return Errorf(Invalid, "unknown command type %T", command)
+	}
+}
+
+func (s *State) applyInitialize(command *pb.Initialize) error {
+	if s.clusterID != "" {
+		return nil
+	}
+	if command.GetClusterId() == "" {
+		return Errorf(Invalid, "the cluster ID is empty")
+	}
+	initial, err := settings.FromProto(command.GetSettings())
+	if err != nil {
+		return Errorf(Invalid, "%v", err)
+	}
+	s.clusterID, s.settings = command.GetClusterId(), initial
+	s.touchSettings()
+	return nil
+}
+
+func (s *State) applyBarrier(barrier *pb.Barrier) {
+	s.watermark = max(s.watermark, min(barrier.GetWatermark(), s.number))
+	if barrier.GetGateways() != nil {
+		gateways := slices.Sorted(slices.Values(barrier.GetGateways().GetNames()))
+		// A new number starts the grace window of a lost gateway's snapshot, even in
+		// a quiet cluster. At its end, workers refuse that gateway replaced versions.
+		s.transaction.numbered = slices.ContainsFunc(s.gateways, func(name string) bool {
+			_, isInContact := slices.BinarySearch(gateways, name)
+			return !isInContact
+		})
+		s.gateways = gateways
+	}
+}
+
+func (s *State) applyUpdateSettings(values *pb.Settings) error {
+	updated, err := s.settings.With(values.GetValues())
+	if err != nil {
+		return Errorf(Invalid, "%v", err)
+	}
+	if updated == s.settings {
+		return nil
+	}
+	if updated.Retention() < s.settings.Retention() {
+		// Gateways may route by the former values for one more former retention.
+		s.heldRetention, s.heldSince = s.Retention(), s.transaction.number
+	}
+	s.settings = updated
+	s.touchSettings()
+	return nil
+}

@@ -1,0 +1,119 @@
+package state
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	defaultReplicas   = 3
+	maxReplicas       = 16
+	defaultKeyField   = "key"
+	maxKeyFieldLength = 128
+)
+
+// Dataset is a set of chunks with disjoint key ranges.
+type Dataset struct {
+	Name     string
+	KeyField string
+	// Replicas is the replica floor.
+	Replicas                    int
+	VisibleChunks, VisibleBytes int64
+
+	// head is the catalog with all pending changes applied, by start key.
+	head btree.Map[int64, *Version]
+	// vacating holds the pending changes that leave part of a removed range empty.
+	vacating btree.Map[uint64, *Change]
+}
+
+// ToProto returns the dataset's definition.
+func (d *Dataset) ToProto() *pb.Dataset {
+	return &pb.Dataset{Name: d.Name, Replicas: uint32(d.Replicas), KeyField: d.KeyField}
+}
+
+// iterateHead yields the head versions that overlap [start, end), in key order.
+func (d *Dataset) iterateHead(start, end int64) iter.Seq[*Version] {
+	return func(yield func(*Version) bool) {
+		first := start
+		d.head.Descend(start, func(key int64, version *Version) bool {
+			if version.End > start {
+				first = key
+			}
+			return false
+		})
+		d.head.Ascend(first, func(key int64, version *Version) bool { return key < end && yield(version) })
+	}
+}
+
+func (d *Dataset) accountVisible(version *Version, sign int64) {
+	d.VisibleChunks += sign
+	d.VisibleBytes += sign * version.Size
+}
+
+// RequireDataset returns the named dataset, or a NotFound error.
+func (s *State) RequireDataset(name string) (*Dataset, error) {
+	dataset := s.Dataset(name)
+	if dataset == nil {
+		return nil, Errorf(NotFound, "dataset %q does not exist", name)
+	}
+	return dataset, nil
+}
+
+func validateReplicas(replicas uint32) error {
+	if replicas > maxReplicas {
+		return Errorf(Invalid, "replicas is %d, expected 1 to %d", replicas, maxReplicas)
+	}
+	return nil
+}
+
+// applyCreateDataset accepts the repetition of an identical definition, so that
+// a retry and a rerun succeed.
+func (s *State) applyCreateDataset(definition *pb.Dataset) error {
+	dataset := &Dataset{
+		Name:     definition.GetName(),
+		KeyField: cmp.Or(definition.GetKeyField(), defaultKeyField),
+		Replicas: int(cmp.Or(definition.GetReplicas(), defaultReplicas)),
+	}
+	if err := nodeprotocol.ValidateDatasetName(dataset.Name); err != nil {
+		return Errorf(Invalid, "%v", err)
+	}
+	if len(dataset.KeyField) > maxKeyFieldLength {
+		return Errorf(Invalid, "the key field has %d bytes, expected at most %d", len(dataset.KeyField), maxKeyFieldLength)
+	}
+	if err := validateReplicas(definition.GetReplicas()); err != nil {
+		return err
+	}
+	if existing := s.Dataset(dataset.Name); existing != nil {
+		if existing.Replicas != dataset.Replicas || existing.KeyField != dataset.KeyField {
+			return Errorf(AlreadyExists, "dataset %q already exists, with %d replicas and key field %q", existing.Name, existing.Replicas, existing.KeyField)
+		}
+		return nil
+	}
+	s.datasets.Set(dataset.Name, dataset)
+	s.touchDataset(dataset)
+	return nil
+}
+
+func (s *State) applyUpdateDataset(definition *pb.Dataset) error {
+	dataset, err := s.RequireDataset(definition.GetName())
+	if err != nil {
+		return err
+	}
+	if keyField := definition.GetKeyField(); keyField != "" && keyField != dataset.KeyField {
+		return Errorf(Invalid, "the key field of dataset %q is %q and cannot change: its chunks are sorted by it", dataset.Name, dataset.KeyField)
+	}
+	if err := validateReplicas(definition.GetReplicas()); err != nil {
+		return err
+	}
+	if replicas := int(definition.GetReplicas()); replicas != 0 && replicas != dataset.Replicas {
+		dataset.Replicas = replicas
+		s.indexIrregular(s.Versions())
+		s.touchDataset(dataset)
+	}
+	return nil
+}

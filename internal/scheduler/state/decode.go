@@ -1,0 +1,239 @@
+package state
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxRecordBytes is above the record of the largest change.
+const maxRecordBytes = 256 << 20
+
+// Decode reads what Checkpoint.Encode wrote.
+func Decode(reader io.Reader) (*State, error) {
+	return decodeFormat(reader, checkpointFormat)
+}
+
+// DecodeBackup reads what Checkpoint.EncodeBackup wrote, and returns a restoring
+// state in an epoch above both the backup's and that of current. Its deletions
+// are paused, and its workers have to register again.
+func DecodeBackup(reader io.Reader, current *State) (*State, error) {
+	s, err := decodeFormat(reader, backupFormat)
+	if err != nil {
+		return nil, err
+	}
+	epoch := nodeprotocol.GetEpoch(max(s.number, current.number)) + 1
+	if epoch > maxEpoch {
+		return nil, Errorf(Conflict, "the limit of %d restores is reached", maxEpoch)
+	}
+	s.number = s.enterEpoch(epoch)
+	s.restoring, s.settings.PauseDeletions = true, true
+	s.watermark, s.gateways = 0, nil
+	s.staged.Clear()
+	s.revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.revoked, current.revoked))))
+	// Gateways may still route by the settings of the state that is replaced.
+	if retention := max(s.Retention(), current.Retention()); retention > s.settings.Retention() && current.clusterID == s.clusterID {
+		s.heldRetention, s.heldSince = retention, s.number
+	}
+	for worker := range s.Workers() {
+		worker.Session, worker.Incarnation, worker.Reconciled = 0, s.number, false
+	}
+	return s, nil
+}
+
+func decodeFormat(reader io.Reader, expectedFormat string) (*State, error) {
+	buffered := bufio.NewReader(reader)
+	var format string
+	var version int
+	line, _ := buffered.ReadSlice('\n') // An incomplete line fails the next check.
+	if _, err := fmt.Sscanf(string(line), formatLine, &format, &version); err != nil || format != expectedFormat {
+		return nil, Errorf(Invalid, "the data is not a chunksched %s", expectedFormat)
+	}
+	if version != formatVersion {
+		return nil, Errorf(Invalid, "the %s has format version %d, and this release reads version %d", format, version, formatVersion)
+	}
+	s := New()
+	if err := s.readRecords(buffered); err != nil {
+		return nil, Errorf(Invalid, "the %s is damaged: %v", format, err)
+	}
+	s.rebuildHeads()
+	s.indexIrregular(s.Versions())
+	return s, nil
+}
+
+func (s *State) readRecords(compressed io.Reader) error {
+	decompressor, err := gzip.NewReader(compressed)
+	if err != nil {
+		return err
+	}
+	reader := bufio.NewReaderSize(decompressor, 1<<16)
+	for {
+		record := &pb.CheckpointRecord{}
+		if err := (protodelim.UnmarshalOptions{MaxSize: maxRecordBytes}).UnmarshalFrom(reader, record); err != nil {
+			return err
+		}
+		if record.GetEnd() {
+			// Reading to the end verifies the gzip checksum.
+			_, err := io.Copy(io.Discard, reader)
+			return err
+		}
+		if err := s.loadRecord(record); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *State) loadRecord(record *pb.CheckpointRecord) error {
+	switch record := record.GetRecord().(type) {
+	case *pb.CheckpointRecord_Header:
+		return s.loadHeader(record.Header)
+	case *pb.CheckpointRecord_Worker:
+		return s.loadWorker(record.Worker)
+	case *pb.CheckpointRecord_Version:
+		return s.loadVersion(record.Version)
+	case *pb.CheckpointRecord_PendingChange:
+		return s.loadPendingChange(record.PendingChange)
+	case *pb.CheckpointRecord_RecentChange:
+		s.history.recent.Set(record.RecentChange.GetId(), record.RecentChange)
+	case *pb.CheckpointRecord_Outcome:
+		dataset, err := s.RequireDataset(record.Outcome.GetDataset())
+		if err != nil {
+			return err
+		}
+		if successor := record.Outcome.GetSupersededBy(); record.Outcome.GetState() == pb.ChangeState_CHANGE_STATE_SUPERSEDED && successor <= record.Outcome.GetId() {
+			return fmt.Errorf("change %d is superseded by change %d, which is not later", record.Outcome.GetId(), successor)
+		}
+		s.history.recordOutcome(dataset, record.Outcome)
+	case *pb.CheckpointRecord_Receipt:
+		entry := record.Receipt
+		s.history.receipts.Set(receipt{entry.GetKeyHigh(), entry.GetKeyLow(), entry.GetRequestHash(), entry.GetChange()})
+	case *pb.CheckpointRecord_Tombstone:
+		entry := tombstone{change: record.Tombstone.GetChange(), version: record.Tombstone.GetVersion()}
+		copy(entry.key[:], record.Tombstone.GetKey())
+		s.history.tombstones.Set(entry)
+	case *pb.CheckpointRecord_Deletion:
+		return s.loadDeletion(record.Deletion)
+	case *pb.CheckpointRecord_Staged:
+		s.applyStageChunks(record.Staged)
+	default:
+		return errors.New("unknown record type")
+	}
+	return nil
+}
+
+func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
+	s.clusterID, s.number, s.term, s.watermark = header.GetClusterId(), header.GetNumber(), header.GetTerm(), header.GetWatermark()
+	s.lastVersion, s.lastChange, s.lastWorker = header.GetLastVersion(), header.GetLastChange(), header.GetLastWorker()
+	s.heldRetention, s.heldSince = time.Duration(header.GetHeldRetentionNanoseconds()), header.GetHeldSince()
+	s.historyStart, s.restoring = header.GetHistoryStart(), header.GetRestoring()
+	s.revoked, s.gateways = header.GetRevokedNodes(), header.GetGateways()
+	for _, dataset := range header.GetDatasets() {
+		if err := validateReplicas(dataset.GetReplicas()); err != nil {
+			return err
+		}
+		s.datasets.Set(dataset.GetName(), &Dataset{Name: dataset.GetName(), KeyField: dataset.GetKeyField(), Replicas: int(dataset.GetReplicas())})
+	}
+	s.settings, err = settings.FromProto(header.GetSettings())
+	return err
+}
+
+func (s *State) loadWorker(record *pb.WorkerRecord) error {
+	registration, status := record.GetRegistration(), record.GetStatus()
+	worker := &Worker{
+		ID: record.GetId(), Name: registration.GetName(), Operator: registration.GetOperator(), Spec: registration.GetSpec(),
+		Session: registration.GetSession(), Incarnation: record.GetIncarnation(), LastRemoval: record.GetLastRemoval(),
+		Liveness: status.GetLiveness(), Reconciled: status.GetReconciled(), Reachable: status.GetReachable(),
+		Draining: status.GetDraining(), DrainIsVoluntary: status.GetDrainIsVoluntary(), ProbeError: status.GetProbeError(),
+	}
+	s.workers.Set(worker.ID, worker)
+	s.workersByName[worker.Name] = worker
+	return ValidateWorkerSpec(worker.Spec)
+}
+
+func (s *State) loadVersion(record *pb.VersionRecord) error {
+	version := &Version{
+		ID: record.GetId(), Dataset: s.Dataset(record.GetDataset()), Start: record.GetStart(), End: record.GetEnd(),
+		Size: record.GetSize(), URL: record.GetUrl(), Format: record.GetFormat(), Phase: Phase(record.GetPhase()),
+		VisibleFrom: record.GetVisibleFrom(), ReplacedAt: record.GetReplacedAt(), ExtraReplicas: uint16(record.GetExtraReplicas()),
+	}
+	copy(version.SHA256[:], record.GetSha256())
+	if version.Phase > Expired || (version.Dataset == nil && version.Phase != Expired) {
+		return fmt.Errorf("version %d has phase %d and dataset %q", version.ID, record.GetPhase(), record.GetDataset())
+	}
+	for _, replica := range record.GetReplicas() {
+		worker := s.Worker(replica.GetWorker())
+		if worker == nil || replica.GetState() <= Gone || replica.GetState() > Dropping {
+			return fmt.Errorf("version %d has an invalid replica on worker %d", version.ID, replica.GetWorker())
+		}
+		s.addRecord(version, Replica{Worker: worker, State: replica.GetState(), Reason: replica.GetReason(), Since: replica.GetSince()})
+	}
+	s.versions.Set(version.ID, version)
+	switch version.Phase {
+	case Visible:
+		version.Dataset.accountVisible(version, +1)
+	case Replaced:
+		s.replaced.Load(version.ID, version)
+	}
+	return nil
+}
+
+func (s *State) loadPendingChange(record *pb.PendingChangeRecord) (err error) {
+	change := &Change{
+		ID: record.GetId(), Priority: record.GetPriority(), Started: record.GetStarted(), State: pb.ChangeState_CHANGE_STATE_PENDING,
+		skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(), NewObjects: record.GetNewObjects(),
+	}
+	if change.Dataset, err = s.RequireDataset(record.GetDataset()); err != nil {
+		return err
+	}
+	if change.Adds, err = s.findLiveVersions(record.GetAdds()); err != nil {
+		return err
+	}
+	if change.Removes, err = s.findLiveVersions(record.GetRemoves()); err != nil {
+		return err
+	}
+	for _, version := range change.Adds {
+		change.AddedBytes += version.Size
+	}
+	for _, id := range record.GetDependencies() {
+		if dependency := s.PendingChange(id); dependency != nil {
+			change.dependencies = append(change.dependencies, dependency)
+		}
+	}
+	s.linkChange(change)
+	return nil
+}
+
+func (s *State) findLiveVersions(ids []uint64) ([]*Version, error) {
+	versions := make([]*Version, len(ids))
+	for i, id := range ids {
+		if versions[i] = s.Version(id); versions[i] == nil || !versions[i].IsLive() {
+			return nil, fmt.Errorf("a pending change names version %d, which is not live", id)
+		}
+	}
+	return versions, nil
+}
+
+// rebuildHeads enters each live version that no pending change removes.
+func (s *State) rebuildHeads() {
+	isRemoved := map[*Version]bool{}
+	for change := range s.PendingChanges() {
+		for _, version := range change.Removes {
+			isRemoved[version] = true
+		}
+	}
+	for version := range s.Versions() {
+		if version.IsLive() && !isRemoved[version] {
+			version.Dataset.head.Load(version.Start, version)
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package state_test
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const deletedRangeMessage = "deleted keys of its range"
+
+// failChunk submits a new chunk, and fails its change.
+func (f rerunFixture) failChunk(start, end int64) *pb.ChunkSpec {
+	chunk := f.NewChunk(start, end, 1)
+	f.failChange(f.Put(chunk))
+	return chunk
+}
+
+func (f rerunFixture) submitPending(request *pb.ChangeRequest) *state.Change {
+	status, err := f.Submit(request)
+	require.NoError(f.T, err)
+	return f.PendingChange(status.GetId())
+}
+
+func (f rerunFixture) requireAddition(chunk *pb.ChunkSpec) {
+	require.EqualValues(f.T, 1, f.publishRequest(newAddition(chunk)).GetAddedCount())
+}
+
+func TestFailedChangeDoesNotRefillADeletedRange(t *testing.T) {
+	f := newRerunFixture(t)
+	f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
+	correction, overtaken, appended, overlapping := f.failChunk(0, 10), f.failChunk(10, 20), f.failChunk(20, 30), f.failChunk(30, 40)
+	f.publishRequest(newAddition(f.NewChunk(10, 20, 1)))
+	f.publishRequest(newReplacement(0, 35))
+
+	failed := []*pb.ChunkSpec{correction, overtaken, appended, overlapping}
+	for _, chunk := range failed {
+		f.requireRefusal(newAddition(chunk), "change 7 "+deletedRangeMessage)
+	}
+	status := f.publishRequest(&pb.ChangeRequest{Add: failed, SkipOutdated: true})
+	assert.Equal(t, []uint32{0, 4}, []uint32{status.GetAddedCount(), status.GetSkippedCount()})
+	f.requireAddition(f.NewChunk(10, 20, 1))
+	f.requireAddition(f.failChunk(20, 30))
+	assert.EqualValues(t, 1, f.publishRequest(&pb.ChangeRequest{Add: failed[:1], Force: true}).GetAddedCount())
+}
+
+func TestOnlyEmptiedKeysPreventARetry(t *testing.T) {
+	f := newRerunFixture(t)
+	kept := f.NewChunk(20, 30, 1)
+	f.publishRequest(newAddition(f.NewChunk(10, 20, 1), kept))
+	var failed []*pb.ChunkSpec
+	for index := range int64(7) {
+		failed = append(failed, f.failChunk(10*index, 10*index+10))
+	}
+	f.publishRequest(&pb.ChangeRequest{
+		Add:     []*pb.ChunkSpec{kept},
+		Replace: []*pb.KeyRange{{Start: 50, End: 60}, {Start: 20, End: 30}, {Start: 10, End: 40}},
+	})
+	f.MustRun(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "other"}}})
+	other := newReplacement(0, 100, f.NewChunk(90, 100, 1))
+	other.Dataset = "other"
+	require.NoError(t, f.MustRun(state.BuildSubmitCommands([]*pb.ChangeRequest{other}, 1)[0]).Submissions[0].Err)
+
+	for index, isEmptied := range []bool{false, true, false, true, false, true, false} {
+		if isEmptied {
+			f.requireRefusal(newAddition(failed[index]), deletedRangeMessage)
+		} else {
+			f.requireAddition(failed[index])
+		}
+	}
+}
+
+func TestDeletionPreventsARetryUnlessItFails(t *testing.T) {
+	f := newRerunFixture(t)
+	f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
+	failed := f.failChunk(0, 10)
+	deletion := f.submitPending(newReplacement(0, 10))
+	f.requireRefusal(newAddition(failed), deletedRangeMessage)
+	f.failChange(deletion)
+	f.failChange(f.Put(failed))
+
+	f.publishRequest(newReplacement(0, 10))
+	f.requireRefusal(newAddition(failed), deletedRangeMessage)
+}
+
+func TestJobThatDeletesAndThenAddsCanBeRetried(t *testing.T) {
+	f := newRerunFixture(t)
+	f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
+	chunk := f.NewChunk(0, 10, 1)
+	deletion := f.submitPending(newReplacement(0, 10))
+	addition := f.Put(chunk)
+	f.failChange(deletion)
+	require.False(t, addition.IsPending())
+	f.failChange(f.submitPending(newReplacement(0, 10)))
+
+	f.publishRequest(newReplacement(0, 10))
+	f.reloadCheckpoint()
+	f.failChange(f.Put(chunk))
+
+	request := newReplacement(0, 10)
+	f.publishRequest(request)
+	request.Force = true
+	f.publishRequest(request)
+	f.requireAddition(chunk)
+}
+
+func TestForcedDeletionOfANewerChunkIsNoRetry(t *testing.T) {
+	f := newRerunFixture(t)
+	f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
+	request, failed := newReplacement(0, 10), f.NewChunk(0, 10, 1)
+	deletion := f.submitPending(request)
+	f.Put(failed)
+	f.failChange(deletion)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	request.Force = true
+	f.publishRequest(request)
+	f.requireRefusal(newAddition(failed), deletedRangeMessage)
+}
+
+func TestCheckpointAndBackupKeepDeletedRanges(t *testing.T) {
+	f := newRerunFixture(t)
+	failed := f.failChunk(0, 10)
+	// The request is large enough to be staged.
+	request := newReplacement(0, 5010)
+	for key := range int64(5000) {
+		request.Add = append(request.Add, f.NewChunk(key+10, key+11, 0))
+	}
+	f.submitPending(request)
+	f.reloadCheckpoint()
+	f.requireRefusal(newAddition(failed), deletedRangeMessage)
+
+	var buffer bytes.Buffer
+	require.NoError(t, f.BeginCheckpoint().EncodeBackup(&buffer, new(sync.Mutex)))
+	var err error
+	f.State, err = state.DecodeBackup(&buffer, state.New())
+	require.NoError(t, err)
+	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+	f.requireRefusal(newAddition(failed), deletedRangeMessage)
+}
+
+func TestLogOfAnEarlierReleaseReplaysWithItsResults(t *testing.T) {
+	f := newRerunFixture(t)
+	f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
+	failed := f.failChunk(0, 10)
+	request := newReplacement(0, 10)
+	request.Dataset = f.Version(1).Dataset.Name
+	command := state.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0]
+	command.RecordsDeletions = false
+	require.NoError(t, f.MustRun(command).Submissions[0].Err)
+	assert.Len(t, f.Put(failed).Adds, 1)
+}

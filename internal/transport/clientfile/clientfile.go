@@ -1,0 +1,74 @@
+// Package clientfile reads and writes client.yaml, which tells a client where a
+// cluster is and which credentials to use.
+package clientfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/fathom-archive/chunksched/internal/base/fsync"
+)
+
+const (
+	formatVersion = 1
+	maxFileBytes  = 1 << 20
+)
+
+// File is the content of a client.yaml. On disk, a path may be relative to the file.
+type File struct {
+	Version int `yaml:"version"`
+	// Schedulers are host:port addresses. They default to those of the credentials.
+	Schedulers []string `yaml:"schedulers,omitempty"`
+	// Credentials is a directory for pki.Load. A client that only queries needs none.
+	Credentials string `yaml:"credentials,omitempty"`
+	// Gateways are base URLs.
+	Gateways []string `yaml:"gateways,omitempty"`
+	// GatewayCA is a PEM file that replaces the system's roots for https gateways.
+	GatewayCA string `yaml:"gateway_ca,omitempty"`
+}
+
+// Read parses a file, refuses unknown keys, and resolves its paths.
+func Read(path string) (File, error) {
+	source, err := os.Open(path)
+	if err != nil {
+		return File{}, errors.Unwrap(err) // The caller names the path.
+	}
+	defer source.Close()
+	if info, err := source.Stat(); err == nil && info.Size() > maxFileBytes {
+		return File{}, fmt.Errorf("it is larger than the limit of %d bytes", maxFileBytes)
+	}
+	decoder := yaml.NewDecoder(io.LimitReader(source, maxFileBytes))
+	decoder.KnownFields(true)
+	file := File{Version: formatVersion}
+	switch err := decoder.Decode(&file); {
+	case errors.Is(err, io.EOF):
+		return File{}, errors.New("it is empty")
+	case err != nil:
+		return File{}, err
+	case file.Version != formatVersion:
+		return File{}, fmt.Errorf("version is %d, expected %d", file.Version, formatVersion)
+	case file.Credentials == "" && len(file.Schedulers) > 0:
+		return File{}, errors.New("schedulers requires the key credentials")
+	}
+	for _, target := range []*string{&file.Credentials, &file.GatewayCA} {
+		if *target != "" && !filepath.IsAbs(*target) {
+			*target = filepath.Join(filepath.Dir(path), *target)
+		}
+	}
+	return file, nil
+}
+
+// Write replaces the file at path atomically.
+func Write(path string, file File) error {
+	file.Version = formatVersion
+	text, err := yaml.Marshal(file)
+	if err != nil {
+		return err
+	}
+	return fsync.WriteFile(path, text, 0o600)
+}

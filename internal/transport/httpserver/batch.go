@@ -1,0 +1,35 @@
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+
+	"github.com/fathom-archive/chunksched/internal/transport/socket"
+)
+
+// socketKey is the context key of a request's *socket.Conn.
+type socketKey struct{}
+
+func attachSocket(ctx context.Context, connection net.Conn) context.Context {
+	if wrapper, ok := connection.(interface{ NetConn() net.Conn }); ok {
+		connection = wrapper.NetConn()
+	}
+	return context.WithValue(ctx, socketKey{}, connection)
+}
+
+// WriteAndFlush sends data, and the header if it is still buffered. On an
+// HTTP/1.1 connection of a server with Config.FastPath that takes one system
+// call, and wakes the client once.
+func WriteAndFlush(writer http.ResponseWriter, request *http.Request, data []byte) (byteCount int, err error) {
+	// HTTP/2 shares the connection among requests. Package fastpath merges its own writes.
+	if connection, ok := request.Context().Value(socketKey{}).(*socket.Conn); ok && request.ProtoMajor == 1 && len(data) <= socket.MaxBatchSize {
+		connection.BeginBatch()
+		defer func() { err = errors.Join(err, connection.EndBatch()) }()
+	}
+	if byteCount, err = writer.Write(data); err != nil {
+		return byteCount, err
+	}
+	return byteCount, http.NewResponseController(writer).Flush()
+}

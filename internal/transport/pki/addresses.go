@@ -1,0 +1,51 @@
+package pki
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+
+	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
+)
+
+// addressFile holds an addresslist.Record. It exists once a list has been learned.
+const addressFile = "schedulers.json"
+
+// Schedulers returns the host:port addresses at which the schedulers are expected.
+func (c *Credentials) Schedulers() []string { return c.schedulers.GetCurrent() }
+
+// SchedulerList returns the addresses to dial. What it learns is stored with the credentials.
+func (c *Credentials) SchedulerList() *addresslist.List { return c.schedulers }
+
+// SetSchedulers overrides the scheduler addresses, in memory only, unless the list
+// is empty. Call it once, before the credentials are in use.
+func (c *Credentials) SetSchedulers(addresses []string) error {
+	if len(addresses) == 0 {
+		return nil
+	}
+	if err := validateAddresses(addresses); err != nil {
+		return err
+	}
+	c.schedulers = openAddressList(c.directory, addresses, !addresslist.AreEqual(addresses, c.schedulers.GetConfigured()))
+	return nil
+}
+
+// openAddressList ignores a missing or damaged addressFile: the configured
+// addresses may still work, and the next announcement replaces the file.
+func openAddressList(directory string, addresses []string, isOverride bool) *addresslist.List {
+	config := addresslist.Config{Addresses: addresses, IsOverride: isOverride}
+	if directory != "" {
+		path := filepath.Join(directory, addressFile)
+		if content, err := os.ReadFile(path); err != nil || json.Unmarshal(content, &config.Stored) != nil || validateAddresses(config.Stored.Learned) != nil {
+			config.Stored = addresslist.Record{}
+		}
+		config.Save = func(record addresslist.Record) error {
+			content, err := json.Marshal(record)
+			if err != nil {
+				return err
+			}
+			return writeFile(path, append(content, '\n'))
+		}
+	}
+	return addresslist.New(config)
+}

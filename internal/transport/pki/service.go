@@ -1,0 +1,97 @@
+package pki
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/x509"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+// Limits of IdentityService, which anonymous clients can reach.
+const (
+	maxIdentityRequestBytes = 32 << 10
+	identityRequestTimeout  = 10 * time.Second
+)
+
+// MountIdentityService registers IdentityService on a scheduler's mux, which must
+// be served with PublicServerTLS and must not itself be behind Require.
+func (c *Credentials) MountIdentityService(mux *http.ServeMux) {
+	server := connect.NewServer()
+	chunkschedv1connect.RegisterIdentityServiceHandler(server, identityService{c})
+	procedures := http.NewServeMux()
+	connecthttp.Mount(procedures, server, append(httpserver.ConnectOptions(), connecthttp.WithReadMaxBytes(maxIdentityRequestBytes))...)
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(identityRequestTimeout))
+		procedures.ServeHTTP(writer, request)
+	})
+	mux.Handle(chunkschedv1connect.IdentityServiceJoinProcedure, handler)
+	// Schedulers sign their own certificates.
+	mux.Handle(chunkschedv1connect.IdentityServiceRenewProcedure, c.Require(handler, RoleWorker, RoleGateway, RoleOrigin, RolePublisher, RoleAdmin))
+	mux.Handle(chunkschedv1connect.IdentityServiceFindRevokedProcedure, c.Require(handler, RoleOrigin))
+}
+
+type identityService struct{ credentials *Credentials }
+
+func (s identityService) Join(_ context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
+	token, err := s.credentials.authority.VerifyToken(request.Token)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnauthenticated, err.Error())
+	}
+	if err := s.credentials.checkRevocation(token.Identity); err != nil {
+		return nil, connect.NewError(connect.CodePermissionDenied, err.Error())
+	}
+	certificate, err := signRequest(s.credentials.authority, token.Identity, request.CertificateRequest)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.JoinResponse{Certificate: certificate, CaCertificate: s.credentials.ca.Raw}, nil
+}
+
+func (s identityService) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.RenewResponse, error) {
+	caller, authority := ctx.Value(identityKey{}).(*activeRequest), *s.credentials.authority
+	if role := caller.identity.Role; role == RoleAdmin || role == RolePublisher {
+		// A renewal must not turn a short --ttl into the default lifetime.
+		_, authority.CertificateLifetime = getLifetime(caller.certificate)
+	}
+	certificate, err := signRequest(&authority, caller.identity, request.CertificateRequest)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.RenewResponse{Certificate: certificate}, nil
+}
+
+func (s identityService) FindRevoked(_ context.Context, request *pb.FindRevokedRequest) (*pb.FindRevokedResponse, error) {
+	response := &pb.FindRevokedResponse{}
+	for _, name := range request.Names {
+		if s.credentials.IsRevoked(name) {
+			response.Names = append(response.Names, name)
+		}
+	}
+	return response, nil
+}
+
+// signRequest takes only the public key from the request, never a name.
+func signRequest(authority *Authority, identity Identity, encodedRequest []byte) ([]byte, error) {
+	request, err := x509.ParseCertificateRequest(encodedRequest)
+	if err != nil {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid certificate_request: %v", err)
+	}
+	publicKey, isECDSA := request.PublicKey.(*ecdsa.PublicKey)
+	if !isECDSA || publicKey.Curve != elliptic.P256() || request.CheckSignature() != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, "invalid certificate_request: expected one signed with its ECDSA P-256 key")
+	}
+	certificate, err := authority.signIdentity(identity, publicKey, nil)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInternal, err.Error())
+	}
+	return certificate.Raw, nil
+}

@@ -1,0 +1,198 @@
+// Package core is the logic of a worker: it applies assignments, runs
+// downloads within the budget, and reports how the disk differs from the
+// assignment. It has no I/O, clock or goroutine, and is deterministic.
+//
+// The driver must:
+//  1. call StreamOpened, Receive and StreamClosed for the control stream, and
+//     reopen the stream whenever it closes;
+//  2. answer every Fetch, Verify and Delete of Output;
+//  3. call Tick at NextDeadline, which any event can change.
+package core
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Config is the state of a worker at its start.
+type Config struct {
+	// Seed determines the sessions and all jitter. It must differ at every start.
+	Seed uint64
+	Spec *pb.WorkerSpec
+	// ClusterID and Epoch are the values of the last SaveCluster, if any.
+	ClusterID string
+	Epoch     uint64
+	Copies    []Copy
+	Partials  []Partial
+	Leaving   bool
+	// HasLocalFile, if set, reports whether the adopt directory has a file with the
+	// chunk's size and SHA-256.
+	HasLocalFile func(chunk *pb.ChunkSpec) bool
+}
+
+// Copy is a complete copy on disk. Size and SHA256 are those of its order.
+type Copy struct {
+	Version uint64
+	Size    int64
+	SHA256  string
+}
+
+// Partial is an unfinished download on disk.
+type Partial struct {
+	Version  uint64
+	Received int64
+}
+
+// Core is one worker. It is not safe for concurrent use.
+type Core struct {
+	output       Output
+	random       *rand.Rand
+	spec         *pb.WorkerSpec
+	hasLocalFile func(chunk *pb.ChunkSpec) bool
+	leaving      bool
+	// offeredBelow is the value of the last SetOfferedBelow.
+	offeredBelow uint64
+
+	settings settings.Settings
+	// hasCommittedSettings is false while settings are defaults or from a Welcome.
+	hasCommittedSettings bool
+	revokedNodes         []string
+
+	clusterID string
+	// highestNumber never decreases, even across sessions.
+	highestNumber uint64
+	// sampledNumber is the newest number in appliedTimes.
+	sampledNumber uint64
+	// sampleAt is when appliedTimes next takes a sample of highestNumber.
+	sampleAt     time.Duration
+	appliedTimes timeline.Timeline
+	stream       streamState
+	session      sessionState
+	// registerAt ends the pause after an Unregistered.
+	registerAt time.Duration
+	// evictionCount is the number of Unregistered updates in quick succession.
+	evictionCount int
+
+	replicas map[uint64]replica
+	// usedBytes is the sum of all charges; deletingBytes, of the files being deleted.
+	usedBytes, deletingBytes int64
+	reporter                 reporter
+
+	// downloads has every version with an ASSIGNED entry, a partial file or a
+	// verification in flight.
+	downloads map[uint64]*download
+	// queue holds the downloads that can make progress, in priority order.
+	queue []*download
+	// fetching holds the downloads with a range in flight.
+	fetching []*download
+	// verifying holds the downloads with a verification in flight.
+	verifying []*download
+	budget    budget
+	// scheduleAt is when a waiting download can next start a range.
+	scheduleAt time.Duration
+}
+
+// sessionState is reset at every new session.
+type sessionState struct {
+	// id is zero during the pause after an Unregistered.
+	id        uint64
+	startedAt time.Duration
+	// incarnation is zero until the first full assignment.
+	incarnation, applied, checksum, sequence uint64
+	entryCount                               int
+	status                                   *pb.WorkerStatus
+	receivedBytes                            int64
+	// busyTime is the time with a non-empty queue, up to busyUntil.
+	busyTime, busyUntil time.Duration
+	busy                bool
+}
+
+// New returns a worker with a new session and no stream.
+func New(config Config, output Output, now time.Duration) *Core {
+	c := &Core{
+		output:        output,
+		random:        rand.New(rand.NewPCG(config.Seed, 0)),
+		spec:          config.Spec,
+		hasLocalFile:  config.HasLocalFile,
+		leaving:       config.Leaving,
+		settings:      settings.Default(),
+		clusterID:     config.ClusterID,
+		highestNumber: config.Epoch << nodeprotocol.EpochShift,
+		replicas:      make(map[uint64]replica, len(config.Copies)),
+		downloads:     map[uint64]*download{},
+		budget:        budget{startedAt: now},
+		scheduleAt:    timeline.Never,
+	}
+	c.reporter.phase = c.random.Float64()
+	for _, partial := range config.Partials {
+		c.replicas[partial.Version] = replica{file: filePartial, charge: partial.Received}
+		c.downloads[partial.Version] = &download{version: partial.Version, received: partial.Received, untrusted: true}
+	}
+	for _, held := range config.Copies {
+		c.replicas[held.Version] = replica{file: fileComplete, charge: held.Size, fingerprint: nodeprotocol.ComputeFingerprint(held.SHA256)}
+		delete(c.downloads, held.Version)
+	}
+	for _, held := range c.replicas {
+		c.usedBytes += held.charge
+	}
+	c.startSession(now)
+	return c
+}
+
+// NextDeadline returns when Tick is next due, or Never.
+func (c *Core) NextDeadline() time.Duration {
+	deadline := min(c.scheduleAt, c.registerAt)
+	if c.stream.open {
+		deadline = min(deadline, c.stream.contactDeadline, c.getReportDeadline())
+	}
+	for _, d := range c.fetching {
+		deadline = min(deadline, d.fetch.deadline)
+	}
+	return deadline
+}
+
+// Tick runs the timers that are due.
+func (c *Core) Tick(now time.Duration) {
+	if now >= c.registerAt {
+		c.renewSession(now)
+	}
+	c.checkContact(now)
+	c.cancelHungFetches(now)
+	if now >= c.scheduleAt {
+		c.scheduleDownloads(now)
+	}
+	c.sendDueReport(now)
+}
+
+// SetSpec registers a new session with another spec.
+func (c *Core) SetSpec(spec *pb.WorkerSpec, now time.Duration) {
+	c.spec = spec
+	c.renewSession(now)
+}
+
+// SetLeaving starts or stops asking for a drain.
+func (c *Core) SetLeaving(leaving bool, now time.Duration) {
+	c.leaving = leaving
+	c.reporter.changed = true
+	c.sendDueReport(now)
+}
+
+// SetOfferedBelow says that AdoptLocalFile has been called for every version below
+// this ID that has a file in the adopt directory.
+func (c *Core) SetOfferedBelow(version uint64) { c.offeredBelow = version }
+
+// finishEvent ends every event that can change the queue or the differences.
+func (c *Core) finishEvent(now time.Duration) {
+	c.scheduleDownloads(now)
+	c.sendDueReport(now)
+}
+
+// addJitter returns a random duration in [duration/2, duration].
+func (c *Core) addJitter(duration time.Duration) time.Duration {
+	return duration/2 + time.Duration(c.random.Int64N(int64(duration/2)+1))
+}

@@ -1,0 +1,48 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestStaleQueryIsRefusedOnlyOutsideTheGraceWindow(t *testing.T) {
+	h := newHarness(t, 1000, 1000)
+	h.addCopy(1, 10)
+	h.addCopy(2, 10)
+	h.startWorker()
+	h.setState(1, stateListed)
+	h.setState(2, stateListed)
+	h.advanceTime(2 * h.settings.GraceWindow)
+	snapshot := h.core.highestNumber
+	isRefused := func(version uint64, queryAge time.Duration) bool {
+		return h.core.IsRefused(version, workerapi.NewStaleQuery(snapshot, h.settings, queryAge), h.now)
+	}
+
+	h.sendAssignment(h.commitEntry(&pb.AssignmentEntry{Version: 1, State: stateRetired, Replaced: true}))
+	h.advanceTime(h.settings.GraceWindow)
+	assert.False(t, isRefused(1, 0), "the snapshot was the newest within the grace window")
+	lastCovered := workerapi.NewStaleQuery(snapshot, h.settings, 0)
+	h.advanceTime(h.settings.AttemptTimeout() - 1)
+	assert.False(t, h.core.IsRefused(1, lastCovered, h.now), "a covered request may arrive as late as the attempt timeout")
+	h.advanceTime(h.settings.GraceWindow / 10)
+	assert.True(t, isRefused(1, 0))
+	assert.False(t, isRefused(1, h.settings.GraceWindow/5), "the query started within the grace window")
+	assert.False(t, isRefused(2, 0), "the version is not replaced")
+}
+
+func TestStaleQueryIsRefusedAfterABurstOfCommits(t *testing.T) {
+	h := newHarness(t, 1000, 1000)
+	h.addCopy(1, 10)
+	h.startWorker()
+	h.advanceTime(h.settings.GraceWindow)
+	h.setState(1, stateListed)
+	snapshot := h.core.highestNumber
+	h.sendAssignment(h.commitEntry(&pb.AssignmentEntry{Version: 1, State: stateRetired, Replaced: true}))
+	h.advanceTime(h.settings.GraceWindow * 5 / 4)
+	assert.True(t, h.core.IsRefused(1, workerapi.NewStaleQuery(snapshot, h.settings, 0), h.now))
+}

@@ -1,0 +1,116 @@
+package server
+
+import (
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
+)
+
+// Header values that all responses share.
+var (
+	bytesContentType = []string{"application/octet-stream"}
+	rowsContentType  = []string{"application/x-ndjson"}
+)
+
+// serveBytes does not use http.ServeContent, which sends the status before it
+// reads and discards read errors.
+func serveBytes(response *response, pin *chunkstore.Pin) error {
+	start, end := int64(0), pin.Size()
+	if text := response.request.Header.Get("Range"); text != "" {
+		var ok bool
+		if start, end, ok = parseByteRange(text, pin.Size()); !ok {
+			return newStatusError(http.StatusBadRequest, "invalid Range %q: expected one byte range", text)
+		}
+		header, size := response.writer.Header(), strconv.FormatInt(pin.Size(), 10)
+		if start >= end {
+			header.Set("Content-Range", "bytes */"+size)
+			return newStatusError(http.StatusRequestedRangeNotSatisfiable, "Range %q is outside the size %s", text, size)
+		}
+		header["Content-Range"] = []string{"bytes " + strconv.FormatInt(start, 10) + "-" + strconv.FormatInt(end-1, 10) + "/" + size}
+		response.status = http.StatusPartialContent
+	}
+	if !response.describeBody(bytesContentType, end-start) {
+		return nil
+	}
+	return pin.WriteRange(response, start, end)
+}
+
+// parseByteRange returns the half-open range of an RFC 9110 Range header, limited to size.
+func parseByteRange(text string, size int64) (start, end int64, ok bool) {
+	text, hasUnit := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, hasDash := strings.Cut(text, "-")
+	first, firstErr := strconv.ParseUint(firstText, 10, 63)
+	last, lastErr := strconv.ParseUint(lastText, 10, 63)
+	switch {
+	case !hasUnit || !hasDash:
+		return 0, 0, false
+	case firstText == "":
+		return max(0, size-int64(last)), size, lastErr == nil
+	case lastText == "":
+		return int64(first), size, firstErr == nil
+	default:
+		return int64(first), min(int64(last), size-1) + 1, firstErr == nil && lastErr == nil && first <= last
+	}
+}
+
+func serveRows(response *response, pin *chunkstore.Pin, version uint64) error {
+	parameters := response.request.URL.Query()
+	from, to, err := parseKeyRange(parameters)
+	var skip int64
+	if err == nil && parameters.Has(workerapi.SkipParameter) {
+		skip, err = parseInteger(parameters, workerapi.SkipParameter)
+	}
+	if err != nil {
+		return err
+	}
+	index := pin.Index()
+	if index == nil {
+		return newStatusError(workerapi.StatusNotRows, "version %d is not in the JSON Lines format", version)
+	}
+	// A short answer takes one read of the file.
+	if window := index.FindWindow(from, to); index.Normalized && skip == 0 && window.Size() <= chunkstore.MaxViewSize {
+		return pin.View(window.Start.FileOffset, window.End.FileOffset, func(data []byte) (err error) {
+			if data, err = index.TrimWindow(data, from, to); err == nil && response.describeBody(rowsContentType, int64(len(data))) {
+				_, err = response.Write(data)
+			}
+			return err
+		})
+	}
+	span, err := index.Locate(pin, from, to)
+	if err != nil {
+		return err
+	}
+	if skip < 0 || skip > span.Size() {
+		return newStatusError(http.StatusBadRequest, "skip %d is outside the %d bytes of the rows", skip, span.Size())
+	}
+	if !response.describeBody(rowsContentType, span.Size()-skip) {
+		return nil
+	}
+	if index.Normalized {
+		return pin.WriteRange(response, span.Start.FileOffset+skip, span.End.FileOffset)
+	}
+	return rows.WriteRows(response, pin, span, skip)
+}
+
+func parseKeyRange(parameters url.Values) (from, to int64, err error) {
+	if from, err = parseInteger(parameters, workerapi.FromParameter); err != nil {
+		return 0, 0, err
+	}
+	if to, err = parseInteger(parameters, workerapi.ToParameter); err == nil && from > to {
+		err = newStatusError(http.StatusBadRequest, "from %d is above to %d", from, to)
+	}
+	return from, to, err
+}
+
+func parseInteger(parameters url.Values, name string) (int64, error) {
+	value, err := strconv.ParseInt(parameters.Get(name), 10, 64)
+	if err != nil {
+		return 0, newStatusError(http.StatusBadRequest, "invalid %s %q: expected a 64-bit integer", name, parameters.Get(name))
+	}
+	return value, nil
+}

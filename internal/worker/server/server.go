@@ -1,0 +1,161 @@
+// Package server implements the HTTP interface of package workerapi over a
+// chunk store. The caller provides the listener and authenticates clients.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
+)
+
+// Config configures a Server. Only Store is required. The callbacks are called
+// concurrently, and all but WaitPeerBudget must not block.
+type Config struct {
+	Store *chunkstore.Store
+	// IsRefused reports whether a stale query must not read version.
+	IsRefused func(version uint64, query workerapi.StaleQuery) bool
+	// OnCorrupt is called, possibly several times, for a copy found corrupt.
+	OnCorrupt func(version uint64, err error)
+	// IsPeer reports whether the caller is another worker, whose reads are
+	// charged to WaitPeerBudget and not to QueryCapacity.
+	IsPeer func(request *http.Request) bool
+	// WaitPeerBudget waits until some bytes may be sent to a peer, and charges
+	// them. It returns their count, from 1 to maxByteCount.
+	WaitPeerBudget func(ctx context.Context, maxByteCount int) (int, error)
+	// GetMaxQueryDuration bounds how long a response can pin its copy.
+	GetMaxQueryDuration func() time.Duration
+	// UploadLimit limits all response bodies, in bytes per second. Zero is unlimited.
+	UploadLimit float64
+	// QueryCapacity limits reads per second. Zero is unlimited.
+	QueryCapacity float64
+	// EngineURL is the HTTP endpoint of the worker's query engine, if it has one.
+	EngineURL string
+}
+
+// Server is the http.Handler of a worker.
+type Server struct {
+	config Config
+	// The limiters and the engine are nil if they are not configured.
+	uploadLimiter *rate.Limiter
+	queryLimiter  *rate.Limiter
+	engine        *engine
+	counters      counters
+}
+
+// statusError is a failure with its own HTTP status.
+type statusError struct {
+	status  int
+	message string
+}
+
+func (e *statusError) Error() string { return e.message }
+
+func newStatusError(status int, format string, arguments ...any) error {
+	return &statusError{status, fmt.Sprintf(format, arguments...)}
+}
+
+// New returns a Server, or an error that names the invalid part of config.
+func New(config Config) (*Server, error) {
+	server := &Server{config: config}
+	if config.UploadLimit < 0 || config.QueryCapacity < 0 {
+		return nil, fmt.Errorf("upload limit %g and query capacity %g must not be negative", config.UploadLimit, config.QueryCapacity)
+	}
+	if config.UploadLimit > 0 {
+		server.uploadLimiter = newLimiter(config.UploadLimit)
+	}
+	if config.QueryCapacity > 0 {
+		server.queryLimiter = newLimiter(config.QueryCapacity)
+	}
+	var err error
+	if config.EngineURL != "" {
+		server.engine, err = newEngine(config.EngineURL)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return server, nil
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == workerapi.ProbePath {
+		return
+	}
+	response := &response{server: s, writer: writer, request: request, status: http.StatusOK}
+	version, err := s.serveVersion(response)
+	if err == nil {
+		response.sendHeader()
+		return
+	}
+	if errors.Is(err, chunkstore.ErrCorrupt) && s.config.OnCorrupt != nil {
+		s.config.OnCorrupt(version, err)
+	}
+	s.counters.failures.Add(1)
+	response.sendError(err)
+}
+
+func (s *Server) serveVersion(response *response) (uint64, error) {
+	request := response.request
+	version, suffix, err := parseRoute(request)
+	if err != nil {
+		return 0, err
+	}
+	s.counters.requests.Add(1)
+	if value := request.Header.Get(workerapi.RefuseReplacedHeader); value != "" && s.config.IsRefused != nil {
+		query, err := workerapi.ParseStaleQuery(value)
+		if err != nil {
+			return version, newStatusError(http.StatusBadRequest, "%v", err)
+		}
+		if s.config.IsRefused(version, query) {
+			return version, newStatusError(workerapi.StatusReplaced, "version %d has been replaced", version)
+		}
+	}
+	response.isPeer = s.config.IsPeer != nil && s.config.IsPeer(request)
+	if s.queryLimiter != nil && !response.isPeer {
+		if err := s.admitQuery(request.Context()); err != nil {
+			return version, err
+		}
+	}
+	pin, err := s.config.Store.Pin(version)
+	if err != nil {
+		return version, err
+	}
+	defer pin.Release()
+	response.startDeadline()
+	switch suffix {
+	case workerapi.RowsSuffix:
+		return version, serveRows(response, pin, version)
+	case workerapi.QuerySuffix:
+		return version, s.serveEngineQuery(response, pin, version)
+	default:
+		return version, serveBytes(response, pin)
+	}
+}
+
+func parseRoute(request *http.Request) (version uint64, suffix string, err error) {
+	id, hasPrefix := strings.CutPrefix(request.URL.Path, workerapi.VersionPrefix)
+	if index := strings.IndexByte(id, '/'); index >= 0 {
+		id, suffix = id[:index], id[index:]
+	}
+	version, err = strconv.ParseUint(id, 10, 64)
+	if !hasPrefix || err != nil || suffix != "" && suffix != workerapi.RowsSuffix && suffix != workerapi.QuerySuffix {
+		return 0, "", newStatusError(http.StatusBadRequest, "invalid path %q", request.URL.Path)
+	}
+	isAllowed := request.Method == http.MethodGet || request.Method == http.MethodHead
+	if suffix == workerapi.QuerySuffix {
+		isAllowed = request.Method == http.MethodPost
+	}
+	if !isAllowed {
+		return 0, "", newStatusError(http.StatusBadRequest, "method %s is not valid for %q", request.Method, request.URL.Path)
+	}
+	return version, suffix, nil
+}

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+	"syscall"
+
+	"github.com/fathom-archive/chunksched/internal/base/rawio"
+)
+
+// readBuffer holds a whole number of blocks of any size.
+type readBuffer [2 * maxBlockSize]byte
+
+var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
+
+// reader is an open copy with its verified metadata.
+type reader struct {
+	*metadata
+	file *os.File
+}
+
+func (s *Store) openReader(version uint64) (*reader, error) {
+	data, err := os.ReadFile(s.getPath(metadataDirectory, version))
+	if err != nil {
+		return nil, classifyReadError(version, err)
+	}
+	metadata, err := decodeMetadata(data, version)
+	if err != nil {
+		return nil, newCorruptionError(version, err)
+	}
+	file, err := os.Open(s.getPath(chunksDirectory, version))
+	if err != nil {
+		return nil, classifyReadError(version, err)
+	}
+	info, err := file.Stat()
+	if err == nil {
+		err = checkFileSize(version, info, metadata.Size)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &reader{metadata, file}, nil
+}
+
+// readRange passes the bytes [offset, end) to consume, in slices that are valid
+// during the call only. It verifies each block first.
+func (r *reader) readRange(offset, end int64, consume func(data []byte) error) error {
+	if offset < 0 || offset > end || end > r.Size {
+		return fmt.Errorf("range [%d, %d) is outside version %d of %d bytes", offset, end, r.Version, r.Size)
+	}
+	buffer := readBuffers.Get().(*readBuffer)
+	defer readBuffers.Put(buffer)
+	alignedEnd := min(r.Size, (end+r.blockSize-1)&^(r.blockSize-1))
+	for offset < end {
+		start := offset &^ (r.blockSize - 1)
+		data := buffer[:min(int64(len(buffer)), alignedEnd-start)]
+		if err := r.readBlocks(data, start); err != nil {
+			return err
+		}
+		data = data[offset-start : min(int64(len(data)), end-start)]
+		if err := consume(data); err != nil {
+			return err
+		}
+		offset += int64(len(data))
+	}
+	return nil
+}
+
+func (r *reader) readBlocks(data []byte, offset int64) error {
+	if !rawio.ReadCached(r.file, data, offset) {
+		if _, err := r.file.ReadAt(data, offset); err != nil {
+			return classifyReadError(r.Version, err)
+		}
+	}
+	for index := offset / r.blockSize; len(data) > 0; index++ {
+		size := min(int64(len(data)), r.blockSize)
+		if crc32.Checksum(data[:size], castagnoli) != binary.LittleEndian.Uint32(r.checksums[index*checksumSize:]) {
+			return newCorruptionError(r.Version, fmt.Errorf("checksum mismatch in the block at offset %d", index*r.blockSize))
+		}
+		data = data[size:]
+	}
+	return nil
+}
+
+func checkFileSize(version uint64, info fs.FileInfo, expected int64) error {
+	if info.Size() != expected {
+		return newCorruptionError(version, fmt.Errorf("the file has %d bytes, expected %d", info.Size(), expected))
+	}
+	return nil
+}
+
+// newCorruptionError does not wrap cause, so that no caller takes io.EOF for a regular end.
+func newCorruptionError(version uint64, cause error) error {
+	return fmt.Errorf("%w of version %d: %s", ErrCorrupt, version, cause.Error())
+}
+
+// classifyReadError separates lost data from failures, such as too many open
+// files, that say nothing about the copy and must not get it deleted.
+func classifyReadError(version uint64, err error) error {
+	for _, cause := range []error{io.EOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG} {
+		if errors.Is(err, cause) {
+			return newCorruptionError(version, err)
+		}
+	}
+	return fmt.Errorf("read version %d: %w", version, err)
+}
