@@ -100,10 +100,6 @@ func (s apiService) commitChanges(ctx context.Context, requests []*pb.ChangeRequ
 	ctx = context.WithoutCancel(ctx)
 	var submissions []state.Submission
 	for _, command := range state.BuildSubmitCommands(requests, newRandomID()) {
-		if s.node.GetCommonCommandVersion() < state.RecordsDeletionsVersion {
-			// The field would stop a scheduler that a rolling upgrade has not reached.
-			command.RecordsDeletions = false
-		}
 		result, err := s.commitCommand(ctx, command)
 		if errors.Is(err, consensus.ErrNotLeader) && len(submissions) > 0 {
 			return nil, consensus.ErrLeadershipLost

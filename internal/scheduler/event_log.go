@@ -48,7 +48,7 @@ func (s *server) logCommit(commit *schedulercore.Commit) {
 			}
 			addEvent(level, "worker status changed", "worker", worker.Name, "operator", worker.Operator,
 				"liveness", enumname.Format(worker.Liveness),
-				"connected", worker.IsConnected(), "draining", worker.Draining, "probe_error", worker.ProbeError)
+				"connected", worker.IsEligible(), "draining", worker.Draining, "probe_error", worker.ProbeError)
 		}
 	}
 	for _, change := range commit.Changes {

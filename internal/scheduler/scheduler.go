@@ -181,7 +181,10 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.startTime, s.timer = time.Now(), time.NewTimer(0)
 	s.streams = map[schedulercore.StreamID]*outbox{}
 	s.machine = schedulercore.NewMachine(state.New())
-	s.core = schedulercore.New(schedulercore.Config{Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial}, s.machine, s, 0)
+	s.core = schedulercore.New(schedulercore.Config{
+		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial,
+		GetCommonCommandVersion: func() uint32 { return s.node.GetCommonCommandVersion() },
+	}, s.machine, s, 0)
 	return s, nil
 }
 

@@ -35,7 +35,7 @@ type preloadBatch struct {
 func (s *simulation) preloadCluster() error {
 	adviseHugePages(estimateHeapBytes(s.catalog.CountChunks()))
 	p := &preloader{s: s, placer: s.fleet.NewPlacer(), state: state.New()}
-	initialize := &pb.Command{Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
+	initialize := &pb.Command{CommandVersion: state.CommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
 	for _, command := range append([]*pb.Command{initialize}, s.buildDatasetCommands()...) {
 		if err := p.state.Apply(0, command).Err; err != nil {
 			return err

@@ -146,7 +146,7 @@ func (c *testCluster) checkWorkers() (errs []error) {
 		switch {
 		case host.process == nil && record != nil && record.Liveness != state.Dead:
 			return []error{fmt.Errorf("%s has left and is not dead", host.Name)}
-		case host.process != nil && (record == nil || !record.IsConnected()):
+		case host.process != nil && (record == nil || !record.IsEligible()):
 			return []error{fmt.Errorf("%s is running and is not connected", host.Name)}
 		case host.process == nil:
 			continue

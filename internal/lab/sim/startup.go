@@ -102,7 +102,7 @@ func (s *simulation) waitForInitialLoad(deadline time.Duration) {
 		!slices.ContainsFunc(s.gateways, func(host *gatewayHost) bool { return host.process.served == nil }) &&
 		!slices.ContainsFunc(s.workers, func(host *workerHost) bool {
 			record := s.checker.newestState.WorkerByName(host.Name)
-			return record == nil || !record.IsConnected()
+			return record == nil || !record.IsEligible()
 		})
 	switch {
 	case isReady:

@@ -161,7 +161,7 @@ func (t *transfer) requestFromPeer() {
 	var holders []*workerHost
 	if version := p.stream.scheduler.state.Version(t.request.Version); version != nil {
 		for _, record := range version.Replicas {
-			if host := s.workersByName[record.Worker.Name]; host != p.host && record.Worker.IsConnected() && isHeld(record.State) {
+			if host := s.workersByName[record.Worker.Name]; host != p.host && record.Worker.IsEligible() && isHeld(record.State) {
 				holders = append(holders, host)
 			}
 		}

@@ -15,6 +15,9 @@ const (
 	ProtocolVersion = 1
 	// MinProtocolVersion is the oldest version that this build accepts from a peer.
 	MinProtocolVersion = 1
+	// FeatureLevel states what this build adds within ProtocolVersion. Level 1 has
+	// proofs, patches and sites; a release before it sends zero.
+	FeatureLevel = 1
 	// MaxReportEntries limits each list of a worker report.
 	MaxReportEntries = 2048
 )

@@ -32,6 +32,8 @@ type Settings struct {
 	PauseDownloads bool
 	// Migrating withholds the downloads of imported chunks, and pauses deletions and rebalancing.
 	Migrating bool
+	// PreferOrigin makes copies of existing versions come from the origin, not from peers.
+	PreferOrigin bool
 }
 
 // Default returns the settings of a new cluster.
@@ -86,6 +88,7 @@ func (s *Settings) bindFields() map[string]field {
 		"worker_query_capacity": bindField(&s.WorkerQueryCapacity, units.ParseEventRate, func(rate float64) string {
 			return strconv.FormatFloat(rate, 'f', -1, 64) + "/s"
 		}),
+		"prefer_origin":   bindSwitch(&s.PreferOrigin),
 		"migrating":       bindSwitch(&s.Migrating),
 		"pause_rebalance": bindSwitch(&s.PauseRebalance),
 		"pause_deletions": bindSwitch(&s.PauseDeletions),

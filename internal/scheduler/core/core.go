@@ -71,6 +71,9 @@ type Config struct {
 	// leader of a new cluster. Zero settings select the defaults.
 	ClusterID       string
 	InitialSettings settings.Settings
+	// GetCommonCommandVersion returns the newest command version that every scheduler
+	// applies. Nil means that all run this release.
+	GetCommonCommandVersion func() uint32
 	// NewPlanner is called at the start of each term. Nil selects planner.New.
 	NewPlanner func(current *state.State, now time.Duration) Planner
 }
@@ -154,8 +157,20 @@ func (c *Core) BecomeLeader(term uint64, now time.Duration) {
 	c.leader = newLeader(c, term, now)
 	if c.state.ClusterID() == "" {
 		initialize := &pb.Initialize{ClusterId: c.config.ClusterID, Settings: c.config.InitialSettings.ToProto()}
-		c.output.Propose(&pb.Command{Command: &pb.Command_Initialize{Initialize: initialize}})
+		c.output.Propose(&pb.Command{CommandVersion: c.getRaisedCommandVersion(), Command: &pb.Command_Initialize{Initialize: initialize}})
 	}
+}
+
+// getRaisedCommandVersion returns the command version to commit, or zero to keep the current one.
+func (c *Core) getRaisedCommandVersion() uint32 {
+	common := uint32(state.CommandVersion)
+	if c.config.GetCommonCommandVersion != nil {
+		common = c.config.GetCommonCommandVersion()
+	}
+	if common <= c.state.CommandVersion() {
+		return 0
+	}
+	return common
 }
 
 // StepDown ends leadership, if any.

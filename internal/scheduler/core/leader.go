@@ -173,7 +173,7 @@ func (l *leader) canEndRestore() bool {
 		return false
 	}
 	for worker := range l.state.Workers() {
-		if worker.Liveness != state.Dead && !worker.IsConnected() {
+		if worker.Liveness != state.Dead && !worker.IsEligible() {
 			return false
 		}
 	}
@@ -195,7 +195,7 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 	if l.gateways.isChanged {
 		barrier.Gateways, l.gateways.isChanged = &pb.NameList{Names: l.gateways.byName.Keys()}, false
 	}
-	l.core.output.Propose(&pb.Command{Command: &pb.Command_Barrier{Barrier: barrier}})
+	l.core.output.Propose(&pb.Command{CommandVersion: l.core.getRaisedCommandVersion(), Command: &pb.Command_Barrier{Barrier: barrier}})
 }
 
 func (l *leader) observeCommit(commit *Commit, now time.Duration) {

@@ -15,7 +15,7 @@ import (
 
 func TestSilentWorkerBecomesSuspectThenDeadThenIsRemoved(t *testing.T) {
 	h := newHarness(t, 4)
-	require.True(t, h.getRecord(0).IsConnected())
+	require.True(t, h.getRecord(0).IsEligible())
 	h.workers[0].isSilent = true
 	for _, stage := range []struct {
 		after    time.Duration
@@ -95,7 +95,7 @@ func TestUnreachableWorkerIsToldSoAndNeverConnected(t *testing.T) {
 	assert.Equal(t, state.Suspect, h.getRecord(0).Liveness)
 	h.workers[0].isUnreachable = false
 	h.runFor(8 * time.Second)
-	assert.True(t, h.getRecord(0).IsConnected())
+	assert.True(t, h.getRecord(0).IsEligible())
 }
 
 func TestWorkerThatSeveralGatewaysCannotReachCountsAsSilent(t *testing.T) {

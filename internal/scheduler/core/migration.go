@@ -23,7 +23,7 @@ func (l *leader) describeMigration() *pb.MigrationStatus {
 			continue
 		}
 		status.AdoptingWorkers++
-		if !worker.IsConnected() || l.workers.byName[worker.Name].offeredBelow <= lastImported {
+		if !worker.IsEligible() || l.workers.byName[worker.Name].offeredBelow <= lastImported {
 			status.SearchingWorkers++
 		}
 	}
@@ -38,14 +38,14 @@ func countAdoptions(status *pb.MigrationStatus, version *state.Version) {
 		}
 	}
 	confirmedCount := version.CountOperators(func(replica *state.Replica) bool {
-		return replica.State == state.Confirmed && replica.Worker.IsConnected()
+		return replica.State == state.Confirmed && replica.Worker.IsEligible()
 	})
 	if confirmedCount >= version.Floor() {
 		return
 	}
 	heldCount := version.CountOperators(func(replica *state.Replica) bool {
 		isOffered := (replica.State == state.Retired || replica.State == state.Assigned) && !replica.Worker.Draining
-		return (replica.State == state.Confirmed || isOffered) && replica.Worker.IsConnected()
+		return (replica.State == state.Confirmed || isOffered) && replica.Worker.IsEligible()
 	})
 	if heldCount > confirmedCount {
 		status.AdoptingChunks++

@@ -85,7 +85,7 @@ func Run(ctx context.Context, current *state.State, request Request) (*Result, e
 		return nil, err
 	}
 	for version := range current.Versions() {
-		if version.Phase == state.Visible && version.CountConnected(state.Listed) == 0 {
+		if version.Phase == state.Visible && version.CountEligible(state.Listed) == 0 {
 			result.UnavailableChunks++
 		}
 	}
@@ -100,7 +100,7 @@ func Run(ctx context.Context, current *state.State, request Request) (*Result, e
 	return result, nil
 }
 
-func isRemaining(worker *state.Worker) bool { return worker.IsConnected() && !worker.Draining }
+func isRemaining(worker *state.Worker) bool { return worker.IsEligible() && !worker.Draining }
 
 func getFill(worker *state.Worker) float64 {
 	return float64(worker.Usage.UsedBytes) / float64(worker.Spec.GetCapacity())

@@ -160,7 +160,7 @@ func TestPendingChangesAreIncludedAndExtraReplicasAreKept(t *testing.T) {
 	result := runForecast(t, fixture, forecast.Request{})
 	assert.EqualValues(t, 3*chunkSize, result.BytesByReason["change"])
 	assert.Equal(t, 1, result.BlockedChanges)
-	assert.Equal(t, 5, hotVersion.CountConnected(state.Listed))
+	assert.Equal(t, 5, hotVersion.CountEligible(state.Listed))
 }
 
 func TestChunkThatIsATinyShareOfTheDisksSettles(t *testing.T) {

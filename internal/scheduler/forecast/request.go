@@ -57,7 +57,7 @@ func applyRequest(current *state.State, request Request, result *Result) ([]*sta
 func getMedian[Value cmp.Ordered](current *state.State, getValue func(*pb.WorkerSpec) Value) (median Value) {
 	var values []Value
 	for worker := range current.Workers() {
-		if worker.IsConnected() {
+		if worker.IsEligible() {
 			values = append(values, getValue(worker.Spec))
 		}
 	}
@@ -96,10 +96,10 @@ func removeWorkers(current *state.State, request Request, result *Result) (drain
 		isRemoved := slices.Contains(request.RemovedOperators, worker.Operator)
 		if isRemoved {
 			result.RemovedWorkers++
-		} else if !worker.IsConnected() {
+		} else if !worker.IsEligible() {
 			result.DisconnectedWorkers++
 		}
-		if !worker.IsConnected() || isRemoved && request.IsAbrupt {
+		if !worker.IsEligible() || isRemoved && request.IsAbrupt {
 			operations = append(operations, &pb.Operation{Kind: state.OpSetLiveness, Worker: worker.ID, Liveness: state.Dead})
 		} else if isRemoved {
 			if drained = append(drained, worker); !worker.Draining {

@@ -57,7 +57,7 @@ func newSimulation(current *state.State, drained []*state.Worker, result *Result
 		workers: map[*state.Worker]*idealWorker{}, drained: drained, commits: []commit{{current.Number(), 0}},
 	}
 	for record := range current.Workers() {
-		if !record.IsConnected() {
+		if !record.IsEligible() {
 			continue
 		}
 		worker := &idealWorker{record: record}

@@ -185,7 +185,7 @@ func (p *Planner) hasBlockedDependency(change *state.Change) bool {
 func countHeldBytes(change *state.Change) int64 {
 	var size int64
 	for _, version := range change.Adds {
-		size += version.Size * int64(min(version.CountConnected(state.Retired), version.Floor()))
+		size += version.Size * int64(min(version.CountEligible(state.Retired), version.Floor()))
 	}
 	return size
 }

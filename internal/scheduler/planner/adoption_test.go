@@ -105,7 +105,7 @@ func TestMigrationDelaysNoRepairCorrectionOrUpload(t *testing.T) {
 	h.runUntilVisible(30, h.PendingChange(upload.GetId()))
 	h.runUntilVisible(30, h.Put(h.NewChunk(0, 10, chunkSize)))
 	h.SetLiveness(workers[0], state.Dead)
-	h.runUntil(60, func() bool { return versions[1].CountConnected(state.Listed) == 3 })
+	h.runUntil(60, func() bool { return versions[1].CountEligible(state.Listed) == 3 })
 }
 
 func TestHeldBulkChangeNeedsNoHeadroom(t *testing.T) {

@@ -128,7 +128,7 @@ func (p *Planner) moveTo(destination *node) bool {
 	}
 	var sources []*node
 	p.fleet.members.Reverse(func(item indexItem) bool {
-		if item.key > minSourceFill && item.node.worker.IsConnected() {
+		if item.key > minSourceFill && item.node.worker.IsEligible() {
 			sources = append(sources, item.node)
 		}
 		return item.key > minSourceFill && len(sources) < maxSourcesTried

@@ -207,7 +207,7 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 		if !p.fleet.getNode(worker).isHeard {
 			// It may have died while there was no leader.
 			p.markDirty(task)
-		} else if worker.IsConnected() {
+		} else if worker.IsEligible() {
 			confirmed = append(confirmed, worker)
 		}
 	}

@@ -102,7 +102,7 @@ func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 	switch {
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
 		operation.Kind = state.OpDrop
-	case version.Phase == state.Visible && worker.IsConnected() && version.CountConnected(state.Listed) < version.Floor():
+	case version.Phase == state.Visible && worker.IsEligible() && version.CountEligible(state.Listed) < version.Floor():
 		operation.Kind = state.OpList
 	default:
 		return

@@ -43,7 +43,7 @@ func TestUnavailableChunksGetTheirFirstCopyBeforeAnySecondCopy(t *testing.T) {
 		assert.Equal(t, []pb.Reason{pb.Reason_REASON_UNAVAILABLE}, listDownloadReasons(version))
 	}
 	h.runUntil(300, func() bool {
-		return unavailable[0].CountConnected(state.Listed) == 2
+		return unavailable[0].CountEligible(state.Listed) == 2
 	})
 }
 
@@ -57,9 +57,9 @@ func TestMostReadUnavailableChunkIsRestoredFirst(t *testing.T) {
 	for _, worker := range workers[:3] {
 		h.SetLiveness(worker, state.Suspect)
 	}
-	h.runUntil(100, func() bool { return versions[20].CountConnected(state.Listed) == 1 })
+	h.runUntil(100, func() bool { return versions[20].CountEligible(state.Listed) == 1 })
 	for _, version := range versions[:20] {
-		assert.Zero(t, version.CountConnected(state.Listed))
+		assert.Zero(t, version.CountEligible(state.Listed))
 	}
 }
 

@@ -173,7 +173,7 @@ func (f *fleet) buildEntry(current *node) indexEntry {
 	worker := current.worker
 	entry := indexEntry{
 		isMember:      worker.IsMember(),
-		isDownloading: len(current.downloads) > 0 && worker.IsConnected(),
+		isDownloading: len(current.downloads) > 0 && worker.IsEligible(),
 		budget:        worker.Spec.GetDownloadBudget(),
 		queryCapacity: worker.Spec.GetQueryCapacity(),
 		capacity:      worker.Spec.GetCapacity(),
@@ -181,7 +181,7 @@ func (f *fleet) buildEntry(current *node) indexEntry {
 		freeBytes:     max(current.getFreeBytes(), 0),
 	}
 	entry.fill = current.getShare(entry.activeBytes)
-	entry.isUsable = entry.isMember && worker.IsConnected() && !current.isLagging && current.excludedUntil == 0
+	entry.isUsable = entry.isMember && worker.IsEligible() && !current.isLagging && current.excludedUntil == 0
 	entry.isDestination = entry.isUsable && current.isHeard && !f.overdue[worker] && len(current.downloads) < maxDownloads
 	entry.isAvailable = entry.isDestination && f.isAboutToIdle(current.getBacklog(bulkChange))
 	if backlog := current.getBacklog(repair); backlog > 0 {

@@ -18,7 +18,7 @@ func (p *Planner) isAdoptionOnly(task *task) bool {
 
 // hasRetiredCopy reports whether a connected worker has a copy that the change can adopt.
 func hasRetiredCopy(change *state.Change) bool {
-	return slices.ContainsFunc(change.Adds, func(version *state.Version) bool { return version.CountConnected(state.Retired) > 0 })
+	return slices.ContainsFunc(change.Adds, func(version *state.Version) bool { return version.CountEligible(state.Retired) > 0 })
 }
 
 // reviewStartedChanges follows the start or end of a migration, on which their demands and reservations depend.

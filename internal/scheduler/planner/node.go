@@ -66,7 +66,7 @@ type condition struct {
 }
 
 func getCondition(worker *state.Worker) condition {
-	return condition{worker.Liveness, worker.IsConnected(), worker.Draining}
+	return condition{worker.Liveness, worker.IsEligible(), worker.Draining}
 }
 
 type download struct {

@@ -76,7 +76,7 @@ func TestDrainNeverReleasesTheSourceWhileDestinationsStall(t *testing.T) {
 
 	clear(h.stalled)
 	h.runUntil(100, func() bool { return len(workers[0].Versions) == 0 })
-	assert.Equal(t, 3, version.CountConnected(state.Listed))
+	assert.Equal(t, 3, version.CountEligible(state.Listed))
 }
 
 func TestRetiredCopyIsListedAgainInsteadOfADownload(t *testing.T) {
@@ -96,7 +96,7 @@ func TestJoinerOfAQuietFleetGetsItsShareAndNothingElseMoves(t *testing.T) {
 	joiner := h.AddWorkers(1, 40*chunkSize)[0]
 	h.runUntil(400, func() bool {
 		for _, version := range versions {
-			require.GreaterOrEqual(t, version.CountConnected(state.Listed), 3)
+			require.GreaterOrEqual(t, version.CountEligible(state.Listed), 3)
 		}
 		return joiner.Usage.Count[state.Listed] == 18
 	})
@@ -114,16 +114,16 @@ func TestHotChunkGetsExtraReplicasThatItsCorrectionInheritsUntilItCools(t *testi
 		h.planner.ObserveReads(&pb.GatewayReport{Name: "gateway", HotVersions: reads, HotWindow: durationpb.New(time.Second)}, h.now)
 		h.runCycles(1)
 	}
-	hotCount := version.CountConnected(state.Listed)
+	hotCount := version.CountEligible(state.Listed)
 	assert.GreaterOrEqual(t, hotCount, 7)
 
 	correction := h.Put(h.NewChunk(0, 10, chunkSize))
 	successor := correction.Adds[0]
 	h.runUntilVisible(12, correction)
-	assert.Equal(t, hotCount, successor.CountConnected(state.Listed))
+	assert.Equal(t, hotCount, successor.CountEligible(state.Listed))
 	h.runCycles(40)
-	assert.Equal(t, hotCount, successor.CountConnected(state.Listed), "hysteresis")
-	h.runUntil(40, func() bool { return successor.CountConnected(state.Listed) == 3 })
+	assert.Equal(t, hotCount, successor.CountEligible(state.Listed), "hysteresis")
+	h.runUntil(40, func() bool { return successor.CountEligible(state.Listed) == 3 })
 }
 
 func TestReplicasDoNotFollowTheOrderOfRegistration(t *testing.T) {

@@ -132,7 +132,7 @@ func isSettled(version *state.Version) bool {
 		return false
 	}
 	isHealthy := func(replica *state.Replica) bool {
-		return replica.State == state.Listed && replica.Worker.IsConnected() && !replica.Worker.Draining
+		return replica.State == state.Listed && replica.Worker.IsEligible() && !replica.Worker.Draining
 	}
 	return version.CountOperators(isHealthy) == version.Floor()
 }

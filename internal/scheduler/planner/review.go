@@ -90,7 +90,7 @@ func (p *Planner) releaseUselessRecords(task *task) {
 
 func (p *Planner) updateAvailability(task *task) {
 	version := task.version
-	isVisible, listedCount := version.Phase == state.Visible, version.CountConnected(state.Listed)
+	isVisible, listedCount := version.Phase == state.Visible, version.CountEligible(state.Listed)
 	setCountedFlag(&task.isBelowFloor, &p.belowFloorCount, isVisible && listedCount < version.Floor())
 	setCountedFlag(&task.isUnavailable, &p.unavailableCount, isVisible && listedCount == 0)
 }
@@ -114,7 +114,7 @@ func (p *Planner) updateListing(task *task, c *replicaSummary) {
 	version := task.version
 	isListing := false
 	for i := range version.Replicas {
-		if replica := &version.Replicas[i]; p.getState(version, replica) == state.Confirmed && replica.Worker.IsConnected() {
+		if replica := &version.Replicas[i]; p.getState(version, replica) == state.Confirmed && replica.Worker.IsEligible() {
 			p.emit(task, state.OpList, replica.Worker, noReason)
 			isListing = true
 		}
@@ -139,7 +139,7 @@ func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *state.Wor
 		}
 		// The fill, which is at most about 1, orders workers of the same rank.
 		current := p.fleet.getNode(worker)
-		ranks := []bool{current == task.moveSource, !worker.IsConnected(), worker.Draining, worker.Liveness == state.Dead}
+		ranks := []bool{current == task.moveSource, !worker.IsEligible(), worker.Draining, worker.Liveness == state.Dead}
 		score := current.entry.fill
 		for rank, applies := range ranks {
 			if applies {
@@ -168,7 +168,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 	version := task.version
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
-		if replica.State != state.Retired || !worker.IsConnected() || p.fleet.overdue[worker] {
+		if replica.State != state.Retired || !worker.IsEligible() || p.fleet.overdue[worker] {
 			continue
 		}
 		counted := task.planned
@@ -204,7 +204,7 @@ func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 	}
 	var downloads []*state.Replica
 	for _, worker := range c.incoming {
-		if replica := version.FindReplica(worker); replica.State == state.Assigned && worker.IsConnected() {
+		if replica := version.FindReplica(worker); replica.State == state.Assigned && worker.IsEligible() {
 			downloads = append(downloads, replica)
 		}
 	}

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"slices"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -45,7 +45,8 @@ func (s *State) Apply(term uint64, command *pb.Command) *Result {
 		s.staged.Clear()
 	}
 	result := s.beginTransaction()
-	result.Err = s.dispatchCommand(command)
+	s.raiseCommandVersion(command.GetCommandVersion())
+	result.Err = s.dispatchCommand(restrictToVersion(command, s.commandVersion))
 	s.commitTransaction()
 	return result
 }
@@ -99,6 +100,7 @@ func (s *State) applyInitialize(command *pb.Initialize) error {
 	if err != nil {
 		return Errorf(Invalid, "%v", err)
 	}
+	initial.PreferOrigin = initial.PreferOrigin && s.hasVersion2()
 	s.clusterID, s.settings = command.GetClusterId(), initial
 	s.touchSettings()
 	return nil
@@ -106,19 +108,16 @@ func (s *State) applyInitialize(command *pb.Initialize) error {
 
 func (s *State) applyBarrier(barrier *pb.Barrier) {
 	s.watermark = max(s.watermark, min(barrier.GetWatermark(), s.number))
+	s.addElapsedTime(time.Duration(barrier.GetElapsedNanoseconds()), barrier.GetElapsedSince())
 	if barrier.GetGateways() != nil {
-		gateways := slices.Sorted(slices.Values(barrier.GetGateways().GetNames()))
-		// A new number starts the grace window of a lost gateway's snapshot, even in
-		// a quiet cluster. At its end, workers refuse that gateway replaced versions.
-		s.transaction.numbered = slices.ContainsFunc(s.gateways, func(name string) bool {
-			_, isInContact := slices.BinarySearch(gateways, name)
-			return !isInContact
-		})
-		s.gateways = gateways
+		s.setGateways(barrier.GetGateways().GetNames())
 	}
 }
 
 func (s *State) applyUpdateSettings(values *pb.Settings) error {
+	if _, isSet := values.GetValues()["prefer_origin"]; isSet && !s.hasVersion2() {
+		return s.RequireCurrentVersion("the setting prefer_origin")
+	}
 	updated, err := s.settings.With(values.GetValues())
 	if err != nil {
 		return Errorf(Invalid, "%v", err)

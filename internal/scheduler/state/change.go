@@ -104,9 +104,10 @@ func (s *State) publishChange(change *Change) {
 	for _, version := range change.Adds {
 		s.touchVersion(version)
 		version.Phase, version.Change, version.VisibleFrom = Visible, nil, number
+		s.adoptFirstFormat(version)
 		change.Dataset.accountVisible(version, +1)
 		for _, replica := range version.Replicas {
-			if replica.State == Confirmed && replica.Worker.IsConnected() {
+			if replica.State == Confirmed && replica.Worker.IsEligible() {
 				s.setReplica(version, replica.Worker, Listed)
 			}
 		}
@@ -129,12 +130,12 @@ func (s *State) abortChange(root *Change, ending pb.ChangeState, message string)
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(aborted))) {
 		change := aborted[id]
 		for _, version := range change.Adds {
-			change.Dataset.head.Delete(version.Start)
+			s.leaveHead(version)
 			s.addTombstone(tombstone{getChunkKey(version, nil), id, version.ID})
 			s.endVersion(version, Expired)
 		}
 		for _, version := range change.Removes {
-			change.Dataset.head.Set(version.Start, version)
+			s.enterHead(version)
 		}
 		s.abortDeletion(id)
 		outcome := &pb.Change{State: ending, Error: message}

@@ -17,10 +17,10 @@ import (
 )
 
 // A checkpoint or backup is a line that names the format and its version, followed
-// by a gzip stream of length-delimited pb.CheckpointRecord.
+// by a gzip stream of length-delimited pb.CheckpointRecord. The format version is the
+// command version, so that every scheduler of a cluster can read it.
 const (
 	formatLine       = "chunksched %s %d\n"
-	formatVersion    = 1
 	checkpointFormat = "checkpoint"
 	backupFormat     = "backup"
 )
@@ -28,10 +28,11 @@ const (
 // Checkpoint is a copy-on-write view of the state at one moment. It is encoded
 // while the state goes on applying commands.
 type Checkpoint struct {
-	state    *State
-	header   *pb.CheckpointHeader
-	workers  []*pb.WorkerRecord
-	versions *btree.Map[uint64, *Version]
+	state          *State
+	commandVersion uint32
+	header         *pb.CheckpointHeader
+	workers        []*pb.WorkerRecord
+	versions       *btree.Map[uint64, *Version]
 	// preserved holds the original of each version that has changed since.
 	preserved map[*Version]*Version
 	changes   []Change
@@ -43,12 +44,14 @@ type Checkpoint struct {
 // to the catalog. Like Release, it needs the exclusive access that Apply needs.
 func (s *State) BeginCheckpoint() *Checkpoint {
 	checkpoint := &Checkpoint{
-		state: s,
+		state:          s,
+		commandVersion: s.commandVersion,
 		header: &pb.CheckpointHeader{
 			ClusterId: s.clusterID, Number: s.number, Term: s.term, Watermark: s.watermark,
 			LastVersion: s.lastVersion, LastChange: s.lastChange, LastWorker: s.lastWorker, HistoryStart: s.historyStart,
-			Settings: s.settings.ToProto(), HeldRetentionNanoseconds: int64(s.heldRetention), HeldSince: s.heldSince,
-			Restoring: s.restoring, RevokedNodes: s.revoked, Gateways: s.gateways,
+			Settings: s.encodeSettings(), HeldRetentionNanoseconds: int64(s.heldRetention), HeldSince: s.heldSince,
+			Restoring: s.restoring, RevokedNodes: s.revoked, Gateways: s.gateways, SilentGateways: s.silentGateways,
+			ProofsRequired: s.proofsRequired, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
 		},
 		versions:  s.versions.ordered.Copy(),
 		preserved: map[*Version]*Version{},
@@ -61,6 +64,7 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 	for worker := range s.Workers() {
 		checkpoint.workers = append(checkpoint.workers, &pb.WorkerRecord{
 			Id: worker.ID, Incarnation: worker.Incarnation, Status: worker.ToStatus(), LastRemoval: worker.LastRemoval,
+			SuspectSince: worker.suspectSince, SuspectNanoseconds: int64(worker.SuspectDuration),
 			Registration: &pb.Registration{Name: worker.Name, Operator: worker.Operator, Session: worker.Session, Spec: worker.Spec},
 		})
 	}
@@ -88,15 +92,15 @@ func (c *Checkpoint) EncodeBackup(writer io.Writer, lock sync.Locker) error {
 }
 
 func (c *Checkpoint) encode(writer io.Writer, lock sync.Locker, format string) error {
-	return encodeFormat(writer, format, c.iterateRecords(lock, format == backupFormat))
+	return encodeFormat(writer, format, c.commandVersion, c.iterateRecords(lock, format == backupFormat))
 }
 
 // EncodeRecords writes a checkpoint that has the given records, for Decode.
 func EncodeRecords(writer io.Writer, records iter.Seq[*pb.CheckpointRecord]) error {
-	return encodeFormat(writer, checkpointFormat, records)
+	return encodeFormat(writer, checkpointFormat, CommandVersion, records)
 }
 
-func encodeFormat(writer io.Writer, format string, records iter.Seq[*pb.CheckpointRecord]) error {
+func encodeFormat(writer io.Writer, format string, formatVersion uint32, records iter.Seq[*pb.CheckpointRecord]) error {
 	if _, err := fmt.Fprintf(writer, formatLine, format, formatVersion); err != nil {
 		return err
 	}

@@ -72,9 +72,16 @@ func (c *Checkpoint) iterateVersionRecords(lock sync.Locker, isBackup bool) iter
 // fields that never change, so on a copy it needs no lock.
 func (v *Version) fillRecord(record *pb.VersionRecord) {
 	*record = pb.VersionRecord{
-		Id: v.ID, Start: v.Start, End: v.End, Size: v.Size, Url: v.URL, Sha256: v.SHA256[:], Format: v.Format,
+		Id: v.ID, Start: v.Start, End: v.End, Size: v.Size, Url: v.URL, Sha256: v.SHA256[:], Format: v.declaredFormat,
+		Patch: v.Patch.toProto(), ObjectState: v.Object,
 		Phase: uint32(v.Phase), VisibleFrom: v.VisibleFrom, ReplacedAt: v.ReplacedAt, ExtraReplicas: uint32(v.ExtraReplicas),
 		Replicas: slices.Grow(record.Replicas[:0], len(v.Replicas))[:len(v.Replicas)],
+	}
+	if v.HasRoot() {
+		record.Root = v.Root[:]
+	}
+	if v.Format != v.declaredFormat {
+		record.ResolvedFormat = v.Format
 	}
 	if v.Dataset != nil {
 		record.Dataset = v.Dataset.Name
@@ -83,6 +90,6 @@ func (v *Version) fillRecord(record *pb.VersionRecord) {
 		if record.Replicas[i] == nil {
 			record.Replicas[i] = &pb.ReplicaRecord{}
 		}
-		*record.Replicas[i] = pb.ReplicaRecord{Worker: replica.Worker.ID, State: replica.State, Reason: replica.Reason, Since: replica.Since}
+		*record.Replicas[i] = pb.ReplicaRecord{Worker: replica.Worker.ID, State: replica.State, Reason: replica.Reason, Since: replica.Since, SourceWorker: replica.Source}
 	}
 }

@@ -34,6 +34,10 @@ const (
 	OpEndRetentionHold = pb.OperationKind_OPERATION_KIND_END_RETENTION_HOLD
 	OpRaiseEpoch       = pb.OperationKind_OPERATION_KIND_RAISE_EPOCH
 	OpEndRestore       = pb.OperationKind_OPERATION_KIND_END_RESTORE
+	OpSetRoot          = pb.OperationKind_OPERATION_KIND_SET_ROOT
+	OpSetObjectState   = pb.OperationKind_OPERATION_KIND_SET_OBJECT_STATE
+	OpSetQuarantine    = pb.OperationKind_OPERATION_KIND_SET_QUARANTINE
+	OpRequireProofs    = pb.OperationKind_OPERATION_KIND_REQUIRE_PROOFS
 )
 
 func (s *State) applyCycle(cycle *pb.Cycle) error {
@@ -91,6 +95,8 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 		s.transaction.number = s.enterEpoch(epoch)
 	case kind == OpEndRestore && s.restoring:
 		s.restoring = false
+	case kind == OpRequireProofs && !s.proofsRequired:
+		s.proofsRequired = true
 	default:
 		return false
 	}
@@ -114,6 +120,10 @@ func (s *State) applyVersionOperation(operation *pb.Operation, version *Version,
 	case kind == OpSetExtraReplicas && version.IsLive() && amount >= 0 && amount <= math.MaxUint16:
 		s.touchVersion(version)
 		version.ExtraReplicas = uint16(amount)
+	case kind == OpSetRoot:
+		return s.setRoot(version, operation.GetRoot(), operation.GetFormat())
+	case kind == OpSetObjectState:
+		return s.setObjectState(version, operation.GetObjectState())
 	default:
 		return false
 	}
@@ -131,6 +141,9 @@ func (s *State) applyWorkerOperation(operation *pb.Operation, worker *Worker) bo
 		s.setDraining(worker, false, false)
 	case kind == OpRemoveWorker:
 		return s.removeWorker(worker)
+	case kind == OpSetQuarantine && operation.GetMessage() != worker.QuarantineReason:
+		s.touchStatus(worker)
+		worker.QuarantineReason = operation.GetMessage()
 	case kind == OpRecordProbe && isCurrent:
 		s.touchStatus(worker)
 		worker.Reachable, worker.ProbeError = operation.GetMessage() == "", operation.GetMessage()

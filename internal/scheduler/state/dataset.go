@@ -24,6 +24,10 @@ type Dataset struct {
 	// Replicas is the replica floor.
 	Replicas                    int
 	VisibleChunks, VisibleBytes int64
+	// ChunksWithoutRoot counts the visible versions that have no root.
+	ChunksWithoutRoot int64
+	// Format is that of an addition that names none. It is unspecified until a chunk sets it.
+	Format pb.ChunkFormat
 
 	// head is the catalog with all pending changes applied, by start key.
 	head btree.Map[int64, *Version]
@@ -33,7 +37,7 @@ type Dataset struct {
 
 // ToProto returns the dataset's definition.
 func (d *Dataset) ToProto() *pb.Dataset {
-	return &pb.Dataset{Name: d.Name, Replicas: uint32(d.Replicas), KeyField: d.KeyField}
+	return &pb.Dataset{Name: d.Name, Replicas: uint32(d.Replicas), KeyField: d.KeyField, Format: d.Format}
 }
 
 // iterateHead yields the head versions that overlap [start, end), in key order.
@@ -53,6 +57,9 @@ func (d *Dataset) iterateHead(start, end int64) iter.Seq[*Version] {
 func (d *Dataset) accountVisible(version *Version, sign int64) {
 	d.VisibleChunks += sign
 	d.VisibleBytes += sign * version.Size
+	if !version.HasRoot() {
+		d.ChunksWithoutRoot += sign
+	}
 }
 
 // RequireDataset returns the named dataset, or a NotFound error.
@@ -78,6 +85,7 @@ func (s *State) applyCreateDataset(definition *pb.Dataset) error {
 		Name:     definition.GetName(),
 		KeyField: cmp.Or(definition.GetKeyField(), defaultKeyField),
 		Replicas: int(cmp.Or(definition.GetReplicas(), defaultReplicas)),
+		Format:   definition.GetFormat(),
 	}
 	if err := nodeprotocol.ValidateDatasetName(dataset.Name); err != nil {
 		return Errorf(Invalid, "%v", err)
@@ -110,6 +118,7 @@ func (s *State) applyUpdateDataset(definition *pb.Dataset) error {
 	if err := validateReplicas(definition.GetReplicas()); err != nil {
 		return err
 	}
+	s.setDatasetFormat(dataset, definition.GetFormat())
 	if replicas := int(definition.GetReplicas()); replicas != 0 && replicas != dataset.Replicas {
 		dataset.Replicas = replicas
 		s.indexIrregular(s.Versions())

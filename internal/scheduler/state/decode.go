@@ -2,6 +2,7 @@ package state
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -38,7 +39,9 @@ func DecodeBackup(reader io.Reader, current *State) (*State, error) {
 	}
 	s.number = s.enterEpoch(epoch)
 	s.restoring, s.settings.PauseDeletions = true, true
-	s.watermark, s.gateways = 0, nil
+	s.watermark, s.gateways, s.silentGateways, s.commitTimes = 0, nil, nil, nil
+	// Both are one-way, and nodes may have seen the current values.
+	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired
 	s.staged.Clear()
 	s.revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.revoked, current.revoked))))
 	// Gateways may still route by the settings of the state that is replaced.
@@ -54,15 +57,16 @@ func DecodeBackup(reader io.Reader, current *State) (*State, error) {
 func decodeFormat(reader io.Reader, expectedFormat string) (*State, error) {
 	buffered := bufio.NewReader(reader)
 	var format string
-	var version int
+	var version uint32
 	line, _ := buffered.ReadSlice('\n') // An incomplete line fails the next check.
 	if _, err := fmt.Sscanf(string(line), formatLine, &format, &version); err != nil || format != expectedFormat {
 		return nil, Errorf(Invalid, "the data is not a chunksched %s", expectedFormat)
 	}
-	if version != formatVersion {
-		return nil, Errorf(Invalid, "the %s has format version %d, and this release reads version %d", format, version, formatVersion)
+	if version < firstCommandVersion || version > CommandVersion {
+		return nil, Errorf(Invalid, "the %s has format version %d, and this release reads versions up to %d", format, version, CommandVersion)
 	}
 	s := New()
+	s.commandVersion = version
 	if err := s.readRecords(buffered); err != nil {
 		return nil, Errorf(Invalid, "the %s is damaged: %v", format, err)
 	}
@@ -87,7 +91,7 @@ func (s *State) readRecords(compressed io.Reader) error {
 			_, err := io.Copy(io.Discard, reader)
 			return err
 		}
-		if err := s.loadRecord(record); err != nil {
+		if err := s.loadRecord(restrictToVersion(record, s.commandVersion)); err != nil {
 			return err
 		}
 	}
@@ -136,12 +140,13 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.lastVersion, s.lastChange, s.lastWorker = header.GetLastVersion(), header.GetLastChange(), header.GetLastWorker()
 	s.heldRetention, s.heldSince = time.Duration(header.GetHeldRetentionNanoseconds()), header.GetHeldSince()
 	s.historyStart, s.restoring = header.GetHistoryStart(), header.GetRestoring()
-	s.revoked, s.gateways = header.GetRevokedNodes(), header.GetGateways()
+	s.revoked, s.gateways, s.silentGateways = header.GetRevokedNodes(), header.GetGateways(), header.GetSilentGateways()
+	s.proofsRequired, s.elapsed, s.commitTimes = header.GetProofsRequired(), time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
 	for _, dataset := range header.GetDatasets() {
 		if err := validateReplicas(dataset.GetReplicas()); err != nil {
 			return err
 		}
-		s.datasets.Set(dataset.GetName(), &Dataset{Name: dataset.GetName(), KeyField: dataset.GetKeyField(), Replicas: int(dataset.GetReplicas())})
+		s.datasets.Set(dataset.GetName(), &Dataset{Name: dataset.GetName(), KeyField: dataset.GetKeyField(), Replicas: int(dataset.GetReplicas()), Format: dataset.GetFormat()})
 	}
 	s.settings, err = settings.FromProto(header.GetSettings())
 	return err
@@ -154,19 +159,28 @@ func (s *State) loadWorker(record *pb.WorkerRecord) error {
 		Session: registration.GetSession(), Incarnation: record.GetIncarnation(), LastRemoval: record.GetLastRemoval(),
 		Liveness: status.GetLiveness(), Reconciled: status.GetReconciled(), Reachable: status.GetReachable(),
 		Draining: status.GetDraining(), DrainIsVoluntary: status.GetDrainIsVoluntary(), ProbeError: status.GetProbeError(),
+		QuarantineReason: status.GetQuarantineReason(), suspectSince: record.GetSuspectSince(), SuspectDuration: time.Duration(record.GetSuspectNanoseconds()),
+	}
+	if worker.Liveness == Suspect {
+		s.suspects[worker] = true
 	}
 	s.workers.Set(worker.ID, worker)
 	s.workersByName[worker.Name] = worker
 	return ValidateWorkerSpec(worker.Spec)
 }
 
-func (s *State) loadVersion(record *pb.VersionRecord) error {
+func (s *State) loadVersion(record *pb.VersionRecord) (err error) {
 	version := &Version{
 		ID: record.GetId(), Dataset: s.Dataset(record.GetDataset()), Start: record.GetStart(), End: record.GetEnd(),
-		Size: record.GetSize(), URL: record.GetUrl(), Format: record.GetFormat(), Phase: Phase(record.GetPhase()),
+		Size: record.GetSize(), URL: record.GetUrl(), Phase: Phase(record.GetPhase()), Object: record.GetObjectState(),
+		declaredFormat: record.GetFormat(), Format: cmp.Or(record.GetResolvedFormat(), record.GetFormat()),
 		VisibleFrom: record.GetVisibleFrom(), ReplacedAt: record.GetReplacedAt(), ExtraReplicas: uint16(record.GetExtraReplicas()),
 	}
 	copy(version.SHA256[:], record.GetSha256())
+	copy(version.Root[:], record.GetRoot())
+	if version.Patch, err = parsePatch(record.GetPatch()); err != nil {
+		return err
+	}
 	if version.Phase > Expired || (version.Dataset == nil && version.Phase != Expired) {
 		return fmt.Errorf("version %d has phase %d and dataset %q", version.ID, record.GetPhase(), record.GetDataset())
 	}
@@ -175,7 +189,7 @@ func (s *State) loadVersion(record *pb.VersionRecord) error {
 		if worker == nil || replica.GetState() <= Gone || replica.GetState() > Dropping {
 			return fmt.Errorf("version %d has an invalid replica on worker %d", version.ID, replica.GetWorker())
 		}
-		s.addRecord(version, Replica{Worker: worker, State: replica.GetState(), Reason: replica.GetReason(), Since: replica.GetSince()})
+		s.addRecord(version, Replica{Worker: worker, State: replica.GetState(), Reason: replica.GetReason(), Since: replica.GetSince(), Source: replica.GetSourceWorker()})
 	}
 	s.versions.Set(version.ID, version)
 	switch version.Phase {
@@ -234,6 +248,8 @@ func (s *State) rebuildHeads() {
 	for version := range s.Versions() {
 		if version.IsLive() && !isRemoved[version] {
 			version.Dataset.head.Load(version.Start, version)
+		} else if version.Dataset != nil {
+			s.former.Set(version)
 		}
 	}
 }

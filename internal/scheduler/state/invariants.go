@@ -99,7 +99,8 @@ func (s *State) checkCatalog() error {
 		}
 	}
 	for dataset, expected := range replayed {
-		if !slices.Equal(dataset.head.Values(), expected.head.Values()) || dataset.VisibleChunks != expected.VisibleChunks || dataset.VisibleBytes != expected.VisibleBytes {
+		if !slices.Equal(dataset.head.Values(), expected.head.Values()) || dataset.VisibleChunks != expected.VisibleChunks || dataset.VisibleBytes != expected.VisibleBytes ||
+			dataset.ChunksWithoutRoot != expected.ChunksWithoutRoot {
 			return fmt.Errorf("dataset %s differs from its visible versions with the pending changes applied", dataset.Name)
 		}
 	}

@@ -7,7 +7,7 @@ import pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version, worker *Worker, expiredNumber uint64) bool {
 	replica := version.FindReplica(worker)
 	if operation.GetKind() == OpAssign {
-		return s.assignReplica(version, worker, replica, operation.GetReason())
+		return s.assignReplica(version, worker, replica, operation.GetReason(), operation.GetSourceWorker())
 	}
 	if replica == nil {
 		return false
@@ -26,9 +26,9 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 		next = Gone
 	case kind == OpCancel && current == Assigned:
 		next = Cancelling
-	case kind == OpList && version.Phase == Visible && worker.IsConnected() && (current == Confirmed || current == Retired):
+	case kind == OpList && version.Phase == Visible && worker.IsEligible() && (current == Confirmed || current == Retired):
 		next = Listed
-	case kind == OpRetire && (current == Confirmed || (current == Listed && CanUnlist(version, worker))):
+	case kind == OpRetire && (current == Confirmed || (current == Listed && s.canUnlist(version, worker))):
 		next = Retired
 	case kind == OpDrop && namesIncarnation && s.CanDrop(version, replica, expiredNumber):
 		next = Dropping
@@ -43,28 +43,50 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 	return true
 }
 
-func (s *State) assignReplica(version *Version, worker *Worker, replica *Replica, reason pb.Reason) bool {
+func (s *State) assignReplica(version *Version, worker *Worker, replica *Replica, reason pb.Reason, source uint32) bool {
 	isPlaceable := version.Phase == Visible || (version.Phase == Pending && version.Change.Started)
-	if !isPlaceable || !worker.IsConnected() {
+	if !isPlaceable || !worker.IsEligible() {
 		return false
 	}
 	switch {
 	case replica == nil && version.Size <= worker.Spec.GetCapacity()-worker.Usage.UsedBytes, replica != nil && replica.State == Retired:
 		s.setReplica(version, worker, Assigned)
-	case replica != nil && replica.State == Assigned && replica.Reason != reason:
+	case replica != nil && replica.State == Assigned && (replica.Reason != reason || replica.Source != source):
 		s.touchEntry(version, worker)
 	default:
 		return false
 	}
-	version.FindReplica(worker).Reason = reason
+	replica = version.FindReplica(worker)
+	replica.Reason, replica.Source = reason, source
 	return true
 }
 
-// CanUnlist reports whether the worker's listed replica is surplus: the floor
-// stays listed, and a connected replica goes only if the floor stays connected.
+// CanUnlist reports whether the worker's listed replica may be retired.
 func CanUnlist(version *Version, worker *Worker) bool {
-	if worker.IsConnected() {
-		return version.CountConnected(Listed) > version.Floor()
+	return isSurplus(version, worker) && keepsOperators(version, worker)
+}
+
+func (s *State) canUnlist(version *Version, worker *Worker) bool {
+	return isSurplus(version, worker) && (!s.hasVersion2() || keepsOperators(version, worker))
+}
+
+// keepsOperators reports whether the eligible listed replicas, without the worker's,
+// span as many operators as before, or enough: the floor. A drain may go down to two,
+// because no further operator may have space.
+func keepsOperators(version *Version, worker *Worker) bool {
+	isServing := func(replica *Replica) bool { return replica.State == Listed && replica.Worker.IsEligible() }
+	required := min(version.Floor(), version.CountOperators(isServing))
+	if worker.Draining {
+		required = min(required, 2)
+	}
+	return version.CountOperators(func(replica *Replica) bool { return replica.Worker != worker && isServing(replica) }) >= required
+}
+
+// isSurplus reports whether the floor stays listed without the worker's replica. An
+// eligible replica goes only if the floor stays eligible.
+func isSurplus(version *Version, worker *Worker) bool {
+	if worker.IsEligible() {
+		return version.CountEligible(Listed) > version.Floor()
 	}
 	return version.count(func(replica *Replica) bool { return replica.State == Listed }) > version.Floor()
 }
@@ -75,7 +97,7 @@ func (s *State) CanDrop(version *Version, replica *Replica, expiredNumber uint64
 	return replica.State == Retired && replica.Worker.Reconciled && !s.settings.AreDeletionsPaused() && !s.restoring &&
 		replica.Since <= expiredNumber &&
 		replica.Since <= s.watermark &&
-		(version.Phase != Visible || version.CountConnected(Listed) >= version.Floor())
+		(version.Phase != Visible || version.CountEligible(Listed) >= version.Floor())
 }
 
 // recordUnknownCopy retires a copy that the records lack.
@@ -97,14 +119,14 @@ func (s *State) recordUnknownCopy(operation *pb.Operation, worker *Worker) bool 
 }
 
 // canPublish checks the visibility rule: the change is next in order, and each
-// addition has its floor of confirmed replicas on connected workers of distinct operators.
+// addition has its floor of confirmed replicas on eligible workers of distinct operators.
 func (s *State) canPublish(change *Change) bool {
 	if s.restoring || change.FindPendingDependency() != nil {
 		return false
 	}
-	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed && replica.Worker.IsConnected() }
+	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed && replica.Worker.IsEligible() }
 	for _, version := range change.Adds {
-		if version.CountOperators(isConfirmed) < version.Floor() {
+		if version.CountOperators(isConfirmed) < version.Floor() || s.ExplainUnverified(version) != "" {
 			return false
 		}
 	}

@@ -44,7 +44,7 @@ func TestPublicationNeedsFloorOnConnectedWorkersOfDistinctOperators(t *testing.T
 	assert.False(t, f.TryPublish(change), "restarted worker without an inventory")
 	f.Connect(workers[2])
 	assert.True(t, f.TryPublish(change))
-	assert.Equal(t, 4, version.CountConnected(state.Listed))
+	assert.Equal(t, 4, version.CountEligible(state.Listed))
 }
 
 func TestConfirmationMustNameIncarnationAndAssignment(t *testing.T) {

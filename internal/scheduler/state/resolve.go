@@ -79,6 +79,14 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 	}
 	for _, version := range change.Adds {
 		change.AddedBytes += version.Size
+		version.Format = version.declaredFormat
+		if !s.hasVersion2() {
+			continue
+		}
+		version.Format = version.resolveFormat()
+		if version.Size == 0 && !request.GetAllowEmpty() {
+			return nil, Errorf(Invalid, "chunk %d:%d is empty. Nothing was changed; to publish an empty chunk, set allow_empty (--allow-empty)", version.Start, version.End)
+		}
 	}
 	change.dependencies = findDependencies(change, matched, request.GetReplace())
 	return change, nil
@@ -96,20 +104,13 @@ func ValidateRange(start, end int64) error {
 func parseAdditions(dataset *Dataset, chunks []*pb.ChunkSpec) ([]*Version, error) {
 	adds := make([]*Version, len(chunks))
 	for i, chunk := range chunks {
-		version := &Version{Dataset: dataset, Start: chunk.GetStart(), End: chunk.GetEnd(), Size: chunk.GetSize(), URL: chunk.GetUrl(), Format: chunk.GetFormat()}
-		if err := ValidateRange(version.Start, version.End); err != nil {
+		if err := ValidateRange(chunk.GetStart(), chunk.GetEnd()); err != nil {
 			return nil, err
 		}
-		digest, err := hex.DecodeString(chunk.GetSha256())
-		switch {
-		case err != nil || len(digest) != len(version.SHA256):
-			return nil, Errorf(Invalid, "chunk %d:%d: sha256 %.100q is not 64 hexadecimal digits", version.Start, version.End, chunk.GetSha256())
-		case version.Size < 0 || version.Size > maxChunkSize:
-			return nil, Errorf(Invalid, "chunk %d:%d: size %d must be from 0 to %d bytes", version.Start, version.End, version.Size, maxChunkSize)
-		case version.URL == "" || len(version.URL) > maxURLLength:
-			return nil, Errorf(Invalid, "chunk %d:%d: url must have 1 to %d characters", version.Start, version.End, maxURLLength)
+		version, err := parseChunk(dataset, chunk)
+		if err != nil {
+			return nil, Errorf(Invalid, "chunk %d:%d: %v", chunk.GetStart(), chunk.GetEnd(), err)
 		}
-		copy(version.SHA256[:], digest)
 		adds[i] = version
 	}
 	slices.SortStableFunc(adds, compareStarts)
@@ -121,15 +122,46 @@ func parseAdditions(dataset *Dataset, chunks []*pb.ChunkSpec) ([]*Version, error
 	return adds, nil
 }
 
+func parseChunk(dataset *Dataset, chunk *pb.ChunkSpec) (version *Version, err error) {
+	version = &Version{Dataset: dataset, Start: chunk.GetStart(), End: chunk.GetEnd(), Size: chunk.GetSize(), URL: chunk.GetUrl(), declaredFormat: chunk.GetFormat()}
+	switch err := parseDigest(&version.SHA256, "sha256", chunk.GetSha256()); {
+	case err != nil:
+		return nil, err
+	case version.Size < 0 || version.Size > maxChunkSize:
+		return nil, Errorf(Invalid, "size %d must be from 0 to %d bytes", version.Size, maxChunkSize)
+	case version.URL == "" || len(version.URL) > maxURLLength:
+		return nil, Errorf(Invalid, "url must have 1 to %d characters", maxURLLength)
+	}
+	if chunk.GetRoot() != "" {
+		if err := parseDigest(&version.Root, "root", chunk.GetRoot()); err != nil {
+			return nil, err
+		}
+	}
+	version.Patch, err = parsePatch(chunk.GetPatch())
+	if version.Patch != nil {
+		version.Object = ObjectUnchecked
+	}
+	return version, err
+}
+
+func parseDigest(target *[32]byte, fieldName, text string) error {
+	digest, err := hex.DecodeString(text)
+	if err != nil || len(digest) != len(target) {
+		return Errorf(Invalid, "%s %.100q is not 64 hexadecimal digits", fieldName, text)
+	}
+	copy(target[:], digest)
+	return nil
+}
+
 // inheritFormats gives an addition without a format that of the current chunk, if
 // both name one object. It would otherwise replace the chunk, and move all its bytes.
 func inheritFormats(adds []*Version) {
 	for _, version := range adds {
-		if version.Format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
+		if version.declaredFormat != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
 			continue
 		}
 		if current, found := version.Dataset.head.Get(version.Start); found && current.URL == version.URL && current.SHA256 == version.SHA256 {
-			version.Format = current.Format
+			version.declaredFormat = current.declaredFormat
 		}
 	}
 }
@@ -186,7 +218,7 @@ func subtractIdentical(versions, others []*Version) []*Version {
 }
 
 func (v *Version) isIdentical(other *Version) bool {
-	return other.Start == v.Start && other.End == v.End && other.Size == v.Size && other.SHA256 == v.SHA256 && other.URL == v.URL && other.Format == v.Format
+	return other.Start == v.Start && other.End == v.End && other.Size == v.Size && other.SHA256 == v.SHA256 && other.URL == v.URL && other.declaredFormat == v.declaredFormat
 }
 
 func checkExpectedVersions(matched []*Version, expected []uint64) error {

@@ -36,6 +36,14 @@ type State struct {
 	watermark uint64
 	restoring bool
 
+	commandVersion uint32
+	proofsRequired bool
+
+	// See elapsed.go. The elements of commitTimes are never modified.
+	elapsed     time.Duration
+	commitTimes []*pb.CommitTime
+	suspects    map[*Worker]bool
+
 	settings settings.Settings
 	// heldRetention is a former, longer retention that is still in force. It was
 	// lowered by commit heldSince.
@@ -46,6 +54,7 @@ type State struct {
 	versions     idMap[uint64, *Version]
 	replaced     btree.Map[uint64, *Version]
 	irregular    btree.Map[uint64, *Version] // see unsettled.go
+	former       *btree.BTreeG[*Version]     // see local_sources.go
 	lastVersion  uint64
 	historyStart uint64
 
@@ -59,9 +68,8 @@ type State struct {
 	lastWorker    uint32
 	totals        Usage
 
-	// revoked and gateways are sorted, and replaced rather than modified.
-	revoked  []string
-	gateways []string
+	// These are sorted, and replaced rather than modified.
+	revoked, gateways, silentGateways []string
 
 	transaction transaction
 	checkpoints []*Checkpoint
@@ -70,9 +78,12 @@ type State struct {
 // New returns the state of a cluster that is not yet initialized.
 func New() *State {
 	return &State{
-		settings:      settings.Default(),
-		history:       newChangeHistory(),
-		workersByName: map[string]*Worker{},
+		commandVersion: firstCommandVersion,
+		suspects:       map[*Worker]bool{},
+		former:         newFormerIndex(),
+		settings:       settings.Default(),
+		history:        newChangeHistory(),
+		workersByName:  map[string]*Worker{},
 	}
 }
 
@@ -112,6 +123,10 @@ func (s *State) RevokedNodes() []string { return s.revoked }
 
 // Gateways returns the sorted names of the gateways that were last in contact.
 func (s *State) Gateways() []string { return s.gateways }
+
+// SilentGateways returns the sorted names of the gateways that have lost contact, and
+// have been neither marked dead nor revoked since.
+func (s *State) SilentGateways() []string { return s.silentGateways }
 
 // Totals is the usage summed over all workers.
 func (s *State) Totals() *Usage { return &s.totals }

@@ -68,7 +68,7 @@ func buildStagedCommands(request *pb.ChangeRequest, stagingID uint64) []*pb.Comm
 	}
 	header := &pb.ChangeRequest{
 		Dataset: request.GetDataset(), IdempotencyKey: request.GetIdempotencyKey(), Priority: request.GetPriority(),
-		Force: request.GetForce(), SkipOutdated: request.GetSkipOutdated(), NewObjects: request.GetNewObjects(),
+		Force: request.GetForce(), SkipOutdated: request.GetSkipOutdated(), NewObjects: request.GetNewObjects(), AllowEmpty: request.GetAllowEmpty(),
 	}
 	submit := &pb.SubmitChanges{Requests: []*pb.ChangeRequest{header}, StagingId: stagingID, StagedPartCount: uint32(len(commands))}
 	return append(commands, &pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: submit}, RecordsDeletions: len(request.GetReplace()) > 0})
@@ -145,13 +145,13 @@ func (s *State) acceptChange(change *Change, requestReceipt *receipt, recordsDel
 		s.history.receipts.Set(*requestReceipt)
 	}
 	for _, version := range change.Removes {
-		change.Dataset.head.Delete(version.Start)
+		s.leaveHead(version)
 	}
 	for _, version := range change.Adds {
 		s.lastVersion++
 		version.ID = s.lastVersion
 		s.versions.Set(version.ID, version)
-		change.Dataset.head.Set(version.Start, version)
+		s.enterHead(version)
 	}
 	if recordsDeletion {
 		s.recordDeletion(change)

@@ -1,6 +1,10 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
 
 // transaction records what the current command changes. Every mutation is
 // preceded by the matching touch method.
@@ -24,6 +28,8 @@ type workerDelta struct {
 type routingDigest struct {
 	phase    Phase
 	replicas []uint32
+	hasRoot  bool
+	format   pb.ChunkFormat
 }
 
 func (s *State) beginTransaction() *Result {
@@ -40,7 +46,7 @@ func (s *State) touchVersion(version *Version) {
 		checkpoint.preserveVersion(version)
 	}
 	s.transaction.result.Versions = append(s.transaction.result.Versions, version)
-	s.transaction.routed = append(s.transaction.routed, routingDigest{version.Phase, version.listRoutingReplicas()})
+	s.transaction.routed = append(s.transaction.routed, routingDigest{version.Phase, version.listRoutingReplicas(), version.HasRoot(), version.Format})
 }
 
 func (s *State) touchWorker(worker *Worker) *workerDelta {
@@ -69,7 +75,9 @@ func (s *State) touchChange(change *Change) {
 
 func (s *State) touchDataset(dataset *Dataset) {
 	s.transaction.numbered = true
-	s.transaction.result.Datasets = append(s.transaction.result.Datasets, dataset)
+	if result := s.transaction.result; !slices.Contains(result.Datasets, dataset) {
+		result.Datasets = append(result.Datasets, dataset)
+	}
 }
 
 func (s *State) touchSettings() {
@@ -90,6 +98,7 @@ func (s *State) commitTransaction() {
 		version.touched = false
 		if version.Phase == Expired && len(version.Replicas) == 0 {
 			s.versions.Delete(version.ID)
+			s.former.Delete(version)
 		}
 	}
 	for _, worker := range s.transaction.workers {

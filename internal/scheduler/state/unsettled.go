@@ -30,7 +30,7 @@ func (s *State) indexIrregular(versions iter.Seq[*Version]) {
 
 // UnsettledVersions iterates in ID order over at least the versions that are not
 // settled. A settled version is visible, has no extra replicas, and has exactly its
-// floor of records, all listed on connected, non-draining workers of distinct
+// floor of records, all listed on eligible, non-draining workers of distinct
 // operators. The cost is proportional to the result, not to the catalog.
 func (s *State) UnsettledVersions() iter.Seq[*Version] {
 	var lists [][]*Version
@@ -39,7 +39,7 @@ func (s *State) UnsettledVersions() iter.Seq[*Version] {
 		lists, count = append(lists, change.Adds), count+len(change.Adds)
 	}
 	for worker := range s.Workers() {
-		if !worker.IsConnected() || worker.Draining {
+		if !worker.IsEligible() || worker.Draining {
 			lists, count = append(lists, worker.Versions), count+len(worker.Versions)
 		}
 	}

@@ -54,7 +54,13 @@ type Version struct {
 	Replicas []Replica
 	// The version is visible in snapshots [VisibleFrom, ReplacedAt).
 	VisibleFrom, ReplacedAt uint64
-	Format                  pb.ChunkFormat
+	// Root is that of the Merkle tree, or zero if it is not yet known.
+	Root [32]byte
+	// Patch is nil if the version has none.
+	Patch *Patch
+	// Format is declaredFormat or, if the publisher named none, the inherited or detected one.
+	Format, declaredFormat pb.ChunkFormat
+	Object                 pb.ObjectState
 	// ExtraReplicas is the target number above the floor, for query load.
 	ExtraReplicas uint16
 	Phase         Phase
@@ -71,6 +77,8 @@ type Replica struct {
 	Reason pb.Reason
 	// index is the position of the version in Worker.Versions.
 	index int32
+	// Source is the ID of the peer that an assigned replica is downloaded from, or zero for the origin.
+	Source uint32
 }
 
 // IsLive reports whether the version is or may become visible.
@@ -90,9 +98,9 @@ func (v *Version) FindReplica(worker *Worker) *Replica {
 	return nil
 }
 
-// CountConnected counts the replicas in the given state on connected workers.
-func (v *Version) CountConnected(replicaState pb.ReplicaState) int {
-	return v.count(func(replica *Replica) bool { return replica.State == replicaState && replica.Worker.IsConnected() })
+// CountEligible counts the replicas in the given state on eligible workers.
+func (v *Version) CountEligible(replicaState pb.ReplicaState) int {
+	return v.count(func(replica *Replica) bool { return replica.State == replicaState && replica.Worker.IsEligible() })
 }
 
 func (v *Version) count(matches func(*Replica) bool) int {
@@ -118,7 +126,13 @@ func (v *Version) CountOperators(matches func(*Replica) bool) int {
 
 // ToSpec describes the version's object and range.
 func (v *Version) ToSpec() *pb.ChunkSpec {
-	return &pb.ChunkSpec{Start: v.Start, End: v.End, Url: v.URL, Size: v.Size, Sha256: hex.EncodeToString(v.SHA256[:]), Format: v.Format}
+	spec := &pb.ChunkSpec{
+		Start: v.Start, End: v.End, Url: v.URL, Size: v.Size, Sha256: hex.EncodeToString(v.SHA256[:]), Format: v.Format, Patch: v.Patch.toProto(),
+	}
+	if v.HasRoot() {
+		spec.Root = hex.EncodeToString(v.Root[:])
+	}
+	return spec
 }
 
 // ToDownloadOrder describes a live version to a worker.
@@ -149,7 +163,7 @@ func (s *State) addRecord(version *Version, replica Replica) {
 
 func (s *State) updateRecord(version *Version, replica *Replica, replicaState pb.ReplicaState) {
 	s.accountRecord(version, replica, -1)
-	replica.State, replica.Since = replicaState, s.transaction.number
+	replica.State, replica.Since, replica.Source = replicaState, s.transaction.number, 0
 	s.accountRecord(version, replica, +1)
 }
 

@@ -13,8 +13,8 @@ import (
 
 const (
 	// assignmentPageEntries keeps a page below the message limit even if every
-	// entry has a download order with the longest URL.
-	assignmentPageEntries = 1024
+	// entry has a download order with the longest URLs and the most bases.
+	assignmentPageEntries = 400
 	routingPageChunks     = 16384
 )
 
@@ -39,17 +39,22 @@ func (v *Version) listRoutingReplicas() []uint32 {
 }
 
 func (v *Version) toRouting() *pb.RoutingChunk {
-	return &pb.RoutingChunk{
+	chunk := &pb.RoutingChunk{
 		Version: v.ID, Dataset: v.Dataset.Name, Start: v.Start, End: v.End, Size: v.Size,
 		Replicas: v.listRoutingReplicas(), VisibleFrom: v.VisibleFrom, ReplacedAt: v.ReplacedAt,
+		Sha256: v.SHA256[:], Format: v.Format,
 	}
+	if v.HasRoot() {
+		chunk.Root = v.Root[:]
+	}
+	return chunk
 }
 
 func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	result := s.transaction.result
-	delta := &pb.SnapshotDelta{Base: base, Number: s.number, HistoryStart: s.historyStart, LastVersion: s.lastVersion}
+	delta := &pb.SnapshotDelta{Base: base, Number: s.number, HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired}
 	if result.SettingsChanged {
-		delta.Settings, delta.RevokedNodes = s.settings.ToProto(), s.revoked
+		delta.Settings, delta.RevokedNodes = s.encodeSettings(), s.revoked
 	}
 	for _, dataset := range result.Datasets {
 		delta.Datasets = append(delta.Datasets, dataset.ToProto())
@@ -64,7 +69,9 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	for i, version := range result.Versions {
 		before := s.transaction.routed[i]
 		if version.isRouted() {
-			if chunk := version.toRouting(); version.Phase != before.phase || !slices.Equal(chunk.GetReplicas(), before.replicas) {
+			chunk := version.toRouting()
+			isDescribedAnew := version.HasRoot() != before.hasRoot || version.Format != before.format
+			if isDescribedAnew || version.Phase != before.phase || !slices.Equal(chunk.GetReplicas(), before.replicas) {
 				delta.Chunks = append(delta.Chunks, chunk)
 			}
 		} else if before.phase == Replaced {
@@ -79,10 +86,10 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
 	return func(yield func(*pb.SnapshotDelta) bool) {
 		newPage := func() *pb.SnapshotDelta {
-			return &pb.SnapshotDelta{Number: s.number, Full: true, MorePages: true, HistoryStart: s.historyStart, LastVersion: s.lastVersion}
+			return &pb.SnapshotDelta{Number: s.number, Full: true, MorePages: true, HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired}
 		}
 		page := newPage()
-		page.Settings, page.RevokedNodes = s.settings.ToProto(), s.revoked
+		page.Settings, page.RevokedNodes = s.encodeSettings(), s.revoked
 		for dataset := range s.Datasets() {
 			page.Datasets = append(page.Datasets, dataset.ToProto())
 		}
@@ -146,23 +153,26 @@ func (s *State) BuildAssignment(worker *Worker, versions []*Version) *pb.Assignm
 	for i, version := range versions {
 		entry := &pb.AssignmentEntry{Version: version.ID}
 		if replica := version.FindReplica(worker); replica != nil {
-			entry.State, entry.Replaced = replica.State, !version.IsLive()
+			entry.State, entry.Replaced, entry.NeedsRoot = replica.State, !version.IsLive(), s.NeedsRoot(version)
 			if replica.State == Assigned {
 				entry.Download = version.ToDownloadOrder(replica.Reason, replica.Since)
+				if source := s.Worker(replica.Source); source != nil {
+					entry.Download.Source = source.ToRouting()
+				}
 			}
 		}
 		entries[i] = entry
 	}
 	return &pb.Assignment{
 		Number: s.number, Session: worker.Session, Incarnation: worker.Incarnation,
-		Entries: entries, Checksum: worker.checksum, Status: worker.ToStatus(),
+		Entries: entries, Checksum: worker.checksum, Status: worker.ToStatus(), CommandVersion: s.commandVersion,
 	}
 }
 
 // BuildFullAssignment returns the pages of the worker's full assignment.
 func (s *State) BuildFullAssignment(worker *Worker) []*pb.Assignment {
 	var pages []*pb.Assignment
-	encodedSettings := s.settings.ToProto()
+	encodedSettings := s.encodeSettings()
 	for rest := worker.Versions; len(rest) > 0 || len(pages) == 0; {
 		count := min(len(rest), assignmentPageEntries)
 		page := s.BuildAssignment(worker, rest[:count])

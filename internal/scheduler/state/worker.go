@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -44,6 +45,12 @@ type Worker struct {
 	Reconciled, Reachable, Draining bool
 	ProbeError                      string
 	DrainIsVoluntary                bool
+	QuarantineReason                string
+
+	// SuspectDuration is the committed time since the commit suspectSince made the
+	// worker suspect. Both are zero for a worker that is not suspect.
+	SuspectDuration time.Duration
+	suspectSince    uint64
 
 	// Versions holds each version that has a record on this worker. Its order can
 	// differ between schedulers, so Apply must not depend on it.
@@ -58,23 +65,33 @@ type Worker struct {
 	delta *workerDelta
 }
 
-// IsConnected reports whether the worker's replicas count toward a floor.
+// IsEligible reports whether the worker's replicas count toward a floor.
+func (w *Worker) IsEligible() bool { return w.IsConnected() && !w.IsQuarantined() }
+
+// IsConnected reports whether the worker is alive, has sent its inventory and has been reached.
 func (w *Worker) IsConnected() bool { return w.Liveness == Alive && w.Reconciled && w.Reachable }
 
+// IsQuarantined reports whether the worker's copies are distrusted. They are replaced
+// like those of a dead worker, and stay listed until then.
+func (w *Worker) IsQuarantined() bool { return w.QuarantineReason != "" }
+
 // IsMember reports whether the worker's replicas are expected to stay.
-func (w *Worker) IsMember() bool { return w.Liveness != Dead && !w.Draining }
+func (w *Worker) IsMember() bool { return w.Liveness != Dead && !w.Draining && !w.IsQuarantined() }
 
 // ToStatus returns the worker's committed condition.
 func (w *Worker) ToStatus() *pb.WorkerStatus {
 	return &pb.WorkerStatus{
 		Liveness: w.Liveness, Reconciled: w.Reconciled, Reachable: w.Reachable, ProbeError: w.ProbeError,
-		Draining: w.Draining, DrainIsVoluntary: w.DrainIsVoluntary,
+		Draining: w.Draining, DrainIsVoluntary: w.DrainIsVoluntary, QuarantineReason: w.QuarantineReason,
 	}
 }
 
 // ToRouting returns the worker's entry in the routing snapshot.
 func (w *Worker) ToRouting() *pb.RoutingWorker {
-	return &pb.RoutingWorker{Id: w.ID, Name: w.Name, Address: w.Spec.GetAddress(), Liveness: w.Liveness}
+	return &pb.RoutingWorker{
+		Id: w.ID, Name: w.Name, Address: w.Spec.GetAddress(), Liveness: w.Liveness,
+		Operator: w.Operator, Site: w.Spec.GetSite(), Quarantined: w.IsQuarantined(), FeatureLevel: w.Spec.GetFeatureLevel(),
+	}
 }
 
 // ValidateWorkerSpec refuses a spec that the planner cannot compute with.
@@ -85,6 +102,10 @@ func ValidateWorkerSpec(spec *pb.WorkerSpec) error {
 		return Errorf(Invalid, "the advertised address must have 1 to %d characters", maxTextLength)
 	case len(spec.GetSoftwareVersion()) > maxTextLength:
 		return Errorf(Invalid, "the software version must have at most %d characters", maxTextLength)
+	case len(spec.GetSite()) > maxTextLength:
+		return Errorf(Invalid, "the site must have at most %d characters", maxTextLength)
+	case !(spec.GetUploadLimit() >= 0 && spec.GetUploadLimit() <= maxRate):
+		return Errorf(Invalid, "upload limit %g must be from 0 to %g bytes per second", spec.GetUploadLimit(), maxRate)
 	case spec.GetCapacity() <= 0 || spec.GetCapacity() > maxCapacity:
 		return Errorf(Invalid, "capacity %d must be from 1 to %d bytes", spec.GetCapacity(), maxCapacity)
 	case !(spec.GetDownloadBudget() >= 1 && spec.GetDownloadBudget() <= maxRate):
@@ -134,7 +155,11 @@ func (s *State) setLiveness(worker *Worker, liveness pb.Liveness) bool {
 		return false
 	}
 	s.touchStatus(worker)
-	worker.Liveness = liveness
+	worker.Liveness, worker.suspectSince, worker.SuspectDuration = liveness, 0, 0
+	delete(s.suspects, worker)
+	if liveness == Suspect {
+		worker.suspectSince, s.suspects[worker] = s.transaction.number, true
+	}
 	if liveness == Dead {
 		// Its records may now be forgotten, so a return needs a new inventory.
 		worker.Reconciled = false
@@ -178,6 +203,9 @@ func (s *State) applySetDraining(command *pb.SetDraining) error {
 func (s *State) applyMarkDead(command *pb.MarkDead) error {
 	var workers []*Worker
 	for _, name := range command.GetNames() {
+		if slices.Contains(s.silentGateways, name) {
+			continue
+		}
 		worker, err := s.requireWorker(name)
 		if err != nil {
 			return err
@@ -187,7 +215,8 @@ func (s *State) applyMarkDead(command *pb.MarkDead) error {
 		}
 		workers = append(workers, worker)
 	}
-	if len(workers) == 0 {
+	s.forgetSilentGateways(command.GetNames()...)
+	if len(command.GetNames()) == 0 {
 		workers = slices.Collect(s.Workers())
 	}
 	for _, worker := range workers {
@@ -208,6 +237,7 @@ func (s *State) applyRevokeNode(command *pb.RevokeNode) error {
 		return nil
 	}
 	s.revoked = slices.Insert(slices.Clone(s.revoked), index, name)
+	s.forgetSilentGateways(name)
 	s.touchSettings()
 	if worker := s.workersByName[name]; worker != nil {
 		s.setLiveness(worker, Dead)

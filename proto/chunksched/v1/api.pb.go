@@ -344,7 +344,9 @@ type CreateUploadRequest struct {
 	Sha256  string                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// Objects are never replaced, so content whose object is wrong gets another URL:
 	// that of the next generation. The first is 0.
-	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The object is a patch.
+	Patch         bool `protobuf:"varint,5,opt,name=patch,proto3" json:"patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +407,13 @@ func (x *CreateUploadRequest) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *CreateUploadRequest) GetPatch() bool {
+	if x != nil {
+		return x.Patch
+	}
+	return false
 }
 
 type CreateUploadResponse struct {
@@ -1026,8 +1035,10 @@ type ListChangesRequest struct {
 	Limit    uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Selects one page of pending changes in submission order, and ignores before_id.
 	OldestPending bool `protobuf:"varint,5,opt,name=oldest_pending,json=oldestPending,proto3" json:"oldest_pending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Selects the changes that are pending, or that ended at most this long ago.
+	SinceMilliseconds int64 `protobuf:"varint,6,opt,name=since_milliseconds,json=sinceMilliseconds,proto3" json:"since_milliseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListChangesRequest) Reset() {
@@ -1093,6 +1104,13 @@ func (x *ListChangesRequest) GetOldestPending() bool {
 		return x.OldestPending
 	}
 	return false
+}
+
+func (x *ListChangesRequest) GetSinceMilliseconds() int64 {
+	if x != nil {
+		return x.SinceMilliseconds
+	}
+	return 0
 }
 
 type ListChangesResponse struct {
@@ -1240,8 +1258,11 @@ type ListChunksRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	// Not set selects all keys.
-	Range         *KeyRange `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
-	Limit         uint32    `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Range *KeyRange `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	Limit uint32    `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Selects the chunks that are below their floor, unavailable ones first. dataset
+	// may then be empty, range is ignored, and there is one page.
+	BelowFloor    bool `protobuf:"varint,4,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1295,6 +1316,13 @@ func (x *ListChunksRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListChunksRequest) GetBelowFloor() bool {
+	if x != nil {
+		return x.BelowFloor
+	}
+	return false
 }
 
 type ListChunksResponse struct {
@@ -1370,8 +1398,16 @@ type ChunkInfo struct {
 	// The pending change that adds the version.
 	Change        uint64 `protobuf:"varint,6,opt,name=change,proto3" json:"change,omitempty"`
 	WaitingReason string `protobuf:"bytes,7,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Dataset       string `protobuf:"bytes,8,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Floor         uint32 `protobuf:"varint,9,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Listed replicas that count toward the floor. With none, the chunk is unavailable.
+	AvailableReplicas uint32 `protobuf:"varint,10,opt,name=available_replicas,json=availableReplicas,proto3" json:"available_replicas,omitempty"`
+	// Time until a silent holder is dead, and its repair starts. Zero if none waits for that.
+	RepairStartsInSeconds float64 `protobuf:"fixed64,11,opt,name=repair_starts_in_seconds,json=repairStartsInSeconds,proto3" json:"repair_starts_in_seconds,omitempty"`
+	// Bytes that remain to be copied until it has its floor.
+	RemainingBytes int64 `protobuf:"varint,12,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChunkInfo) Reset() {
@@ -1453,6 +1489,41 @@ func (x *ChunkInfo) GetWaitingReason() string {
 	return ""
 }
 
+func (x *ChunkInfo) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *ChunkInfo) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *ChunkInfo) GetAvailableReplicas() uint32 {
+	if x != nil {
+		return x.AvailableReplicas
+	}
+	return 0
+}
+
+func (x *ChunkInfo) GetRepairStartsInSeconds() float64 {
+	if x != nil {
+		return x.RepairStartsInSeconds
+	}
+	return 0
+}
+
+func (x *ChunkInfo) GetRemainingBytes() int64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
 type ReplicaInfo struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Worker   string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -1463,6 +1534,7 @@ type ReplicaInfo struct {
 	// The commit that set the state.
 	Since         uint64 `protobuf:"varint,6,opt,name=since,proto3" json:"since,omitempty"`
 	WaitingReason string `protobuf:"bytes,7,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
+	Site          string `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1542,6 +1614,13 @@ func (x *ReplicaInfo) GetSince() uint64 {
 func (x *ReplicaInfo) GetWaitingReason() string {
 	if x != nil {
 		return x.WaitingReason
+	}
+	return ""
+}
+
+func (x *ReplicaInfo) GetSite() string {
+	if x != nil {
+		return x.Site
 	}
 	return ""
 }
@@ -1721,9 +1800,25 @@ type GetStatusResponse struct {
 	MassFailure bool `protobuf:"varint,25,opt,name=mass_failure,json=massFailure,proto3" json:"mass_failure,omitempty"`
 	Restoring   bool `protobuf:"varint,26,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Set during a migration.
-	Migration     *MigrationStatus `protobuf:"bytes,27,opt,name=migration,proto3" json:"migration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Migration      *MigrationStatus `protobuf:"bytes,27,opt,name=migration,proto3" json:"migration,omitempty"`
+	CommandVersion uint32           `protobuf:"varint,28,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
+	ProofsRequired bool             `protobuf:"varint,29,opt,name=proofs_required,json=proofsRequired,proto3" json:"proofs_required,omitempty"`
+	// Visible versions whose reads cannot be verified yet.
+	VersionsWithoutRoot int64 `protobuf:"varint,30,opt,name=versions_without_root,json=versionsWithoutRoot,proto3" json:"versions_without_root,omitempty"`
+	// Workers that are quarantined, or whose downloads keep failing.
+	FaultyWorkers []*WorkerProblem `protobuf:"bytes,31,rep,name=faulty_workers,json=faultyWorkers,proto3" json:"faulty_workers,omitempty"`
+	// Gateways that have stopped reporting. They are not counted in gateways.
+	SilentGateways []string `protobuf:"bytes,32,rep,name=silent_gateways,json=silentGateways,proto3" json:"silent_gateways,omitempty"`
+	// Empty in a fleet without labels.
+	Sites []*SiteInfo `protobuf:"bytes,33,rep,name=sites,proto3" json:"sites,omitempty"`
+	// Visible versions whose object in the origin is missing or wrong.
+	WrongObjects []uint64 `protobuf:"varint,34,rep,packed,name=wrong_objects,json=wrongObjects,proto3" json:"wrong_objects,omitempty"`
+	// Bytes that remain to be copied until every visible chunk has its floor.
+	RepairRemainingBytes int64 `protobuf:"varint,35,opt,name=repair_remaining_bytes,json=repairRemainingBytes,proto3" json:"repair_remaining_bytes,omitempty"`
+	// Time until the next suspect worker is dead. Zero if there is none.
+	NextRepairSeconds float64 `protobuf:"fixed64,36,opt,name=next_repair_seconds,json=nextRepairSeconds,proto3" json:"next_repair_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1945,6 +2040,205 @@ func (x *GetStatusResponse) GetMigration() *MigrationStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetCommandVersion() uint32 {
+	if x != nil {
+		return x.CommandVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetProofsRequired() bool {
+	if x != nil {
+		return x.ProofsRequired
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetVersionsWithoutRoot() int64 {
+	if x != nil {
+		return x.VersionsWithoutRoot
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetFaultyWorkers() []*WorkerProblem {
+	if x != nil {
+		return x.FaultyWorkers
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetSilentGateways() []string {
+	if x != nil {
+		return x.SilentGateways
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetSites() []*SiteInfo {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetWrongObjects() []uint64 {
+	if x != nil {
+		return x.WrongObjects
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRepairRemainingBytes() int64 {
+	if x != nil {
+		return x.RepairRemainingBytes
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetNextRepairSeconds() float64 {
+	if x != nil {
+		return x.NextRepairSeconds
+	}
+	return 0
+}
+
+type WorkerProblem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerProblem) Reset() {
+	*x = WorkerProblem{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerProblem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerProblem) ProtoMessage() {}
+
+func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerProblem.ProtoReflect.Descriptor instead.
+func (*WorkerProblem) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *WorkerProblem) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WorkerProblem) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type SiteInfo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Workers       uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	AliveWorkers  uint32                 `protobuf:"varint,3,opt,name=alive_workers,json=aliveWorkers,proto3" json:"alive_workers,omitempty"`
+	Gateways      uint32                 `protobuf:"varint,4,opt,name=gateways,proto3" json:"gateways,omitempty"`
+	CapacityBytes int64                  `protobuf:"varint,5,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	ListedBytes   int64                  `protobuf:"varint,6,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteInfo) Reset() {
+	*x = SiteInfo{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteInfo) ProtoMessage() {}
+
+func (x *SiteInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteInfo.ProtoReflect.Descriptor instead.
+func (*SiteInfo) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *SiteInfo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SiteInfo) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *SiteInfo) GetAliveWorkers() uint32 {
+	if x != nil {
+		return x.AliveWorkers
+	}
+	return 0
+}
+
+func (x *SiteInfo) GetGateways() uint32 {
+	if x != nil {
+		return x.Gateways
+	}
+	return 0
+}
+
+func (x *SiteInfo) GetCapacityBytes() int64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *SiteInfo) GetListedBytes() int64 {
+	if x != nil {
+		return x.ListedBytes
+	}
+	return 0
+}
+
 // MigrationStatus counts the chunks of pending imports, and the workers with files to adopt.
 type MigrationStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1965,7 +2259,7 @@ type MigrationStatus struct {
 
 func (x *MigrationStatus) Reset() {
 	*x = MigrationStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2271,7 @@ func (x *MigrationStatus) String() string {
 func (*MigrationStatus) ProtoMessage() {}
 
 func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2284,7 @@ func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationStatus.ProtoReflect.Descriptor instead.
 func (*MigrationStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MigrationStatus) GetAdoptingWorkers() uint32 {
@@ -2049,7 +2343,7 @@ type SchedulerInfo struct {
 
 func (x *SchedulerInfo) Reset() {
 	*x = SchedulerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2355,7 @@ func (x *SchedulerInfo) String() string {
 func (*SchedulerInfo) ProtoMessage() {}
 
 func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2368,7 @@ func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerInfo.ProtoReflect.Descriptor instead.
 func (*SchedulerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SchedulerInfo) GetName() string {
@@ -2113,7 +2407,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2419,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2432,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 type ListNodesResponse struct {
@@ -2152,7 +2446,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2458,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2471,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListNodesResponse) GetSchedulers() []*SchedulerInfo {
@@ -2216,14 +2510,16 @@ type WorkerInfo struct {
 	ReplicaCount  uint32 `protobuf:"varint,10,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	DownloadCount uint32 `protobuf:"varint,11,opt,name=download_count,json=downloadCount,proto3" json:"download_count,omitempty"`
 	// Observed bytes per second while downloading.
-	DownloadRate  float64 `protobuf:"fixed64,12,opt,name=download_rate,json=downloadRate,proto3" json:"download_rate,omitempty"`
+	DownloadRate float64 `protobuf:"fixed64,12,opt,name=download_rate,json=downloadRate,proto3" json:"download_rate,omitempty"`
+	// As in GetStatusResponse.faulty_workers.
+	Problem       string `protobuf:"bytes,13,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2531,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2544,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WorkerInfo) GetName() string {
@@ -2335,18 +2631,28 @@ func (x *WorkerInfo) GetDownloadRate() float64 {
 	return 0
 }
 
+func (x *WorkerInfo) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 type GatewayInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Applied       uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
-	Lagging       bool                   `protobuf:"varint,3,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Applied uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	Lagging bool                   `protobuf:"varint,3,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	Site    string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	// It has stopped reporting. It stays listed until it returns, or is marked dead or revoked.
+	Silent        bool `protobuf:"varint,5,opt,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2664,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2677,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -2395,6 +2701,20 @@ func (x *GatewayInfo) GetLagging() bool {
 	return false
 }
 
+func (x *GatewayInfo) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *GatewayInfo) GetSilent() bool {
+	if x != nil {
+		return x.Silent
+	}
+	return false
+}
+
 type DrainNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2406,7 +2726,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2738,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2751,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2456,7 +2776,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2788,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2801,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 type MarkNodesDeadRequest struct {
@@ -2494,7 +2814,7 @@ type MarkNodesDeadRequest struct {
 
 func (x *MarkNodesDeadRequest) Reset() {
 	*x = MarkNodesDeadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2826,7 @@ func (x *MarkNodesDeadRequest) String() string {
 func (*MarkNodesDeadRequest) ProtoMessage() {}
 
 func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2839,7 @@ func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MarkNodesDeadRequest) GetNames() []string {
@@ -2537,7 +2857,7 @@ type MarkNodesDeadResponse struct {
 
 func (x *MarkNodesDeadResponse) Reset() {
 	*x = MarkNodesDeadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2869,7 @@ func (x *MarkNodesDeadResponse) String() string {
 func (*MarkNodesDeadResponse) ProtoMessage() {}
 
 func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2882,7 @@ func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 type RevokeNodeRequest struct {
@@ -2574,7 +2894,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2906,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2919,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RevokeNodeRequest) GetName() string {
@@ -2617,7 +2937,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2949,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2962,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 type TransferLeaderRequest struct {
@@ -2655,7 +2975,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2987,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +3000,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TransferLeaderRequest) GetName() string {
@@ -2699,7 +3019,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +3031,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +3044,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -2742,7 +3062,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +3074,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +3087,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 type GetSettingsResponse struct {
@@ -2779,7 +3099,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +3111,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +3124,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -2823,7 +3143,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +3155,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +3168,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -2867,7 +3187,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3199,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3212,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -2913,7 +3233,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3245,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3258,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BackupRequest) GetCheckpoint() bool {
@@ -2957,7 +3277,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3289,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3302,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -3002,7 +3322,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3334,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3347,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RestoreRequest) GetData() []byte {
@@ -3046,7 +3366,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3378,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3391,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RestoreResponse) GetSnapshot() uint64 {
@@ -3100,14 +3420,15 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\vDatasetInfo\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
-	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\"{\n" +
+	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\"\x91\x01\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\tR\x06sha256\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"\xb9\x01\n" +
+	"generation\x12\x14\n" +
+	"\x05patch\x18\x05 \x01(\bR\x05patch\"\xb9\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
@@ -3151,29 +3472,32 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11wait_milliseconds\x18\x02 \x01(\rR\x10waitMilliseconds\"B\n" +
 	"\x11GetChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xab\x01\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xda\x01\n" +
 	"\x12ListChangesRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12!\n" +
 	"\fpending_only\x18\x02 \x01(\bR\vpendingOnly\x12\x1b\n" +
 	"\tbefore_id\x18\x03 \x01(\x04R\bbeforeId\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
-	"\x0eoldest_pending\x18\x05 \x01(\bR\roldestPending\"l\n" +
+	"\x0eoldest_pending\x18\x05 \x01(\bR\roldestPending\x12-\n" +
+	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMilliseconds\"l\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12$\n" +
 	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeId\"%\n" +
 	"\x13CancelChangeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"E\n" +
 	"\x14CancelChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"r\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x93\x01\n" +
 	"\x11ListChunksRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12-\n" +
 	"\x05range\x18\x02 \x01(\v2\x17.chunksched.v1.KeyRangeR\x05range\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x9a\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1f\n" +
+	"\vbelow_floor\x18\x04 \x01(\bR\n" +
+	"belowFloor\"\x9a\x01\n" +
 	"\x12ListChunksResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x120\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\x06chunks\x126\n" +
 	"\n" +
-	"next_range\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\tnextRange\"\x8b\x02\n" +
+	"next_range\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\tnextRange\"\xcc\x03\n" +
 	"\tChunkInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x05chunk\x12\x14\n" +
@@ -3181,7 +3505,13 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.chunksched.v1.ReplicaInfoR\breplicas\x12'\n" +
 	"\x0ftarget_replicas\x18\x05 \x01(\rR\x0etargetReplicas\x12\x16\n" +
 	"\x06change\x18\x06 \x01(\x04R\x06change\x12%\n" +
-	"\x0ewaiting_reason\x18\a \x01(\tR\rwaitingReason\"\x95\x02\n" +
+	"\x0ewaiting_reason\x18\a \x01(\tR\rwaitingReason\x12\x18\n" +
+	"\adataset\x18\b \x01(\tR\adataset\x12\x14\n" +
+	"\x05floor\x18\t \x01(\rR\x05floor\x12-\n" +
+	"\x12available_replicas\x18\n" +
+	" \x01(\rR\x11availableReplicas\x127\n" +
+	"\x18repair_starts_in_seconds\x18\v \x01(\x01R\x15repairStartsInSeconds\x12'\n" +
+	"\x0fremaining_bytes\x18\f \x01(\x03R\x0eremainingBytes\"\xa9\x02\n" +
 	"\vReplicaInfo\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x123\n" +
@@ -3189,14 +3519,15 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x05 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05since\x18\x06 \x01(\x04R\x05since\x12%\n" +
-	"\x0ewaiting_reason\x18\a \x01(\tR\rwaitingReason\"A\n" +
+	"\x0ewaiting_reason\x18\a \x01(\tR\rwaitingReason\x12\x12\n" +
+	"\x04site\x18\b \x01(\tR\x04site\"A\n" +
 	"\x13ExplainChunkRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x03R\x03key\"h\n" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xa6\b\n" +
+	"\x10GetStatusRequest\"\xd4\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -3229,7 +3560,26 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x06paused\x18\x18 \x03(\tR\x06paused\x12!\n" +
 	"\fmass_failure\x18\x19 \x01(\bR\vmassFailure\x12\x1c\n" +
 	"\trestoring\x18\x1a \x01(\bR\trestoring\x12<\n" +
-	"\tmigration\x18\x1b \x01(\v2\x1e.chunksched.v1.MigrationStatusR\tmigration\"\x95\x02\n" +
+	"\tmigration\x18\x1b \x01(\v2\x1e.chunksched.v1.MigrationStatusR\tmigration\x12'\n" +
+	"\x0fcommand_version\x18\x1c \x01(\rR\x0ecommandVersion\x12'\n" +
+	"\x0fproofs_required\x18\x1d \x01(\bR\x0eproofsRequired\x122\n" +
+	"\x15versions_without_root\x18\x1e \x01(\x03R\x13versionsWithoutRoot\x12C\n" +
+	"\x0efaulty_workers\x18\x1f \x03(\v2\x1c.chunksched.v1.WorkerProblemR\rfaultyWorkers\x12'\n" +
+	"\x0fsilent_gateways\x18  \x03(\tR\x0esilentGateways\x12-\n" +
+	"\x05sites\x18! \x03(\v2\x17.chunksched.v1.SiteInfoR\x05sites\x12#\n" +
+	"\rwrong_objects\x18\" \x03(\x04R\fwrongObjects\x124\n" +
+	"\x16repair_remaining_bytes\x18# \x01(\x03R\x14repairRemainingBytes\x12.\n" +
+	"\x13next_repair_seconds\x18$ \x01(\x01R\x11nextRepairSeconds\";\n" +
+	"\rWorkerProblem\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc3\x01\n" +
+	"\bSiteInfo\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\x12#\n" +
+	"\ralive_workers\x18\x03 \x01(\rR\faliveWorkers\x12\x1a\n" +
+	"\bgateways\x18\x04 \x01(\rR\bgateways\x12%\n" +
+	"\x0ecapacity_bytes\x18\x05 \x01(\x03R\rcapacityBytes\x12!\n" +
+	"\flisted_bytes\x18\x06 \x01(\x03R\vlistedBytes\"\x95\x02\n" +
 	"\x0fMigrationStatus\x12)\n" +
 	"\x10adopting_workers\x18\x01 \x01(\rR\x0fadoptingWorkers\x12+\n" +
 	"\x11searching_workers\x18\x02 \x01(\rR\x10searchingWorkers\x12'\n" +
@@ -3248,7 +3598,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"schedulers\x18\x01 \x03(\v2\x1c.chunksched.v1.SchedulerInfoR\n" +
 	"schedulers\x123\n" +
 	"\aworkers\x18\x02 \x03(\v2\x19.chunksched.v1.WorkerInfoR\aworkers\x126\n" +
-	"\bgateways\x18\x03 \x03(\v2\x1a.chunksched.v1.GatewayInfoR\bgateways\"\xac\x03\n" +
+	"\bgateways\x18\x03 \x03(\v2\x1a.chunksched.v1.GatewayInfoR\bgateways\"\xc6\x03\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -3264,11 +3614,14 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\rreplica_count\x18\n" +
 	" \x01(\rR\freplicaCount\x12%\n" +
 	"\x0edownload_count\x18\v \x01(\rR\rdownloadCount\x12#\n" +
-	"\rdownload_rate\x18\f \x01(\x01R\fdownloadRate\"U\n" +
+	"\rdownload_rate\x18\f \x01(\x01R\fdownloadRate\x12\x18\n" +
+	"\aproblem\x18\r \x01(\tR\aproblem\"\x81\x01\n" +
 	"\vGatewayInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
-	"\alagging\x18\x03 \x01(\bR\alagging\"@\n" +
+	"\alagging\x18\x03 \x01(\bR\alagging\x12\x12\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
+	"\x06silent\x18\x05 \x01(\bR\x06silent\"@\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aundrain\x18\x02 \x01(\bR\aundrain\"\x13\n" +
@@ -3338,7 +3691,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),   // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),  // 1: chunksched.v1.CreateDatasetResponse
@@ -3371,126 +3724,130 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*ExplainChunkResponse)(nil),   // 28: chunksched.v1.ExplainChunkResponse
 	(*GetStatusRequest)(nil),       // 29: chunksched.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 30: chunksched.v1.GetStatusResponse
-	(*MigrationStatus)(nil),        // 31: chunksched.v1.MigrationStatus
-	(*SchedulerInfo)(nil),          // 32: chunksched.v1.SchedulerInfo
-	(*ListNodesRequest)(nil),       // 33: chunksched.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 34: chunksched.v1.ListNodesResponse
-	(*WorkerInfo)(nil),             // 35: chunksched.v1.WorkerInfo
-	(*GatewayInfo)(nil),            // 36: chunksched.v1.GatewayInfo
-	(*DrainNodeRequest)(nil),       // 37: chunksched.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 38: chunksched.v1.DrainNodeResponse
-	(*MarkNodesDeadRequest)(nil),   // 39: chunksched.v1.MarkNodesDeadRequest
-	(*MarkNodesDeadResponse)(nil),  // 40: chunksched.v1.MarkNodesDeadResponse
-	(*RevokeNodeRequest)(nil),      // 41: chunksched.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),     // 42: chunksched.v1.RevokeNodeResponse
-	(*TransferLeaderRequest)(nil),  // 43: chunksched.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 44: chunksched.v1.TransferLeaderResponse
-	(*GetSettingsRequest)(nil),     // 45: chunksched.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),    // 46: chunksched.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),  // 47: chunksched.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 48: chunksched.v1.UpdateSettingsResponse
-	(*BackupRequest)(nil),          // 49: chunksched.v1.BackupRequest
-	(*BackupResponse)(nil),         // 50: chunksched.v1.BackupResponse
-	(*RestoreRequest)(nil),         // 51: chunksched.v1.RestoreRequest
-	(*RestoreResponse)(nil),        // 52: chunksched.v1.RestoreResponse
-	nil,                            // 53: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                // 54: chunksched.v1.Dataset
-	(*ChangeRequest)(nil),          // 55: chunksched.v1.ChangeRequest
-	(*Change)(nil),                 // 56: chunksched.v1.Change
-	(*KeyRange)(nil),               // 57: chunksched.v1.KeyRange
-	(*ChunkSpec)(nil),              // 58: chunksched.v1.ChunkSpec
-	(Liveness)(0),                  // 59: chunksched.v1.Liveness
-	(ReplicaState)(0),              // 60: chunksched.v1.ReplicaState
-	(Reason)(0),                    // 61: chunksched.v1.Reason
-	(*WorkerSpec)(nil),             // 62: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),           // 63: chunksched.v1.WorkerStatus
-	(*Settings)(nil),               // 64: chunksched.v1.Settings
+	(*WorkerProblem)(nil),          // 31: chunksched.v1.WorkerProblem
+	(*SiteInfo)(nil),               // 32: chunksched.v1.SiteInfo
+	(*MigrationStatus)(nil),        // 33: chunksched.v1.MigrationStatus
+	(*SchedulerInfo)(nil),          // 34: chunksched.v1.SchedulerInfo
+	(*ListNodesRequest)(nil),       // 35: chunksched.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 36: chunksched.v1.ListNodesResponse
+	(*WorkerInfo)(nil),             // 37: chunksched.v1.WorkerInfo
+	(*GatewayInfo)(nil),            // 38: chunksched.v1.GatewayInfo
+	(*DrainNodeRequest)(nil),       // 39: chunksched.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 40: chunksched.v1.DrainNodeResponse
+	(*MarkNodesDeadRequest)(nil),   // 41: chunksched.v1.MarkNodesDeadRequest
+	(*MarkNodesDeadResponse)(nil),  // 42: chunksched.v1.MarkNodesDeadResponse
+	(*RevokeNodeRequest)(nil),      // 43: chunksched.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),     // 44: chunksched.v1.RevokeNodeResponse
+	(*TransferLeaderRequest)(nil),  // 45: chunksched.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 46: chunksched.v1.TransferLeaderResponse
+	(*GetSettingsRequest)(nil),     // 47: chunksched.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),    // 48: chunksched.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),  // 49: chunksched.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 50: chunksched.v1.UpdateSettingsResponse
+	(*BackupRequest)(nil),          // 51: chunksched.v1.BackupRequest
+	(*BackupResponse)(nil),         // 52: chunksched.v1.BackupResponse
+	(*RestoreRequest)(nil),         // 53: chunksched.v1.RestoreRequest
+	(*RestoreResponse)(nil),        // 54: chunksched.v1.RestoreResponse
+	nil,                            // 55: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                // 56: chunksched.v1.Dataset
+	(*ChangeRequest)(nil),          // 57: chunksched.v1.ChangeRequest
+	(*Change)(nil),                 // 58: chunksched.v1.Change
+	(*KeyRange)(nil),               // 59: chunksched.v1.KeyRange
+	(*ChunkSpec)(nil),              // 60: chunksched.v1.ChunkSpec
+	(Liveness)(0),                  // 61: chunksched.v1.Liveness
+	(ReplicaState)(0),              // 62: chunksched.v1.ReplicaState
+	(Reason)(0),                    // 63: chunksched.v1.Reason
+	(*WorkerSpec)(nil),             // 64: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),           // 65: chunksched.v1.WorkerStatus
+	(*Settings)(nil),               // 66: chunksched.v1.Settings
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	54, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	54, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	54, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	54, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	56, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	56, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	56, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	56, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,  // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	54, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	56, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
 	9,  // 6: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	53, // 7: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	55, // 8: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	56, // 9: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	55, // 10: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	55, // 7: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	57, // 8: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	58, // 9: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	57, // 10: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
 	16, // 11: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	56, // 12: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	56, // 13: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	56, // 14: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	56, // 15: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	57, // 16: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	58, // 12: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	58, // 13: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	58, // 14: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	58, // 15: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	59, // 16: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
 	25, // 17: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	57, // 18: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	58, // 19: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	59, // 18: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	60, // 19: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
 	26, // 20: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	59, // 21: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	60, // 22: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	61, // 23: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	61, // 21: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	62, // 22: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	63, // 23: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
 	25, // 24: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	32, // 25: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	31, // 26: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	32, // 27: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	35, // 28: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	36, // 29: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	62, // 30: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	63, // 31: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	64, // 32: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	64, // 33: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	64, // 34: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 35: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 36: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 37: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 38: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	10, // 39: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	12, // 40: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	14, // 41: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	17, // 42: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	19, // 43: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	21, // 44: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	23, // 45: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	27, // 46: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	29, // 47: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	33, // 48: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	37, // 49: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	39, // 50: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	41, // 51: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	43, // 52: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	45, // 53: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	47, // 54: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	49, // 55: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	51, // 56: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 57: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 58: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 59: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 60: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	11, // 61: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	13, // 62: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	15, // 63: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	18, // 64: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	20, // 65: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	22, // 66: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	24, // 67: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	28, // 68: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	30, // 69: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	34, // 70: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	38, // 71: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	40, // 72: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	42, // 73: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	44, // 74: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	46, // 75: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	48, // 76: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	50, // 77: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	52, // 78: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	57, // [57:79] is the sub-list for method output_type
-	35, // [35:57] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	34, // 25: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	33, // 26: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	31, // 27: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	32, // 28: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	34, // 29: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	37, // 30: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	38, // 31: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	64, // 32: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	65, // 33: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	66, // 34: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	66, // 35: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	66, // 36: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	0,  // 37: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 38: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 39: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 40: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	10, // 41: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	12, // 42: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	14, // 43: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	17, // 44: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	19, // 45: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	21, // 46: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	23, // 47: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	27, // 48: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	29, // 49: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	35, // 50: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	39, // 51: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	41, // 52: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	43, // 53: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	45, // 54: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	47, // 55: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	49, // 56: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	51, // 57: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	53, // 58: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 59: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 60: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 61: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 62: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	11, // 63: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	13, // 64: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	15, // 65: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	18, // 66: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	20, // 67: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	22, // 68: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	24, // 69: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	28, // 70: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	30, // 71: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	36, // 72: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	40, // 73: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	42, // 74: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	44, // 75: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	46, // 76: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	48, // 77: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	50, // 78: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	52, // 79: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	54, // 80: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	59, // [59:81] is the sub-list for method output_type
+	37, // [37:59] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
@@ -3505,7 +3862,7 @@ func file_chunksched_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -270,8 +270,13 @@ type CheckpointHeader struct {
 	Datasets                 []*Dataset             `protobuf:"bytes,13,rep,name=datasets,proto3" json:"datasets,omitempty"`
 	RevokedNodes             []string               `protobuf:"bytes,14,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
 	Gateways                 []string               `protobuf:"bytes,15,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	SilentGateways           []string               `protobuf:"bytes,16,rep,name=silent_gateways,json=silentGateways,proto3" json:"silent_gateways,omitempty"`
+	ProofsRequired           bool                   `protobuf:"varint,17,opt,name=proofs_required,json=proofsRequired,proto3" json:"proofs_required,omitempty"`
+	// The sum of Barrier.elapsed_nanoseconds.
+	ElapsedNanoseconds int64         `protobuf:"varint,18,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
+	CommitTimes        []*CommitTime `protobuf:"bytes,19,rep,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -409,20 +414,103 @@ func (x *CheckpointHeader) GetGateways() []string {
 	return nil
 }
 
+func (x *CheckpointHeader) GetSilentGateways() []string {
+	if x != nil {
+		return x.SilentGateways
+	}
+	return nil
+}
+
+func (x *CheckpointHeader) GetProofsRequired() bool {
+	if x != nil {
+		return x.ProofsRequired
+	}
+	return false
+}
+
+func (x *CheckpointHeader) GetElapsedNanoseconds() int64 {
+	if x != nil {
+		return x.ElapsedNanoseconds
+	}
+	return 0
+}
+
+func (x *CheckpointHeader) GetCommitTimes() []*CommitTime {
+	if x != nil {
+		return x.CommitTimes
+	}
+	return nil
+}
+
+// CommitTime states that a number had been applied at an elapsed time.
+type CommitTime struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Number             uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	ElapsedNanoseconds int64                  `protobuf:"varint,2,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CommitTime) Reset() {
+	*x = CommitTime{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitTime) ProtoMessage() {}
+
+func (x *CommitTime) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitTime.ProtoReflect.Descriptor instead.
+func (*CommitTime) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CommitTime) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *CommitTime) GetElapsedNanoseconds() int64 {
+	if x != nil {
+		return x.ElapsedNanoseconds
+	}
+	return 0
+}
+
 type WorkerRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Registration  *Registration          `protobuf:"bytes,2,opt,name=registration,proto3" json:"registration,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Status        *WorkerStatus          `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
-	LastRemoval   uint64                 `protobuf:"varint,5,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Id                 uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Registration       *Registration          `protobuf:"bytes,2,opt,name=registration,proto3" json:"registration,omitempty"`
+	Incarnation        uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Status             *WorkerStatus          `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	LastRemoval        uint64                 `protobuf:"varint,5,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
+	SuspectSince       uint64                 `protobuf:"varint,6,opt,name=suspect_since,json=suspectSince,proto3" json:"suspect_since,omitempty"`
+	SuspectNanoseconds int64                  `protobuf:"varint,7,opt,name=suspect_nanoseconds,json=suspectNanoseconds,proto3" json:"suspect_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WorkerRecord) Reset() {
 	*x = WorkerRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +522,7 @@ func (x *WorkerRecord) String() string {
 func (*WorkerRecord) ProtoMessage() {}
 
 func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +535,7 @@ func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRecord.ProtoReflect.Descriptor instead.
 func (*WorkerRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WorkerRecord) GetId() uint32 {
@@ -485,6 +573,20 @@ func (x *WorkerRecord) GetLastRemoval() uint64 {
 	return 0
 }
 
+func (x *WorkerRecord) GetSuspectSince() uint64 {
+	if x != nil {
+		return x.SuspectSince
+	}
+	return 0
+}
+
+func (x *WorkerRecord) GetSuspectNanoseconds() int64 {
+	if x != nil {
+		return x.SuspectNanoseconds
+	}
+	return 0
+}
+
 type VersionRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -502,13 +604,18 @@ type VersionRecord struct {
 	ReplacedAt    uint64           `protobuf:"varint,11,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
 	ExtraReplicas uint32           `protobuf:"varint,12,opt,name=extra_replicas,json=extraReplicas,proto3" json:"extra_replicas,omitempty"`
 	Replicas      []*ReplicaRecord `protobuf:"bytes,13,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Root          []byte           `protobuf:"bytes,14,opt,name=root,proto3" json:"root,omitempty"`
+	// Set if it differs from format, which is what the publisher declared.
+	ResolvedFormat ChunkFormat `protobuf:"varint,15,opt,name=resolved_format,json=resolvedFormat,proto3,enum=chunksched.v1.ChunkFormat" json:"resolved_format,omitempty"`
+	Patch          *Patch      `protobuf:"bytes,16,opt,name=patch,proto3" json:"patch,omitempty"`
+	ObjectState    ObjectState `protobuf:"varint,17,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +627,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +640,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VersionRecord) GetId() uint64 {
@@ -627,19 +734,48 @@ func (x *VersionRecord) GetReplicas() []*ReplicaRecord {
 	return nil
 }
 
+func (x *VersionRecord) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *VersionRecord) GetResolvedFormat() ChunkFormat {
+	if x != nil {
+		return x.ResolvedFormat
+	}
+	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+}
+
+func (x *VersionRecord) GetPatch() *Patch {
+	if x != nil {
+		return x.Patch
+	}
+	return nil
+}
+
+func (x *VersionRecord) GetObjectState() ObjectState {
+	if x != nil {
+		return x.ObjectState
+	}
+	return ObjectState_OBJECT_STATE_UNSPECIFIED
+}
+
 type ReplicaRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	State         ReplicaState           `protobuf:"varint,2,opt,name=state,proto3,enum=chunksched.v1.ReplicaState" json:"state,omitempty"`
 	Reason        Reason                 `protobuf:"varint,3,opt,name=reason,proto3,enum=chunksched.v1.Reason" json:"reason,omitempty"`
 	Since         uint64                 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	SourceWorker  uint32                 `protobuf:"varint,5,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +787,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +800,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaRecord) GetWorker() uint32 {
@@ -695,6 +831,13 @@ func (x *ReplicaRecord) GetSince() uint64 {
 	return 0
 }
 
+func (x *ReplicaRecord) GetSourceWorker() uint32 {
+	if x != nil {
+		return x.SourceWorker
+	}
+	return 0
+}
+
 type PendingChangeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -713,7 +856,7 @@ type PendingChangeRecord struct {
 
 func (x *PendingChangeRecord) Reset() {
 	*x = PendingChangeRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +868,7 @@ func (x *PendingChangeRecord) String() string {
 func (*PendingChangeRecord) ProtoMessage() {}
 
 func (x *PendingChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +881,7 @@ func (x *PendingChangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingChangeRecord.ProtoReflect.Descriptor instead.
 func (*PendingChangeRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PendingChangeRecord) GetId() uint64 {
@@ -823,7 +966,7 @@ type TombstoneRecord struct {
 
 func (x *TombstoneRecord) Reset() {
 	*x = TombstoneRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +978,7 @@ func (x *TombstoneRecord) String() string {
 func (*TombstoneRecord) ProtoMessage() {}
 
 func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +991,7 @@ func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
 func (*TombstoneRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TombstoneRecord) GetKey() []byte {
@@ -889,7 +1032,7 @@ type DeletionRecord struct {
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1044,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1057,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeletionRecord) GetChange() uint64 {
@@ -971,7 +1114,7 @@ type ReceiptRecord struct {
 
 func (x *ReceiptRecord) Reset() {
 	*x = ReceiptRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1126,7 @@ func (x *ReceiptRecord) String() string {
 func (*ReceiptRecord) ProtoMessage() {}
 
 func (x *ReceiptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1139,7 @@ func (x *ReceiptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRecord.ProtoReflect.Descriptor instead.
 func (*ReceiptRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReceiptRecord) GetKeyHigh() uint64 {
@@ -1045,7 +1188,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\ttombstone\x18\n" +
 	" \x01(\v2\x1e.chunksched.v1.TombstoneRecordH\x00R\ttombstone\x12;\n" +
 	"\bdeletion\x18\v \x01(\v2\x1d.chunksched.v1.DeletionRecordH\x00R\bdeletionB\b\n" +
-	"\x06record\"\xaa\x04\n" +
+	"\x06record\"\xeb\x05\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1066,13 +1209,23 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\trestoring\x18\f \x01(\bR\trestoring\x122\n" +
 	"\bdatasets\x18\r \x03(\v2\x16.chunksched.v1.DatasetR\bdatasets\x12#\n" +
 	"\rrevoked_nodes\x18\x0e \x03(\tR\frevokedNodes\x12\x1a\n" +
-	"\bgateways\x18\x0f \x03(\tR\bgateways\"\xd9\x01\n" +
+	"\bgateways\x18\x0f \x03(\tR\bgateways\x12'\n" +
+	"\x0fsilent_gateways\x18\x10 \x03(\tR\x0esilentGateways\x12'\n" +
+	"\x0fproofs_required\x18\x11 \x01(\bR\x0eproofsRequired\x12/\n" +
+	"\x13elapsed_nanoseconds\x18\x12 \x01(\x03R\x12elapsedNanoseconds\x12<\n" +
+	"\fcommit_times\x18\x13 \x03(\v2\x19.chunksched.v1.CommitTimeR\vcommitTimes\"U\n" +
+	"\n" +
+	"CommitTime\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
+	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\"\xaf\x02\n" +
 	"\fWorkerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12?\n" +
 	"\fregistration\x18\x02 \x01(\v2\x1b.chunksched.v1.RegistrationR\fregistration\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x123\n" +
 	"\x06status\x18\x04 \x01(\v2\x1b.chunksched.v1.WorkerStatusR\x06status\x12!\n" +
-	"\flast_removal\x18\x05 \x01(\x04R\vlastRemoval\"\x8e\x03\n" +
+	"\flast_removal\x18\x05 \x01(\x04R\vlastRemoval\x12#\n" +
+	"\rsuspect_since\x18\x06 \x01(\x04R\fsuspectSince\x12/\n" +
+	"\x13suspect_nanoseconds\x18\a \x01(\x03R\x12suspectNanoseconds\"\xd2\x04\n" +
 	"\rVersionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12\x14\n" +
@@ -1088,12 +1241,17 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\vreplaced_at\x18\v \x01(\x04R\n" +
 	"replacedAt\x12%\n" +
 	"\x0eextra_replicas\x18\f \x01(\rR\rextraReplicas\x128\n" +
-	"\breplicas\x18\r \x03(\v2\x1c.chunksched.v1.ReplicaRecordR\breplicas\"\x9f\x01\n" +
+	"\breplicas\x18\r \x03(\v2\x1c.chunksched.v1.ReplicaRecordR\breplicas\x12\x12\n" +
+	"\x04root\x18\x0e \x01(\fR\x04root\x12C\n" +
+	"\x0fresolved_format\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x0eresolvedFormat\x12*\n" +
+	"\x05patch\x18\x10 \x01(\v2\x14.chunksched.v1.PatchR\x05patch\x12=\n" +
+	"\fobject_state\x18\x11 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectState\"\xc4\x01\n" +
 	"\rReplicaRecord\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x04R\x05since\"\xcd\x02\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\x12#\n" +
+	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\xcd\x02\n" +
 	"\x13PendingChangeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
@@ -1138,55 +1296,62 @@ func file_chunksched_v1_checkpoint_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_checkpoint_proto_rawDescData
 }
 
-var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*CheckpointRecord)(nil),    // 0: chunksched.v1.CheckpointRecord
 	(*CheckpointHeader)(nil),    // 1: chunksched.v1.CheckpointHeader
-	(*WorkerRecord)(nil),        // 2: chunksched.v1.WorkerRecord
-	(*VersionRecord)(nil),       // 3: chunksched.v1.VersionRecord
-	(*ReplicaRecord)(nil),       // 4: chunksched.v1.ReplicaRecord
-	(*PendingChangeRecord)(nil), // 5: chunksched.v1.PendingChangeRecord
-	(*TombstoneRecord)(nil),     // 6: chunksched.v1.TombstoneRecord
-	(*DeletionRecord)(nil),      // 7: chunksched.v1.DeletionRecord
-	(*ReceiptRecord)(nil),       // 8: chunksched.v1.ReceiptRecord
-	(*Change)(nil),              // 9: chunksched.v1.Change
-	(*StageChunks)(nil),         // 10: chunksched.v1.StageChunks
-	(*Settings)(nil),            // 11: chunksched.v1.Settings
-	(*Dataset)(nil),             // 12: chunksched.v1.Dataset
-	(*Registration)(nil),        // 13: chunksched.v1.Registration
-	(*WorkerStatus)(nil),        // 14: chunksched.v1.WorkerStatus
-	(ChunkFormat)(0),            // 15: chunksched.v1.ChunkFormat
-	(ReplicaState)(0),           // 16: chunksched.v1.ReplicaState
-	(Reason)(0),                 // 17: chunksched.v1.Reason
-	(ChangePriority)(0),         // 18: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),            // 19: chunksched.v1.KeyRange
+	(*CommitTime)(nil),          // 2: chunksched.v1.CommitTime
+	(*WorkerRecord)(nil),        // 3: chunksched.v1.WorkerRecord
+	(*VersionRecord)(nil),       // 4: chunksched.v1.VersionRecord
+	(*ReplicaRecord)(nil),       // 5: chunksched.v1.ReplicaRecord
+	(*PendingChangeRecord)(nil), // 6: chunksched.v1.PendingChangeRecord
+	(*TombstoneRecord)(nil),     // 7: chunksched.v1.TombstoneRecord
+	(*DeletionRecord)(nil),      // 8: chunksched.v1.DeletionRecord
+	(*ReceiptRecord)(nil),       // 9: chunksched.v1.ReceiptRecord
+	(*Change)(nil),              // 10: chunksched.v1.Change
+	(*StageChunks)(nil),         // 11: chunksched.v1.StageChunks
+	(*Settings)(nil),            // 12: chunksched.v1.Settings
+	(*Dataset)(nil),             // 13: chunksched.v1.Dataset
+	(*Registration)(nil),        // 14: chunksched.v1.Registration
+	(*WorkerStatus)(nil),        // 15: chunksched.v1.WorkerStatus
+	(ChunkFormat)(0),            // 16: chunksched.v1.ChunkFormat
+	(*Patch)(nil),               // 17: chunksched.v1.Patch
+	(ObjectState)(0),            // 18: chunksched.v1.ObjectState
+	(ReplicaState)(0),           // 19: chunksched.v1.ReplicaState
+	(Reason)(0),                 // 20: chunksched.v1.Reason
+	(ChangePriority)(0),         // 21: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),            // 22: chunksched.v1.KeyRange
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	1,  // 0: chunksched.v1.CheckpointRecord.header:type_name -> chunksched.v1.CheckpointHeader
-	2,  // 1: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
-	3,  // 2: chunksched.v1.CheckpointRecord.version:type_name -> chunksched.v1.VersionRecord
-	5,  // 3: chunksched.v1.CheckpointRecord.pending_change:type_name -> chunksched.v1.PendingChangeRecord
-	9,  // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
-	9,  // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
-	8,  // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
-	10, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
-	6,  // 8: chunksched.v1.CheckpointRecord.tombstone:type_name -> chunksched.v1.TombstoneRecord
-	7,  // 9: chunksched.v1.CheckpointRecord.deletion:type_name -> chunksched.v1.DeletionRecord
-	11, // 10: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
-	12, // 11: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
-	13, // 12: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	14, // 13: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	15, // 14: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
-	4,  // 15: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	16, // 16: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	17, // 17: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	18, // 18: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
-	19, // 19: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 1: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
+	4,  // 2: chunksched.v1.CheckpointRecord.version:type_name -> chunksched.v1.VersionRecord
+	6,  // 3: chunksched.v1.CheckpointRecord.pending_change:type_name -> chunksched.v1.PendingChangeRecord
+	10, // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
+	10, // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
+	9,  // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
+	11, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
+	7,  // 8: chunksched.v1.CheckpointRecord.tombstone:type_name -> chunksched.v1.TombstoneRecord
+	8,  // 9: chunksched.v1.CheckpointRecord.deletion:type_name -> chunksched.v1.DeletionRecord
+	12, // 10: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
+	13, // 11: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
+	2,  // 12: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
+	14, // 13: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	15, // 14: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	16, // 15: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
+	5,  // 16: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	16, // 17: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	17, // 18: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
+	18, // 19: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
+	19, // 20: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	20, // 21: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	21, // 22: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
+	22, // 23: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }
@@ -1215,7 +1380,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_checkpoint_proto_rawDesc), len(file_chunksched_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,7 +42,8 @@ const (
 	OperationKind_OPERATION_KIND_RECORD_COMPLETE OperationKind = 7
 	OperationKind_OPERATION_KIND_RECORD_ABSENT   OperationKind = 8
 	OperationKind_OPERATION_KIND_RECORD_UNKNOWN  OperationKind = 9
-	// version, worker, reason. Also adopts a retired copy, or changes the reason.
+	// version, worker, reason, source_worker. Also adopts a retired copy, or changes
+	// the reason or the source.
 	OperationKind_OPERATION_KIND_ASSIGN OperationKind = 10
 	// version, worker.
 	OperationKind_OPERATION_KIND_CANCEL OperationKind = 11
@@ -71,6 +72,15 @@ const (
 	OperationKind_OPERATION_KIND_END_RESTORE OperationKind = 24
 	// worker: ends a drain that only the worker has asked for.
 	OperationKind_OPERATION_KIND_UNDRAIN_WORKER OperationKind = 25
+	// version, root, format: completes the description of the version's bytes.
+	OperationKind_OPERATION_KIND_SET_ROOT OperationKind = 26
+	// version, object_state.
+	OperationKind_OPERATION_KIND_SET_OBJECT_STATE OperationKind = 27
+	// worker, message (empty ends the quarantine).
+	OperationKind_OPERATION_KIND_SET_QUARANTINE OperationKind = 28
+	// Gateways accept no unproven read of a version with a root, and no version
+	// becomes visible without one. It cannot be undone.
+	OperationKind_OPERATION_KIND_REQUIRE_PROOFS OperationKind = 29
 )
 
 // Enum value maps for OperationKind.
@@ -102,6 +112,10 @@ var (
 		23: "OPERATION_KIND_RAISE_EPOCH",
 		24: "OPERATION_KIND_END_RESTORE",
 		25: "OPERATION_KIND_UNDRAIN_WORKER",
+		26: "OPERATION_KIND_SET_ROOT",
+		27: "OPERATION_KIND_SET_OBJECT_STATE",
+		28: "OPERATION_KIND_SET_QUARANTINE",
+		29: "OPERATION_KIND_REQUIRE_PROOFS",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":        0,
@@ -130,6 +144,10 @@ var (
 		"OPERATION_KIND_RAISE_EPOCH":        23,
 		"OPERATION_KIND_END_RESTORE":        24,
 		"OPERATION_KIND_UNDRAIN_WORKER":     25,
+		"OPERATION_KIND_SET_ROOT":           26,
+		"OPERATION_KIND_SET_OBJECT_STATE":   27,
+		"OPERATION_KIND_SET_QUARANTINE":     28,
+		"OPERATION_KIND_REQUIRE_PROOFS":     29,
 	}
 )
 
@@ -163,8 +181,8 @@ func (OperationKind) EnumDescriptor() ([]byte, []int) {
 // Command is one entry of the replicated log. This is a stored format: field
 // numbers are never reused.
 //
-// A scheduler stops at a Command that has a field which it does not know. It ignores
-// one in a nested message, so a release that depends on such a field adds one here too.
+// Every field, operation kind and rule that a release adds starts at a new command
+// version, and has no effect until that version is committed.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Command:
@@ -181,10 +199,16 @@ type Command struct {
 	//	*Command_SetDraining
 	//	*Command_MarkDead
 	//	*Command_RevokeNode
+	//	*Command_DeleteDataset
 	Command isCommand_Command `protobuf_oneof:"command"`
 	// The ranges that submit_changes empties are remembered. An entry without this
 	// field is replayed with its original results.
 	RecordsDeletions bool `protobuf:"varint,13,opt,name=records_deletions,json=recordsDeletions,proto3" json:"records_deletions,omitempty"`
+	// Raises the committed command version before this command is applied. The leader
+	// sets it once every scheduler applies that version. An older scheduler stops here.
+	CommandVersion uint32 `protobuf:"varint,14,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
+	// The leader's wall clock, for display. No rule reads it.
+	UnixMilliseconds int64 `protobuf:"varint,15,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -334,11 +358,34 @@ func (x *Command) GetRevokeNode() *RevokeNode {
 	return nil
 }
 
+func (x *Command) GetDeleteDataset() *DeleteDataset {
+	if x != nil {
+		if x, ok := x.Command.(*Command_DeleteDataset); ok {
+			return x.DeleteDataset
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRecordsDeletions() bool {
 	if x != nil {
 		return x.RecordsDeletions
 	}
 	return false
+}
+
+func (x *Command) GetCommandVersion() uint32 {
+	if x != nil {
+		return x.CommandVersion
+	}
+	return 0
+}
+
+func (x *Command) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
+	}
+	return 0
 }
 
 type isCommand_Command interface {
@@ -395,6 +442,10 @@ type Command_RevokeNode struct {
 	RevokeNode *RevokeNode `protobuf:"bytes,12,opt,name=revoke_node,json=revokeNode,proto3,oneof"`
 }
 
+type Command_DeleteDataset struct {
+	DeleteDataset *DeleteDataset `protobuf:"bytes,16,opt,name=delete_dataset,json=deleteDataset,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Command() {}
 
 func (*Command_Cycle) isCommand_Command() {}
@@ -418,6 +469,8 @@ func (*Command_SetDraining) isCommand_Command() {}
 func (*Command_MarkDead) isCommand_Command() {}
 
 func (*Command_RevokeNode) isCommand_Command() {}
+
+func (*Command_DeleteDataset) isCommand_Command() {}
 
 // Initialize is the first command of a cluster. A repetition has no effect.
 type Initialize struct {
@@ -483,9 +536,13 @@ type Barrier struct {
 	Periodic    bool `protobuf:"varint,3,opt,name=periodic,proto3" json:"periodic,omitempty"`
 	FirstOfTerm bool `protobuf:"varint,4,opt,name=first_of_term,json=firstOfTerm,proto3" json:"first_of_term,omitempty"`
 	// The gateways in contact, if they differ from the committed list.
-	Gateways      *NameList `protobuf:"bytes,5,opt,name=gateways,proto3" json:"gateways,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gateways *NameList `protobuf:"bytes,5,opt,name=gateways,proto3" json:"gateways,omitempty"`
+	// Monotonic time that has passed on the leader, and that no other barrier counts.
+	// The interval began after the leader had applied the number elapsed_since.
+	ElapsedNanoseconds int64  `protobuf:"varint,6,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
+	ElapsedSince       uint64 `protobuf:"varint,7,opt,name=elapsed_since,json=elapsedSince,proto3" json:"elapsed_since,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Barrier) Reset() {
@@ -553,6 +610,20 @@ func (x *Barrier) GetGateways() *NameList {
 	return nil
 }
 
+func (x *Barrier) GetElapsedNanoseconds() int64 {
+	if x != nil {
+		return x.ElapsedNanoseconds
+	}
+	return 0
+}
+
+func (x *Barrier) GetElapsedSince() uint64 {
+	if x != nil {
+		return x.ElapsedSince
+	}
+	return 0
+}
+
 type NameList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -605,8 +676,10 @@ type SubmitChanges struct {
 	StagingId uint64 `protobuf:"varint,2,opt,name=staging_id,json=stagingId,proto3" json:"staging_id,omitempty"`
 	// The number of StageChunks entries that must have been applied.
 	StagedPartCount uint32 `protobuf:"varint,3,opt,name=staged_part_count,json=stagedPartCount,proto3" json:"staged_part_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The name in the submitter's certificate.
+	Author        string `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitChanges) Reset() {
@@ -658,6 +731,13 @@ func (x *SubmitChanges) GetStagedPartCount() uint32 {
 		return x.StagedPartCount
 	}
 	return 0
+}
+
+func (x *SubmitChanges) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
 }
 
 // StageChunks holds part of a large change until SubmitChanges names it. Staged
@@ -715,6 +795,59 @@ func (x *StageChunks) GetPart() *ChangeRequest {
 	return nil
 }
 
+// DeleteDataset removes a dataset with all its chunks.
+type DeleteDataset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Author        string                 `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteDataset) Reset() {
+	*x = DeleteDataset{}
+	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteDataset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteDataset) ProtoMessage() {}
+
+func (x *DeleteDataset) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteDataset.ProtoReflect.Descriptor instead.
+func (*DeleteDataset) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DeleteDataset) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeleteDataset) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
 type CancelChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -724,7 +857,7 @@ type CancelChange struct {
 
 func (x *CancelChange) Reset() {
 	*x = CancelChange{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +869,7 @@ func (x *CancelChange) String() string {
 func (*CancelChange) ProtoMessage() {}
 
 func (x *CancelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +882,7 @@ func (x *CancelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChange.ProtoReflect.Descriptor instead.
 func (*CancelChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CancelChange) GetId() uint64 {
@@ -769,7 +902,7 @@ type SetDraining struct {
 
 func (x *SetDraining) Reset() {
 	*x = SetDraining{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +914,7 @@ func (x *SetDraining) String() string {
 func (*SetDraining) ProtoMessage() {}
 
 func (x *SetDraining) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +927,7 @@ func (x *SetDraining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDraining.ProtoReflect.Descriptor instead.
 func (*SetDraining) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetDraining) GetName() string {
@@ -822,7 +955,7 @@ type MarkDead struct {
 
 func (x *MarkDead) Reset() {
 	*x = MarkDead{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +967,7 @@ func (x *MarkDead) String() string {
 func (*MarkDead) ProtoMessage() {}
 
 func (x *MarkDead) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +980,7 @@ func (x *MarkDead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDead.ProtoReflect.Descriptor instead.
 func (*MarkDead) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MarkDead) GetNames() []string {
@@ -866,7 +999,7 @@ type RevokeNode struct {
 
 func (x *RevokeNode) Reset() {
 	*x = RevokeNode{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1011,7 @@ func (x *RevokeNode) String() string {
 func (*RevokeNode) ProtoMessage() {}
 
 func (x *RevokeNode) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1024,7 @@ func (x *RevokeNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNode.ProtoReflect.Descriptor instead.
 func (*RevokeNode) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevokeNode) GetName() string {
@@ -917,7 +1050,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	mi := &file_chunksched_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1062,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	mi := &file_chunksched_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1075,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cycle) GetTerm() uint64 {
@@ -975,25 +1108,30 @@ func (x *Cycle) GetOperations() []*Operation {
 
 // Operation is one transition. OperationKind lists the fields of each kind.
 type Operation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          OperationKind          `protobuf:"varint,1,opt,name=kind,proto3,enum=chunksched.v1.OperationKind" json:"kind,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Worker        uint32                 `protobuf:"varint,3,opt,name=worker,proto3" json:"worker,omitempty"`
-	Change        uint64                 `protobuf:"varint,4,opt,name=change,proto3" json:"change,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
-	Amount        int64                  `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`
-	Reason        Reason                 `protobuf:"varint,8,opt,name=reason,proto3,enum=chunksched.v1.Reason" json:"reason,omitempty"`
-	Liveness      Liveness               `protobuf:"varint,9,opt,name=liveness,proto3,enum=chunksched.v1.Liveness" json:"liveness,omitempty"`
-	Message       string                 `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
-	Registration  *Registration          `protobuf:"bytes,11,opt,name=registration,proto3" json:"registration,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Kind         OperationKind          `protobuf:"varint,1,opt,name=kind,proto3,enum=chunksched.v1.OperationKind" json:"kind,omitempty"`
+	Version      uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Worker       uint32                 `protobuf:"varint,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	Change       uint64                 `protobuf:"varint,4,opt,name=change,proto3" json:"change,omitempty"`
+	Incarnation  uint64                 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Applied      uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	Amount       int64                  `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`
+	Reason       Reason                 `protobuf:"varint,8,opt,name=reason,proto3,enum=chunksched.v1.Reason" json:"reason,omitempty"`
+	Liveness     Liveness               `protobuf:"varint,9,opt,name=liveness,proto3,enum=chunksched.v1.Liveness" json:"liveness,omitempty"`
+	Message      string                 `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
+	Registration *Registration          `protobuf:"bytes,11,opt,name=registration,proto3" json:"registration,omitempty"`
+	// The peer to download from. Zero selects the origin.
+	SourceWorker  uint32      `protobuf:"varint,12,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
+	Root          []byte      `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
+	Format        ChunkFormat `protobuf:"varint,14,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	ObjectState   ObjectState `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
+	mi := &file_chunksched_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1143,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
+	mi := &file_chunksched_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1156,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Operation) GetKind() OperationKind {
@@ -1098,6 +1236,34 @@ func (x *Operation) GetRegistration() *Registration {
 	return nil
 }
 
+func (x *Operation) GetSourceWorker() uint32 {
+	if x != nil {
+		return x.SourceWorker
+	}
+	return 0
+}
+
+func (x *Operation) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Operation) GetFormat() ChunkFormat {
+	if x != nil {
+		return x.Format
+	}
+	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+}
+
+func (x *Operation) GetObjectState() ObjectState {
+	if x != nil {
+		return x.ObjectState
+	}
+	return ObjectState_OBJECT_STATE_UNSPECIFIED
+}
+
 type Registration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1110,7 +1276,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
+	mi := &file_chunksched_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1288,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
+	mi := &file_chunksched_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1301,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Registration) GetName() string {
@@ -1170,7 +1336,7 @@ var File_chunksched_v1_log_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\xa9\x06\n" +
+	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\xd2\a\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -1187,31 +1353,40 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	" \x01(\v2\x1a.chunksched.v1.SetDrainingH\x00R\vsetDraining\x126\n" +
 	"\tmark_dead\x18\v \x01(\v2\x17.chunksched.v1.MarkDeadH\x00R\bmarkDead\x12<\n" +
 	"\vrevoke_node\x18\f \x01(\v2\x19.chunksched.v1.RevokeNodeH\x00R\n" +
-	"revokeNode\x12+\n" +
-	"\x11records_deletions\x18\r \x01(\bR\x10recordsDeletionsB\t\n" +
+	"revokeNode\x12K\n" +
+	"\x0edelete_dataset\x18\x10 \x01(\v2\x1c.chunksched.v1.DeleteDatasetB\x04\x88\xb5\x18\x02H\x00R\rdeleteDataset\x12+\n" +
+	"\x11records_deletions\x18\r \x01(\bR\x10recordsDeletions\x12'\n" +
+	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x121\n" +
+	"\x11unix_milliseconds\x18\x0f \x01(\x03B\x04\x88\xb5\x18\x02R\x10unixMillisecondsB\t\n" +
 	"\acommand\"`\n" +
 	"\n" +
 	"Initialize\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
-	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xce\x01\n" +
+	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xb0\x02\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
 	"\bperiodic\x18\x03 \x01(\bR\bperiodic\x12\"\n" +
 	"\rfirst_of_term\x18\x04 \x01(\bR\vfirstOfTerm\x123\n" +
-	"\bgateways\x18\x05 \x01(\v2\x17.chunksched.v1.NameListR\bgateways\" \n" +
+	"\bgateways\x18\x05 \x01(\v2\x17.chunksched.v1.NameListR\bgateways\x125\n" +
+	"\x13elapsed_nanoseconds\x18\x06 \x01(\x03B\x04\x88\xb5\x18\x02R\x12elapsedNanoseconds\x12)\n" +
+	"\relapsed_since\x18\a \x01(\x04B\x04\x88\xb5\x18\x02R\felapsedSince\" \n" +
 	"\bNameList\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x94\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xb2\x01\n" +
 	"\rSubmitChanges\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\brequests\x12\x1d\n" +
 	"\n" +
 	"staging_id\x18\x02 \x01(\x04R\tstagingId\x12*\n" +
-	"\x11staged_part_count\x18\x03 \x01(\rR\x0fstagedPartCount\"^\n" +
+	"\x11staged_part_count\x18\x03 \x01(\rR\x0fstagedPartCount\x12\x1c\n" +
+	"\x06author\x18\x04 \x01(\tB\x04\x88\xb5\x18\x02R\x06author\"^\n" +
 	"\vStageChunks\x12\x1d\n" +
 	"\n" +
 	"staging_id\x18\x01 \x01(\x04R\tstagingId\x120\n" +
-	"\x04part\x18\x02 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x04part\"\x1e\n" +
+	"\x04part\x18\x02 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x04part\";\n" +
+	"\rDeleteDataset\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06author\x18\x02 \x01(\tR\x06author\"\x1e\n" +
 	"\fCancelChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"=\n" +
 	"\vSetDraining\x12\x12\n" +
@@ -1228,7 +1403,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0eexpired_number\x18\x03 \x01(\x04R\rexpiredNumber\x128\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x18.chunksched.v1.OperationR\n" +
-	"operations\"\x9a\x03\n" +
+	"operations\"\xde\x04\n" +
 	"\tOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.chunksched.v1.OperationKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1241,12 +1416,16 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\bliveness\x18\t \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\x12\x18\n" +
 	"\amessage\x18\n" +
 	" \x01(\tR\amessage\x12?\n" +
-	"\fregistration\x18\v \x01(\v2\x1b.chunksched.v1.RegistrationR\fregistration\"\x87\x01\n" +
+	"\fregistration\x18\v \x01(\v2\x1b.chunksched.v1.RegistrationR\fregistration\x12)\n" +
+	"\rsource_worker\x18\f \x01(\rB\x04\x88\xb5\x18\x02R\fsourceWorker\x12\x18\n" +
+	"\x04root\x18\r \x01(\fB\x04\x88\xb5\x18\x02R\x04root\x128\n" +
+	"\x06format\x18\x0e \x01(\x0e2\x1a.chunksched.v1.ChunkFormatB\x04\x88\xb5\x18\x02R\x06format\x12C\n" +
+	"\fobject_state\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ObjectStateB\x04\x88\xb5\x18\x02R\vobjectState\"\x87\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12-\n" +
-	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec*\xdf\x06\n" +
+	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec*\xff\a\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -1274,7 +1453,11 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"!OPERATION_KIND_END_RETENTION_HOLD\x10\x16\x12\x1e\n" +
 	"\x1aOPERATION_KIND_RAISE_EPOCH\x10\x17\x12\x1e\n" +
 	"\x1aOPERATION_KIND_END_RESTORE\x10\x18\x12!\n" +
-	"\x1dOPERATION_KIND_UNDRAIN_WORKER\x10\x19BGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\x1dOPERATION_KIND_UNDRAIN_WORKER\x10\x19\x12!\n" +
+	"\x17OPERATION_KIND_SET_ROOT\x10\x1a\x1a\x04\x88\xb5\x18\x02\x12)\n" +
+	"\x1fOPERATION_KIND_SET_OBJECT_STATE\x10\x1b\x1a\x04\x88\xb5\x18\x02\x12'\n" +
+	"\x1dOPERATION_KIND_SET_QUARANTINE\x10\x1c\x1a\x04\x88\xb5\x18\x02\x12'\n" +
+	"\x1dOPERATION_KIND_REQUIRE_PROOFS\x10\x1d\x1a\x04\x88\xb5\x18\x02BGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_log_proto_rawDescOnce sync.Once
@@ -1289,7 +1472,7 @@ func file_chunksched_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_chunksched_v1_log_proto_goTypes = []any{
 	(OperationKind)(0),    // 0: chunksched.v1.OperationKind
 	(*Command)(nil),       // 1: chunksched.v1.Command
@@ -1298,50 +1481,56 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(*NameList)(nil),      // 4: chunksched.v1.NameList
 	(*SubmitChanges)(nil), // 5: chunksched.v1.SubmitChanges
 	(*StageChunks)(nil),   // 6: chunksched.v1.StageChunks
-	(*CancelChange)(nil),  // 7: chunksched.v1.CancelChange
-	(*SetDraining)(nil),   // 8: chunksched.v1.SetDraining
-	(*MarkDead)(nil),      // 9: chunksched.v1.MarkDead
-	(*RevokeNode)(nil),    // 10: chunksched.v1.RevokeNode
-	(*Cycle)(nil),         // 11: chunksched.v1.Cycle
-	(*Operation)(nil),     // 12: chunksched.v1.Operation
-	(*Registration)(nil),  // 13: chunksched.v1.Registration
-	(*Dataset)(nil),       // 14: chunksched.v1.Dataset
-	(*Settings)(nil),      // 15: chunksched.v1.Settings
-	(*BatchID)(nil),       // 16: chunksched.v1.BatchID
-	(*ChangeRequest)(nil), // 17: chunksched.v1.ChangeRequest
-	(Reason)(0),           // 18: chunksched.v1.Reason
-	(Liveness)(0),         // 19: chunksched.v1.Liveness
-	(*WorkerSpec)(nil),    // 20: chunksched.v1.WorkerSpec
+	(*DeleteDataset)(nil), // 7: chunksched.v1.DeleteDataset
+	(*CancelChange)(nil),  // 8: chunksched.v1.CancelChange
+	(*SetDraining)(nil),   // 9: chunksched.v1.SetDraining
+	(*MarkDead)(nil),      // 10: chunksched.v1.MarkDead
+	(*RevokeNode)(nil),    // 11: chunksched.v1.RevokeNode
+	(*Cycle)(nil),         // 12: chunksched.v1.Cycle
+	(*Operation)(nil),     // 13: chunksched.v1.Operation
+	(*Registration)(nil),  // 14: chunksched.v1.Registration
+	(*Dataset)(nil),       // 15: chunksched.v1.Dataset
+	(*Settings)(nil),      // 16: chunksched.v1.Settings
+	(*BatchID)(nil),       // 17: chunksched.v1.BatchID
+	(*ChangeRequest)(nil), // 18: chunksched.v1.ChangeRequest
+	(Reason)(0),           // 19: chunksched.v1.Reason
+	(Liveness)(0),         // 20: chunksched.v1.Liveness
+	(ChunkFormat)(0),      // 21: chunksched.v1.ChunkFormat
+	(ObjectState)(0),      // 22: chunksched.v1.ObjectState
+	(*WorkerSpec)(nil),    // 23: chunksched.v1.WorkerSpec
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
-	11, // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
+	12, // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
 	3,  // 2: chunksched.v1.Command.barrier:type_name -> chunksched.v1.Barrier
 	5,  // 3: chunksched.v1.Command.submit_changes:type_name -> chunksched.v1.SubmitChanges
 	6,  // 4: chunksched.v1.Command.stage_chunks:type_name -> chunksched.v1.StageChunks
-	7,  // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
-	14, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
-	14, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
-	15, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
-	8,  // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
-	9,  // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
-	10, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
-	15, // 12: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	16, // 13: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
-	4,  // 14: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
-	17, // 15: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
-	17, // 16: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
-	12, // 17: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 18: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	18, // 19: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	19, // 20: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	13, // 21: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	20, // 22: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	8,  // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
+	15, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
+	15, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
+	16, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
+	9,  // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
+	10, // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
+	11, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
+	7,  // 12: chunksched.v1.Command.delete_dataset:type_name -> chunksched.v1.DeleteDataset
+	16, // 13: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	17, // 14: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
+	4,  // 15: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
+	18, // 16: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
+	18, // 17: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
+	13, // 18: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 19: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	19, // 20: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	20, // 21: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	14, // 22: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	21, // 23: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	22, // 24: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	23, // 25: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }
@@ -1364,6 +1553,7 @@ func file_chunksched_v1_log_proto_init() {
 		(*Command_SetDraining)(nil),
 		(*Command_MarkDead)(nil),
 		(*Command_RevokeNode)(nil),
+		(*Command_DeleteDataset)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1371,7 +1561,7 @@ func file_chunksched_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_log_proto_rawDesc), len(file_chunksched_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,15 +22,68 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type WorkerFaultKind int32
+
+const (
+	WorkerFaultKind_WORKER_FAULT_KIND_UNSPECIFIED WorkerFaultKind = 0
+	// Its answer failed verification.
+	WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF WorkerFaultKind = 1
+	// It keeps refusing reads that other replicas serve.
+	WorkerFaultKind_WORKER_FAULT_KIND_REFUSAL WorkerFaultKind = 2
+)
+
+// Enum value maps for WorkerFaultKind.
+var (
+	WorkerFaultKind_name = map[int32]string{
+		0: "WORKER_FAULT_KIND_UNSPECIFIED",
+		1: "WORKER_FAULT_KIND_INVALID_PROOF",
+		2: "WORKER_FAULT_KIND_REFUSAL",
+	}
+	WorkerFaultKind_value = map[string]int32{
+		"WORKER_FAULT_KIND_UNSPECIFIED":   0,
+		"WORKER_FAULT_KIND_INVALID_PROOF": 1,
+		"WORKER_FAULT_KIND_REFUSAL":       2,
+	}
+)
+
+func (x WorkerFaultKind) Enum() *WorkerFaultKind {
+	p := new(WorkerFaultKind)
+	*p = x
+	return p
+}
+
+func (x WorkerFaultKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WorkerFaultKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_chunksched_v1_node_proto_enumTypes[0].Descriptor()
+}
+
+func (WorkerFaultKind) Type() protoreflect.EnumType {
+	return &file_chunksched_v1_node_proto_enumTypes[0]
+}
+
+func (x WorkerFaultKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WorkerFaultKind.Descriptor instead.
+func (WorkerFaultKind) EnumDescriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{0}
+}
+
 type FailureKind int32
 
 const (
 	FailureKind_FAILURE_KIND_UNSPECIFIED FailureKind = 0
-	// The object is at fault: it is missing or forbidden, has another size or
-	// hash, or has invalid rows. Several such failures fail the change.
+	// The object is at fault: it is missing, has another size or hash, or is
+	// invalid in its format. Several such failures fail the change.
 	FailureKind_FAILURE_KIND_OBJECT FailureKind = 1
 	// The worker is at fault: its disk is full or failing.
 	FailureKind_FAILURE_KIND_DISK FailureKind = 2
+	// This worker cannot get the object, which says nothing about the object.
+	FailureKind_FAILURE_KIND_ACCESS FailureKind = 3
 )
 
 // Enum value maps for FailureKind.
@@ -39,11 +92,13 @@ var (
 		0: "FAILURE_KIND_UNSPECIFIED",
 		1: "FAILURE_KIND_OBJECT",
 		2: "FAILURE_KIND_DISK",
+		3: "FAILURE_KIND_ACCESS",
 	}
 	FailureKind_value = map[string]int32{
 		"FAILURE_KIND_UNSPECIFIED": 0,
 		"FAILURE_KIND_OBJECT":      1,
 		"FAILURE_KIND_DISK":        2,
+		"FAILURE_KIND_ACCESS":      3,
 	}
 )
 
@@ -58,11 +113,11 @@ func (x FailureKind) String() string {
 }
 
 func (FailureKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_chunksched_v1_node_proto_enumTypes[0].Descriptor()
+	return file_chunksched_v1_node_proto_enumTypes[1].Descriptor()
 }
 
 func (FailureKind) Type() protoreflect.EnumType {
-	return &file_chunksched_v1_node_proto_enumTypes[0]
+	return &file_chunksched_v1_node_proto_enumTypes[1]
 }
 
 func (x FailureKind) Number() protoreflect.EnumNumber {
@@ -71,7 +126,7 @@ func (x FailureKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FailureKind.Descriptor instead.
 func (FailureKind) EnumDescriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{0}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{1}
 }
 
 // Hello is the first message of a node on every stream.
@@ -85,8 +140,10 @@ type Hello struct {
 	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Gateways only: a full snapshot may use SnapshotDelta.chunk_columns.
 	AcceptsColumns bool `protobuf:"varint,4,opt,name=accepts_columns,json=acceptsColumns,proto3" json:"accepts_columns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// nodeprotocol.FeatureLevel of the node's release.
+	FeatureLevel  uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -145,6 +202,13 @@ func (x *Hello) GetAcceptsColumns() bool {
 		return x.AcceptsColumns
 	}
 	return false
+}
+
+func (x *Hello) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 // Welcome is the first message of a scheduler on every stream.
@@ -590,9 +654,12 @@ type Assignment struct {
 	// Set in a full assignment, and when they change.
 	Settings *Settings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
 	// All revoked node names. Set whenever settings is set.
-	RevokedNodes  []string `protobuf:"bytes,10,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RevokedNodes []string `protobuf:"bytes,10,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
+	// The committed command version. A registration at a lower one has lost the newer
+	// fields of its spec, so the worker registers again when it rises.
+	CommandVersion uint32 `protobuf:"varint,11,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -695,6 +762,13 @@ func (x *Assignment) GetRevokedNodes() []string {
 	return nil
 }
 
+func (x *Assignment) GetCommandVersion() uint32 {
+	if x != nil {
+		return x.CommandVersion
+	}
+	return 0
+}
+
 type AssignmentEntry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -702,7 +776,9 @@ type AssignmentEntry struct {
 	// The version is no longer, or will never be, the visible one.
 	Replaced bool `protobuf:"varint,3,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Set in the state ASSIGNED.
-	Download      *DownloadOrder `protobuf:"bytes,4,opt,name=download,proto3" json:"download,omitempty"`
+	Download *DownloadOrder `protobuf:"bytes,4,opt,name=download,proto3" json:"download,omitempty"`
+	// The root or the format of the version is not known. The worker reports them.
+	NeedsRoot     bool `protobuf:"varint,5,opt,name=needs_root,json=needsRoot,proto3" json:"needs_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +841,13 @@ func (x *AssignmentEntry) GetDownload() *DownloadOrder {
 	return nil
 }
 
+func (x *AssignmentEntry) GetNeedsRoot() bool {
+	if x != nil {
+		return x.NeedsRoot
+	}
+	return false
+}
+
 type DownloadOrder struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Dataset  string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -773,7 +856,9 @@ type DownloadOrder struct {
 	// Downloads run in the order of (nodeprotocol.GetPriority(reason), number, version).
 	Reason Reason `protobuf:"varint,4,opt,name=reason,proto3,enum=chunksched.v1.Reason" json:"reason,omitempty"`
 	// The commit that assigned the replica.
-	Number        uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	// The peer whose upload the planner has counted. Not set selects the origin.
+	Source        *RoutingWorker `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +928,13 @@ func (x *DownloadOrder) GetNumber() uint64 {
 	return 0
 }
 
+func (x *DownloadOrder) GetSource() *RoutingWorker {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
 // WorkerReport is sent every heartbeat interval, after a Hello, and when a
 // difference appears. It lists the differences between the disk and the
 // assignment `applied`, and repeats each until a later assignment resolves it,
@@ -882,7 +974,13 @@ type WorkerReport struct {
 	Leaving bool `protobuf:"varint,16,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// Every file of the adopt directory that belongs to a version below this ID has
 	// become a copy. Zero while the worker reads those files.
-	OfferedBelow  uint64 `protobuf:"varint,17,opt,name=offered_below,json=offeredBelow,proto3" json:"offered_below,omitempty"`
+	OfferedBelow uint64 `protobuf:"varint,17,opt,name=offered_below,json=offeredBelow,proto3" json:"offered_below,omitempty"`
+	// Complete copies whose entry has needs_root.
+	Roots []*CopyRoot `protobuf:"bytes,18,rep,name=roots,proto3" json:"roots,omitempty"`
+	// A persistent error or hang of a file operation. Empty while the disk works.
+	DiskError string `protobuf:"bytes,19,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	// Peers that sent bytes which failed verification.
+	PeerFaults    []*WorkerFault `protobuf:"bytes,20,rep,name=peer_faults,json=peerFaults,proto3" json:"peer_faults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1036,6 +1134,149 @@ func (x *WorkerReport) GetOfferedBelow() uint64 {
 	return 0
 }
 
+func (x *WorkerReport) GetRoots() []*CopyRoot {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetDiskError() string {
+	if x != nil {
+		return x.DiskError
+	}
+	return ""
+}
+
+func (x *WorkerReport) GetPeerFaults() []*WorkerFault {
+	if x != nil {
+		return x.PeerFaults
+	}
+	return nil
+}
+
+type CopyRoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Format        ChunkFormat            `protobuf:"varint,3,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyRoot) Reset() {
+	*x = CopyRoot{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyRoot) ProtoMessage() {}
+
+func (x *CopyRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyRoot.ProtoReflect.Descriptor instead.
+func (*CopyRoot) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CopyRoot) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CopyRoot) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *CopyRoot) GetFormat() ChunkFormat {
+	if x != nil {
+		return x.Format
+	}
+	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+}
+
+// WorkerFault is one node's evidence against a worker.
+type WorkerFault struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The version of the latest such read.
+	Version       uint64          `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Kind          WorkerFaultKind `protobuf:"varint,3,opt,name=kind,proto3,enum=chunksched.v1.WorkerFaultKind" json:"kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerFault) Reset() {
+	*x = WorkerFault{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerFault) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerFault) ProtoMessage() {}
+
+func (x *WorkerFault) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerFault.ProtoReflect.Descriptor instead.
+func (*WorkerFault) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WorkerFault) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *WorkerFault) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *WorkerFault) GetKind() WorkerFaultKind {
+	if x != nil {
+		return x.Kind
+	}
+	return WorkerFaultKind_WORKER_FAULT_KIND_UNSPECIFIED
+}
+
 type UnknownCopy struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1048,7 +1289,7 @@ type UnknownCopy struct {
 
 func (x *UnknownCopy) Reset() {
 	*x = UnknownCopy{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1301,7 @@ func (x *UnknownCopy) String() string {
 func (*UnknownCopy) ProtoMessage() {}
 
 func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1314,7 @@ func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownCopy.ProtoReflect.Descriptor instead.
 func (*UnknownCopy) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnknownCopy) GetVersion() uint64 {
@@ -1108,7 +1349,7 @@ type DownloadFailure struct {
 
 func (x *DownloadFailure) Reset() {
 	*x = DownloadFailure{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1361,7 @@ func (x *DownloadFailure) String() string {
 func (*DownloadFailure) ProtoMessage() {}
 
 func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1374,7 @@ func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadFailure.ProtoReflect.Descriptor instead.
 func (*DownloadFailure) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DownloadFailure) GetVersion() uint64 {
@@ -1162,14 +1403,19 @@ type DownloadProgress struct {
 	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Received int64                  `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
 	// The transient error that the worker is retrying, if any.
-	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error  string         `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Source TransferSource `protobuf:"varint,4,opt,name=source,proto3,enum=chunksched.v1.TransferSource" json:"source,omitempty"`
+	// The bytes to receive from that source, of which `received` is a part.
+	TransferSize int64 `protobuf:"varint,5,opt,name=transfer_size,json=transferSize,proto3" json:"transfer_size,omitempty"`
+	// Bytes of the copy that are on disk. A patch advances it without receiving any.
+	Written       int64 `protobuf:"varint,6,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DownloadProgress) Reset() {
 	*x = DownloadProgress{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1427,7 @@ func (x *DownloadProgress) String() string {
 func (*DownloadProgress) ProtoMessage() {}
 
 func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1440,7 @@ func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadProgress.ProtoReflect.Descriptor instead.
 func (*DownloadProgress) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DownloadProgress) GetVersion() uint64 {
@@ -1218,6 +1464,27 @@ func (x *DownloadProgress) GetError() string {
 	return ""
 }
 
+func (x *DownloadProgress) GetSource() TransferSource {
+	if x != nil {
+		return x.Source
+	}
+	return TransferSource_TRANSFER_SOURCE_UNSPECIFIED
+}
+
+func (x *DownloadProgress) GetTransferSize() int64 {
+	if x != nil {
+		return x.TransferSize
+	}
+	return 0
+}
+
+func (x *DownloadProgress) GetWritten() int64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
 type GetChunkSourcesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1227,7 +1494,7 @@ type GetChunkSourcesRequest struct {
 
 func (x *GetChunkSourcesRequest) Reset() {
 	*x = GetChunkSourcesRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1506,7 @@ func (x *GetChunkSourcesRequest) String() string {
 func (*GetChunkSourcesRequest) ProtoMessage() {}
 
 func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1519,7 @@ func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetChunkSourcesRequest) GetVersion() uint64 {
@@ -1274,7 +1541,7 @@ type GetChunkSourcesResponse struct {
 
 func (x *GetChunkSourcesResponse) Reset() {
 	*x = GetChunkSourcesResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1553,7 @@ func (x *GetChunkSourcesResponse) String() string {
 func (*GetChunkSourcesResponse) ProtoMessage() {}
 
 func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1566,7 @@ func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetChunkSourcesResponse) GetUrl() string {
@@ -1328,7 +1595,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1607,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1620,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -1381,7 +1648,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1660,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1673,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -1434,7 +1701,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1713,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1726,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -1489,7 +1756,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1768,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1781,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -1573,7 +1840,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1852,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1865,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -1688,13 +1955,16 @@ type GatewayReport struct {
 	HotWindow   *durationpb.Duration `protobuf:"bytes,6,opt,name=hot_window,json=hotWindow,proto3" json:"hot_window,omitempty"`
 	// Workers that the gateway cannot connect to, repeated until it can.
 	UnreachableWorkers []uint32 `protobuf:"varint,7,rep,packed,name=unreachable_workers,json=unreachableWorkers,proto3" json:"unreachable_workers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Site               string   `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
+	// Workers that the gateway has ejected as faulty, repeated while they are.
+	WorkerFaults  []*WorkerFault `protobuf:"bytes,9,rep,name=worker_faults,json=workerFaults,proto3" json:"worker_faults,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1976,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1989,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -1771,6 +2041,20 @@ func (x *GatewayReport) GetUnreachableWorkers() []uint32 {
 	return nil
 }
 
+func (x *GatewayReport) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *GatewayReport) GetWorkerFaults() []*WorkerFault {
+	if x != nil {
+		return x.WorkerFaults
+	}
+	return nil
+}
+
 type VersionReads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1781,7 +2065,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +2077,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +2090,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -1852,14 +2136,18 @@ type SnapshotDelta struct {
 	// The highest version ID issued, which tells an expired ID from an unknown one.
 	LastVersion uint64 `protobuf:"varint,14,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	// Further chunks of a page of a full snapshot, after Hello.accepts_columns.
-	ChunkColumns  []*ChunkColumns `protobuf:"bytes,15,rep,name=chunk_columns,json=chunkColumns,proto3" json:"chunk_columns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChunkColumns []*ChunkColumns `protobuf:"bytes,15,rep,name=chunk_columns,json=chunkColumns,proto3" json:"chunk_columns,omitempty"`
+	// Set in every delta from OPERATION_KIND_REQUIRE_PROOFS on.
+	ProofsRequired bool `protobuf:"varint,16,opt,name=proofs_required,json=proofsRequired,proto3" json:"proofs_required,omitempty"`
+	// Deleted datasets. They have no chunks left, not even replaced ones.
+	RemovedDatasets []string `protobuf:"bytes,17,rep,name=removed_datasets,json=removedDatasets,proto3" json:"removed_datasets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +2159,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2172,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -1992,6 +2280,20 @@ func (x *SnapshotDelta) GetChunkColumns() []*ChunkColumns {
 	return nil
 }
 
+func (x *SnapshotDelta) GetProofsRequired() bool {
+	if x != nil {
+		return x.ProofsRequired
+	}
+	return false
+}
+
+func (x *SnapshotDelta) GetRemovedDatasets() []string {
+	if x != nil {
+		return x.RemovedDatasets
+	}
+	return nil
+}
+
 // ChunkColumns holds RoutingChunks of one dataset in a third of their bytes. Each
 // list but replicas has one element for each chunk. A difference wraps around at
 // 64 bits, and the first chunk follows one whose fields are all zero.
@@ -2017,7 +2319,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2331,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2344,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2111,17 +2413,22 @@ func (x *ChunkColumns) GetReplicas() []uint32 {
 type RoutingWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never reused within an epoch.
-	Id            uint32   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string   `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Liveness      Liveness `protobuf:"varint,4,opt,name=liveness,proto3,enum=chunksched.v1.Liveness" json:"liveness,omitempty"`
+	Id       uint32   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name     string   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address  string   `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Liveness Liveness `protobuf:"varint,4,opt,name=liveness,proto3,enum=chunksched.v1.Liveness" json:"liveness,omitempty"`
+	Operator string   `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
+	Site     string   `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
+	// See WorkerStatus.quarantine_reason. Gateways try it last.
+	Quarantined   bool   `protobuf:"varint,7,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	FeatureLevel  uint32 `protobuf:"varint,8,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2440,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2453,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -2177,6 +2484,34 @@ func (x *RoutingWorker) GetLiveness() Liveness {
 	return Liveness_LIVENESS_UNSPECIFIED
 }
 
+func (x *RoutingWorker) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *RoutingWorker) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *RoutingWorker) GetQuarantined() bool {
+	if x != nil {
+		return x.Quarantined
+	}
+	return false
+}
+
+func (x *RoutingWorker) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
 type RoutingChunk struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2190,14 +2525,18 @@ type RoutingChunk struct {
 	// The version is visible in snapshots [visible_from, replaced_at).
 	VisibleFrom uint64 `protobuf:"varint,7,opt,name=visible_from,json=visibleFrom,proto3" json:"visible_from,omitempty"`
 	// Zero while it is visible.
-	ReplacedAt    uint64 `protobuf:"varint,8,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
+	ReplacedAt uint64 `protobuf:"varint,8,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
+	Sha256     []byte `protobuf:"bytes,9,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// Empty for a version of an earlier release, until its holders have reported.
+	Root          []byte      `protobuf:"bytes,10,opt,name=root,proto3" json:"root,omitempty"`
+	Format        ChunkFormat `protobuf:"varint,11,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2548,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2561,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -2281,6 +2620,27 @@ func (x *RoutingChunk) GetReplacedAt() uint64 {
 	return 0
 }
 
+func (x *RoutingChunk) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *RoutingChunk) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *RoutingChunk) GetFormat() ChunkFormat {
+	if x != nil {
+		return x.Format
+	}
+	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+}
+
 // ReportBatch carries the reports that one scheduler received to the leader.
 type ReportBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2295,7 +2655,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2667,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2680,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -2362,7 +2722,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2734,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2747,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -2412,7 +2772,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2784,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,20 +2797,21 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\x94\x01\n" +
+	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xb9\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12'\n" +
-	"\x0faccepts_columns\x18\x04 \x01(\bR\x0eacceptsColumns\"\x88\x01\n" +
+	"\x0faccepts_columns\x18\x04 \x01(\bR\x0eacceptsColumns\x12#\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\x88\x01\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -2478,7 +2839,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"schedulers\x18\x05 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
 	"\x06update\"\x0e\n" +
-	"\fUnregistered\"\xf8\x02\n" +
+	"\fUnregistered\"\xa1\x03\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -2492,18 +2853,22 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\v2\x1b.chunksched.v1.WorkerStatusR\x06status\x123\n" +
 	"\bsettings\x18\t \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12#\n" +
 	"\rrevoked_nodes\x18\n" +
-	" \x03(\tR\frevokedNodes\"\xb4\x01\n" +
+	" \x03(\tR\frevokedNodes\x12'\n" +
+	"\x0fcommand_version\x18\v \x01(\rR\x0ecommandVersion\"\xd3\x01\n" +
 	"\x0fAssignmentEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12\x1a\n" +
 	"\breplaced\x18\x03 \x01(\bR\breplaced\x128\n" +
-	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownload\"\xbd\x01\n" +
+	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownload\x12\x1d\n" +
+	"\n" +
+	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\xf3\x01\n" +
 	"\rDownloadOrder\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12.\n" +
 	"\x05chunk\x18\x03 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x05chunk\x12-\n" +
 	"\x06reason\x18\x04 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"\xf1\x04\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x124\n" +
+	"\x06source\x18\x06 \x01(\v2\x1c.chunksched.v1.RoutingWorkerR\x06source\"\xfc\x05\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -2522,7 +2887,20 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x0e \x01(\x03R\rreceivedBytes\x12)\n" +
 	"\x10busy_nanoseconds\x18\x0f \x01(\x03R\x0fbusyNanoseconds\x12\x18\n" +
 	"\aleaving\x18\x10 \x01(\bR\aleaving\x12#\n" +
-	"\roffered_below\x18\x11 \x01(\x04R\fofferedBelow\"]\n" +
+	"\roffered_below\x18\x11 \x01(\x04R\fofferedBelow\x12-\n" +
+	"\x05roots\x18\x12 \x03(\v2\x17.chunksched.v1.CopyRootR\x05roots\x12\x1d\n" +
+	"\n" +
+	"disk_error\x18\x13 \x01(\tR\tdiskError\x12;\n" +
+	"\vpeer_faults\x18\x14 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\n" +
+	"peerFaults\"l\n" +
+	"\bCopyRoot\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x122\n" +
+	"\x06format\x18\x03 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"s\n" +
+	"\vWorkerFault\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1e.chunksched.v1.WorkerFaultKindR\x04kind\"]\n" +
 	"\vUnknownCopy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12 \n" +
@@ -2530,11 +2908,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0fDownloadFailure\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.chunksched.v1.FailureKindR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"^\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\xd4\x01\n" +
 	"\x10DownloadProgress\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x03R\breceived\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"2\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x125\n" +
+	"\x06source\x18\x04 \x01(\x0e2\x1d.chunksched.v1.TransferSourceR\x06source\x12#\n" +
+	"\rtransfer_size\x18\x05 \x01(\x03R\ftransferSize\x12\x18\n" +
+	"\awritten\x18\x06 \x01(\x03R\awritten\"2\n" +
 	"\x16GetChunkSourcesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"_\n" +
 	"\x17GetChunkSourcesResponse\x12\x10\n" +
@@ -2560,7 +2941,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xb1\x02\n" +
+	"\x06update\"\x86\x03\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2569,11 +2950,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fhot_versions\x18\x05 \x03(\v2\x1b.chunksched.v1.VersionReadsR\vhotVersions\x128\n" +
 	"\n" +
 	"hot_window\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\thotWindow\x12/\n" +
-	"\x13unreachable_workers\x18\a \x03(\rR\x12unreachableWorkers\"G\n" +
+	"\x13unreachable_workers\x18\a \x03(\rR\x12unreachableWorkers\x12\x12\n" +
+	"\x04site\x18\b \x01(\tR\x04site\x12?\n" +
+	"\rworker_faults\x18\t \x03(\v2\x1a.chunksched.v1.WorkerFaultR\fworkerFaults\"G\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x02 \x01(\rR\treadCount\"\xe3\x04\n" +
+	"read_count\x18\x02 \x01(\rR\treadCount\"\xb7\x05\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -2591,7 +2974,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rhistory_start\x18\f \x01(\x04R\fhistoryStart\x12#\n" +
 	"\rrevoked_nodes\x18\r \x03(\tR\frevokedNodes\x12!\n" +
 	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\x12@\n" +
-	"\rchunk_columns\x18\x0f \x03(\v2\x1b.chunksched.v1.ChunkColumnsR\fchunkColumns\"\xd0\x02\n" +
+	"\rchunk_columns\x18\x0f \x03(\v2\x1b.chunksched.v1.ChunkColumnsR\fchunkColumns\x12'\n" +
+	"\x0fproofs_required\x18\x10 \x01(\bR\x0eproofsRequired\x12)\n" +
+	"\x10removed_datasets\x18\x11 \x03(\tR\x0fremovedDatasets\"\xd0\x02\n" +
 	"\fChunkColumns\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12/\n" +
 	"\x13version_differences\x18\x02 \x03(\x12R\x12versionDifferences\x12\x12\n" +
@@ -2602,12 +2987,16 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\vreplaced_at\x18\a \x03(\x04R\n" +
 	"replacedAt\x12%\n" +
 	"\x0ereplica_counts\x18\b \x03(\rR\rreplicaCounts\x12\x1a\n" +
-	"\breplicas\x18\t \x03(\rR\breplicas\"\x82\x01\n" +
+	"\breplicas\x18\t \x03(\rR\breplicas\"\xf9\x01\n" +
 	"\rRoutingWorker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x123\n" +
-	"\bliveness\x18\x04 \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\"\xde\x01\n" +
+	"\bliveness\x18\x04 \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\x12\x1a\n" +
+	"\boperator\x18\x05 \x01(\tR\boperator\x12\x12\n" +
+	"\x04site\x18\x06 \x01(\tR\x04site\x12 \n" +
+	"\vquarantined\x18\a \x01(\bR\vquarantined\x12#\n" +
+	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\"\xbe\x02\n" +
 	"\fRoutingChunk\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12\x14\n" +
@@ -2617,7 +3006,11 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\breplicas\x18\x06 \x03(\rR\breplicas\x12!\n" +
 	"\fvisible_from\x18\a \x01(\x04R\vvisibleFrom\x12\x1f\n" +
 	"\vreplaced_at\x18\b \x01(\x04R\n" +
-	"replacedAt\"\xc6\x01\n" +
+	"replacedAt\x12\x16\n" +
+	"\x06sha256\x18\t \x01(\fR\x06sha256\x12\x12\n" +
+	"\x04root\x18\n" +
+	" \x01(\fR\x04root\x122\n" +
+	"\x06format\x18\v \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\xc6\x01\n" +
 	"\vReportBatch\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.chunksched.v1.BatchIDR\x02id\x125\n" +
 	"\aworkers\x18\x02 \x03(\v2\x1b.chunksched.v1.WorkerReportR\aworkers\x128\n" +
@@ -2628,11 +3021,16 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aBatchID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x18\n" +
-	"\x16ForwardReportsResponse*[\n" +
+	"\x16ForwardReportsResponse*x\n" +
+	"\x0fWorkerFaultKind\x12!\n" +
+	"\x1dWORKER_FAULT_KIND_UNSPECIFIED\x10\x00\x12#\n" +
+	"\x1fWORKER_FAULT_KIND_INVALID_PROOF\x10\x01\x12\x1d\n" +
+	"\x19WORKER_FAULT_KIND_REFUSAL\x10\x02*t\n" +
 	"\vFailureKind\x12\x1c\n" +
 	"\x18FAILURE_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13FAILURE_KIND_OBJECT\x10\x01\x12\x15\n" +
-	"\x11FAILURE_KIND_DISK\x10\x022\xe9\x02\n" +
+	"\x11FAILURE_KIND_DISK\x10\x02\x12\x17\n" +
+	"\x13FAILURE_KIND_ACCESS\x10\x032\xe9\x02\n" +
 	"\vNodeService\x12M\n" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
@@ -2653,106 +3051,119 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_node_proto_rawDescData
 }
 
-var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_chunksched_v1_node_proto_goTypes = []any{
-	(FailureKind)(0),                // 0: chunksched.v1.FailureKind
-	(*Hello)(nil),                   // 1: chunksched.v1.Hello
-	(*Welcome)(nil),                 // 2: chunksched.v1.Welcome
-	(*SchedulerAddresses)(nil),      // 3: chunksched.v1.SchedulerAddresses
-	(*Heartbeat)(nil),               // 4: chunksched.v1.Heartbeat
-	(*WorkerMessage)(nil),           // 5: chunksched.v1.WorkerMessage
-	(*WorkerUpdate)(nil),            // 6: chunksched.v1.WorkerUpdate
-	(*Unregistered)(nil),            // 7: chunksched.v1.Unregistered
-	(*Assignment)(nil),              // 8: chunksched.v1.Assignment
-	(*AssignmentEntry)(nil),         // 9: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),           // 10: chunksched.v1.DownloadOrder
-	(*WorkerReport)(nil),            // 11: chunksched.v1.WorkerReport
-	(*UnknownCopy)(nil),             // 12: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),         // 13: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),        // 14: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),  // 15: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil), // 16: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),     // 17: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),    // 18: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),            // 19: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),          // 20: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 21: chunksched.v1.GatewayUpdate
-	(*GatewayReport)(nil),           // 22: chunksched.v1.GatewayReport
-	(*VersionReads)(nil),            // 23: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 24: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 25: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 26: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 27: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 28: chunksched.v1.ReportBatch
-	(*BatchID)(nil),                 // 29: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 30: chunksched.v1.ForwardReportsResponse
-	(*Settings)(nil),                // 31: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 32: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 33: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 34: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 35: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 36: chunksched.v1.WorkerSpec
-	(*durationpb.Duration)(nil),     // 37: google.protobuf.Duration
-	(*Dataset)(nil),                 // 38: chunksched.v1.Dataset
-	(Liveness)(0),                   // 39: chunksched.v1.Liveness
+	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
+	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
+	(*Hello)(nil),                   // 2: chunksched.v1.Hello
+	(*Welcome)(nil),                 // 3: chunksched.v1.Welcome
+	(*SchedulerAddresses)(nil),      // 4: chunksched.v1.SchedulerAddresses
+	(*Heartbeat)(nil),               // 5: chunksched.v1.Heartbeat
+	(*WorkerMessage)(nil),           // 6: chunksched.v1.WorkerMessage
+	(*WorkerUpdate)(nil),            // 7: chunksched.v1.WorkerUpdate
+	(*Unregistered)(nil),            // 8: chunksched.v1.Unregistered
+	(*Assignment)(nil),              // 9: chunksched.v1.Assignment
+	(*AssignmentEntry)(nil),         // 10: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),           // 11: chunksched.v1.DownloadOrder
+	(*WorkerReport)(nil),            // 12: chunksched.v1.WorkerReport
+	(*CopyRoot)(nil),                // 13: chunksched.v1.CopyRoot
+	(*WorkerFault)(nil),             // 14: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),             // 15: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),         // 16: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),        // 17: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),  // 18: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil), // 19: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),     // 20: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),    // 21: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),            // 22: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),          // 23: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),           // 24: chunksched.v1.GatewayUpdate
+	(*GatewayReport)(nil),           // 25: chunksched.v1.GatewayReport
+	(*VersionReads)(nil),            // 26: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 27: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 28: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 29: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 30: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 31: chunksched.v1.ReportBatch
+	(*BatchID)(nil),                 // 32: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 33: chunksched.v1.ForwardReportsResponse
+	(*Settings)(nil),                // 34: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 35: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 36: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 37: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 38: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 39: chunksched.v1.WorkerSpec
+	(ChunkFormat)(0),                // 40: chunksched.v1.ChunkFormat
+	(TransferSource)(0),             // 41: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 42: google.protobuf.Duration
+	(*Dataset)(nil),                 // 43: chunksched.v1.Dataset
+	(Liveness)(0),                   // 44: chunksched.v1.Liveness
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	31, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	1,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	11, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
-	2,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
-	8,  // 4: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
-	4,  // 5: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	7,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
-	3,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	9,  // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	32, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	31, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	33, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	10, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	34, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	35, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	36, // 15: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	12, // 16: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	13, // 17: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	14, // 18: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	0,  // 19: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	26, // 20: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	19, // 21: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	10, // 22: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	1,  // 23: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	22, // 24: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	2,  // 25: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	24, // 26: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	4,  // 27: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	3,  // 28: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	23, // 29: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	37, // 30: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	31, // 31: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	38, // 32: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	26, // 33: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	27, // 34: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	25, // 35: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	39, // 36: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	29, // 37: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	11, // 38: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	22, // 39: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	5,  // 40: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	20, // 41: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	15, // 42: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	17, // 43: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	28, // 44: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	6,  // 45: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	21, // 46: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	16, // 47: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	18, // 48: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	30, // 49: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	45, // [45:50] is the sub-list for method output_type
-	40, // [40:45] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	34, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
+	12, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
+	9,  // 4: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
+	5,  // 5: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
+	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	10, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	35, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	34, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	36, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	11, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	37, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	38, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	29, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	39, // 16: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	15, // 17: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	16, // 18: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	17, // 19: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	13, // 20: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
+	14, // 21: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	40, // 22: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 23: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 24: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	41, // 25: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	29, // 26: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	22, // 27: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	11, // 28: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 29: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	25, // 30: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	3,  // 31: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	27, // 32: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	5,  // 33: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	4,  // 34: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	26, // 35: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	42, // 36: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	14, // 37: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	34, // 38: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	43, // 39: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	29, // 40: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	30, // 41: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	28, // 42: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	44, // 43: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	40, // 44: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	32, // 45: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	12, // 46: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	25, // 47: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	6,  // 48: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	23, // 49: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	18, // 50: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	20, // 51: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	31, // 52: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	7,  // 53: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	24, // 54: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	19, // 55: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	21, // 56: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	33, // 57: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	53, // [53:58] is the sub-list for method output_type
+	48, // [48:53] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -2772,11 +3183,11 @@ func file_chunksched_v1_node_proto_init() {
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[19].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[21].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[20].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[22].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
@@ -2787,8 +3198,8 @@ func file_chunksched_v1_node_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   30,
+			NumEnums:      2,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -9,6 +9,7 @@ package chunkschedv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	descriptorpb "google.golang.org/protobuf/types/descriptorpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -24,12 +25,15 @@ const (
 type ChunkFormat int32
 
 const (
-	// JSON Lines if the object starts with text whose first character is "{".
+	// That of the dataset. Without one, that of the URL's extension, or else of the contents.
 	ChunkFormat_CHUNK_FORMAT_UNSPECIFIED ChunkFormat = 0
 	// Workers refuse the object unless its rows are sorted and within the range.
 	ChunkFormat_CHUNK_FORMAT_JSON_LINES ChunkFormat = 1
 	// Any bytes. The rows endpoint refuses the chunk.
 	ChunkFormat_CHUNK_FORMAT_OPAQUE ChunkFormat = 2
+	// Workers refuse the object unless its footer is valid, and the statistics of its
+	// key column are within the range. The rows endpoint refuses the chunk.
+	ChunkFormat_CHUNK_FORMAT_PARQUET ChunkFormat = 3
 )
 
 // Enum value maps for ChunkFormat.
@@ -38,11 +42,13 @@ var (
 		0: "CHUNK_FORMAT_UNSPECIFIED",
 		1: "CHUNK_FORMAT_JSON_LINES",
 		2: "CHUNK_FORMAT_OPAQUE",
+		3: "CHUNK_FORMAT_PARQUET",
 	}
 	ChunkFormat_value = map[string]int32{
 		"CHUNK_FORMAT_UNSPECIFIED": 0,
 		"CHUNK_FORMAT_JSON_LINES":  1,
 		"CHUNK_FORMAT_OPAQUE":      2,
+		"CHUNK_FORMAT_PARQUET":     3,
 	}
 )
 
@@ -71,6 +77,121 @@ func (x ChunkFormat) Number() protoreflect.EnumNumber {
 // Deprecated: Use ChunkFormat.Descriptor instead.
 func (ChunkFormat) EnumDescriptor() ([]byte, []int) {
 	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{0}
+}
+
+// ObjectState is what the schedulers know of an object that no worker may ever
+// read, because its version has a patch.
+type ObjectState int32
+
+const (
+	// Nothing is left to check.
+	ObjectState_OBJECT_STATE_UNSPECIFIED ObjectState = 0
+	// The version cannot become visible yet.
+	ObjectState_OBJECT_STATE_UNCHECKED ObjectState = 1
+	// It exists and has the right size. Its hash is not yet checked.
+	ObjectState_OBJECT_STATE_PRESENT ObjectState = 2
+	// It is missing, or has another size or hash.
+	ObjectState_OBJECT_STATE_WRONG ObjectState = 3
+)
+
+// Enum value maps for ObjectState.
+var (
+	ObjectState_name = map[int32]string{
+		0: "OBJECT_STATE_UNSPECIFIED",
+		1: "OBJECT_STATE_UNCHECKED",
+		2: "OBJECT_STATE_PRESENT",
+		3: "OBJECT_STATE_WRONG",
+	}
+	ObjectState_value = map[string]int32{
+		"OBJECT_STATE_UNSPECIFIED": 0,
+		"OBJECT_STATE_UNCHECKED":   1,
+		"OBJECT_STATE_PRESENT":     2,
+		"OBJECT_STATE_WRONG":       3,
+	}
+)
+
+func (x ObjectState) Enum() *ObjectState {
+	p := new(ObjectState)
+	*p = x
+	return p
+}
+
+func (x ObjectState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ObjectState) Descriptor() protoreflect.EnumDescriptor {
+	return file_chunksched_v1_types_proto_enumTypes[1].Descriptor()
+}
+
+func (ObjectState) Type() protoreflect.EnumType {
+	return &file_chunksched_v1_types_proto_enumTypes[1]
+}
+
+func (x ObjectState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ObjectState.Descriptor instead.
+func (ObjectState) EnumDescriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{1}
+}
+
+// TransferSource is where a worker gets the bytes of a copy.
+type TransferSource int32
+
+const (
+	TransferSource_TRANSFER_SOURCE_UNSPECIFIED TransferSource = 0
+	TransferSource_TRANSFER_SOURCE_ORIGIN      TransferSource = 1
+	TransferSource_TRANSFER_SOURCE_PEER        TransferSource = 2
+	TransferSource_TRANSFER_SOURCE_PATCH       TransferSource = 3
+	// A copy of another version with the same bytes.
+	TransferSource_TRANSFER_SOURCE_LOCAL TransferSource = 4
+)
+
+// Enum value maps for TransferSource.
+var (
+	TransferSource_name = map[int32]string{
+		0: "TRANSFER_SOURCE_UNSPECIFIED",
+		1: "TRANSFER_SOURCE_ORIGIN",
+		2: "TRANSFER_SOURCE_PEER",
+		3: "TRANSFER_SOURCE_PATCH",
+		4: "TRANSFER_SOURCE_LOCAL",
+	}
+	TransferSource_value = map[string]int32{
+		"TRANSFER_SOURCE_UNSPECIFIED": 0,
+		"TRANSFER_SOURCE_ORIGIN":      1,
+		"TRANSFER_SOURCE_PEER":        2,
+		"TRANSFER_SOURCE_PATCH":       3,
+		"TRANSFER_SOURCE_LOCAL":       4,
+	}
+)
+
+func (x TransferSource) Enum() *TransferSource {
+	p := new(TransferSource)
+	*p = x
+	return p
+}
+
+func (x TransferSource) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TransferSource) Descriptor() protoreflect.EnumDescriptor {
+	return file_chunksched_v1_types_proto_enumTypes[2].Descriptor()
+}
+
+func (TransferSource) Type() protoreflect.EnumType {
+	return &file_chunksched_v1_types_proto_enumTypes[2]
+}
+
+func (x TransferSource) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TransferSource.Descriptor instead.
+func (TransferSource) EnumDescriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 type ReplicaState int32
@@ -125,11 +246,11 @@ func (x ReplicaState) String() string {
 }
 
 func (ReplicaState) Descriptor() protoreflect.EnumDescriptor {
-	return file_chunksched_v1_types_proto_enumTypes[1].Descriptor()
+	return file_chunksched_v1_types_proto_enumTypes[3].Descriptor()
 }
 
 func (ReplicaState) Type() protoreflect.EnumType {
-	return &file_chunksched_v1_types_proto_enumTypes[1]
+	return &file_chunksched_v1_types_proto_enumTypes[3]
 }
 
 func (x ReplicaState) Number() protoreflect.EnumNumber {
@@ -138,7 +259,7 @@ func (x ReplicaState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaState.Descriptor instead.
 func (ReplicaState) EnumDescriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{1}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 // Reason is why a replica was assigned. It determines the download priority.
@@ -198,11 +319,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_chunksched_v1_types_proto_enumTypes[2].Descriptor()
+	return file_chunksched_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_chunksched_v1_types_proto_enumTypes[2]
+	return &file_chunksched_v1_types_proto_enumTypes[4]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -211,7 +332,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 type Liveness int32
@@ -252,11 +373,11 @@ func (x Liveness) String() string {
 }
 
 func (Liveness) Descriptor() protoreflect.EnumDescriptor {
-	return file_chunksched_v1_types_proto_enumTypes[3].Descriptor()
+	return file_chunksched_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (Liveness) Type() protoreflect.EnumType {
-	return &file_chunksched_v1_types_proto_enumTypes[3]
+	return &file_chunksched_v1_types_proto_enumTypes[5]
 }
 
 func (x Liveness) Number() protoreflect.EnumNumber {
@@ -265,7 +386,7 @@ func (x Liveness) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Liveness.Descriptor instead.
 func (Liveness) EnumDescriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 type ChangePriority int32
@@ -300,11 +421,11 @@ func (x ChangePriority) String() string {
 }
 
 func (ChangePriority) Descriptor() protoreflect.EnumDescriptor {
-	return file_chunksched_v1_types_proto_enumTypes[4].Descriptor()
+	return file_chunksched_v1_types_proto_enumTypes[6].Descriptor()
 }
 
 func (ChangePriority) Type() protoreflect.EnumType {
-	return &file_chunksched_v1_types_proto_enumTypes[4]
+	return &file_chunksched_v1_types_proto_enumTypes[6]
 }
 
 func (x ChangePriority) Number() protoreflect.EnumNumber {
@@ -313,7 +434,7 @@ func (x ChangePriority) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangePriority.Descriptor instead.
 func (ChangePriority) EnumDescriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 type ChangeState int32
@@ -358,11 +479,11 @@ func (x ChangeState) String() string {
 }
 
 func (ChangeState) Descriptor() protoreflect.EnumDescriptor {
-	return file_chunksched_v1_types_proto_enumTypes[5].Descriptor()
+	return file_chunksched_v1_types_proto_enumTypes[7].Descriptor()
 }
 
 func (ChangeState) Type() protoreflect.EnumType {
-	return &file_chunksched_v1_types_proto_enumTypes[5]
+	return &file_chunksched_v1_types_proto_enumTypes[7]
 }
 
 func (x ChangeState) Number() protoreflect.EnumNumber {
@@ -371,7 +492,7 @@ func (x ChangeState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeState.Descriptor instead.
 func (ChangeState) EnumDescriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 // Settings holds cluster settings by key, in the syntax of `config set`.
@@ -478,7 +599,12 @@ type Dataset struct {
 	// Replica floor. Zero in a request selects the default, 3.
 	Replicas uint32 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// JSON field that orders rows. Empty in a request selects "key". Immutable.
-	KeyField      string `protobuf:"bytes,3,opt,name=key_field,json=keyField,proto3" json:"key_field,omitempty"`
+	KeyField string `protobuf:"bytes,3,opt,name=key_field,json=keyField,proto3" json:"key_field,omitempty"`
+	// The format of an addition that names none. If unspecified, the first chunk sets it.
+	Format ChunkFormat `protobuf:"varint,4,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	// Output only. It has been deleted, and remains until its replaced versions have
+	// expired. Only those can still be read.
+	Deleted       bool `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +660,20 @@ func (x *Dataset) GetKeyField() string {
 	return ""
 }
 
+func (x *Dataset) GetFormat() ChunkFormat {
+	if x != nil {
+		return x.Format
+	}
+	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+}
+
+func (x *Dataset) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 // ChunkSpec describes an immutable object in the origin and its key range.
 type ChunkSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -542,8 +682,13 @@ type ChunkSpec struct {
 	Url   string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
 	Size  int64                  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	// 64 hexadecimal digits.
-	Sha256        string      `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Format        ChunkFormat `protobuf:"varint,6,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	Sha256 string      `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Format ChunkFormat `protobuf:"varint,6,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	// The root of the Merkle tree, which is the BLAKE3 hash: 64 hexadecimal digits.
+	// If it is empty, workers compute it.
+	Root string `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
+	// Optional: builds the same bytes from versions that workers already hold.
+	Patch         *Patch `protobuf:"bytes,8,opt,name=patch,proto3" json:"patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +765,82 @@ func (x *ChunkSpec) GetFormat() ChunkFormat {
 	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
 }
 
+func (x *ChunkSpec) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *ChunkSpec) GetPatch() *Patch {
+	if x != nil {
+		return x.Patch
+	}
+	return nil
+}
+
+// Patch is an object in the origin that turns its bases into a chunk.
+type Patch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of each base, in the order in which the patch refers to them.
+	BaseSha256    []string `protobuf:"bytes,1,rep,name=base_sha256,json=baseSha256,proto3" json:"base_sha256,omitempty"`
+	Url           string   `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	Size          int64    `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Patch) Reset() {
+	*x = Patch{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patch) ProtoMessage() {}
+
+func (x *Patch) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patch.ProtoReflect.Descriptor instead.
+func (*Patch) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Patch) GetBaseSha256() []string {
+	if x != nil {
+		return x.BaseSha256
+	}
+	return nil
+}
+
+func (x *Patch) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Patch) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // WorkerSpec is what a worker declares when it registers.
 type WorkerSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -632,14 +853,20 @@ type WorkerSpec struct {
 	QueryCapacity   float64 `protobuf:"fixed64,4,opt,name=query_capacity,json=queryCapacity,proto3" json:"query_capacity,omitempty"`
 	SoftwareVersion string  `protobuf:"bytes,5,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
 	// It has files to adopt.
-	Adopts        bool `protobuf:"varint,6,opt,name=adopts,proto3" json:"adopts,omitempty"`
+	Adopts bool `protobuf:"varint,6,opt,name=adopts,proto3" json:"adopts,omitempty"`
+	// Its region. Empty in a fleet without labels.
+	Site string `protobuf:"bytes,7,opt,name=site,proto3" json:"site,omitempty"`
+	// Bytes per second that it sends to peers at most. Zero means that it sends none.
+	UploadLimit float64 `protobuf:"fixed64,8,opt,name=upload_limit,json=uploadLimit,proto3" json:"upload_limit,omitempty"`
+	// nodeprotocol.FeatureLevel of its release.
+	FeatureLevel  uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerSpec) Reset() {
 	*x = WorkerSpec{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[4]
+	mi := &file_chunksched_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +878,7 @@ func (x *WorkerSpec) String() string {
 func (*WorkerSpec) ProtoMessage() {}
 
 func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[4]
+	mi := &file_chunksched_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +891,7 @@ func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSpec.ProtoReflect.Descriptor instead.
 func (*WorkerSpec) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WorkerSpec) GetAddress() string {
@@ -709,6 +936,27 @@ func (x *WorkerSpec) GetAdopts() bool {
 	return false
 }
 
+func (x *WorkerSpec) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *WorkerSpec) GetUploadLimit() float64 {
+	if x != nil {
+		return x.UploadLimit
+	}
+	return 0
+}
+
+func (x *WorkerSpec) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
 // WorkerStatus is the committed condition of a worker.
 type WorkerStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -722,13 +970,15 @@ type WorkerStatus struct {
 	Draining   bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Only the worker has asked for the drain, so it can end it too.
 	DrainIsVoluntary bool `protobuf:"varint,6,opt,name=drain_is_voluntary,json=drainIsVoluntary,proto3" json:"drain_is_voluntary,omitempty"`
+	// Why its copies count toward no floor, although it reports. Empty if they count.
+	QuarantineReason string `protobuf:"bytes,7,opt,name=quarantine_reason,json=quarantineReason,proto3" json:"quarantine_reason,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[5]
+	mi := &file_chunksched_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +990,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[5]
+	mi := &file_chunksched_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +1003,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkerStatus) GetLiveness() Liveness {
@@ -798,6 +1048,13 @@ func (x *WorkerStatus) GetDrainIsVoluntary() bool {
 	return false
 }
 
+func (x *WorkerStatus) GetQuarantineReason() string {
+	if x != nil {
+		return x.QuarantineReason
+	}
+	return ""
+}
+
 // ChangeRequest atomically removes and adds chunks of one dataset. It is
 // evaluated against the catalog with all pending changes applied.
 type ChangeRequest struct {
@@ -819,14 +1076,20 @@ type ChangeRequest struct {
 	// Leaves out each such addition and applies the others. Not valid with replace.
 	SkipOutdated bool `protobuf:"varint,8,opt,name=skip_outdated,json=skipOutdated,proto3" json:"skip_outdated,omitempty"`
 	// No worker can have the objects yet, so a migration does not hold their downloads.
-	NewObjects    bool `protobuf:"varint,9,opt,name=new_objects,json=newObjects,proto3" json:"new_objects,omitempty"`
+	NewObjects bool `protobuf:"varint,9,opt,name=new_objects,json=newObjects,proto3" json:"new_objects,omitempty"`
+	// Permits additions of size zero.
+	AllowEmpty bool `protobuf:"varint,10,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	// Restores what this visible change removed, and removes what it added. Not valid
+	// with add or replace. It is refused if later changes overlap, unless skip_outdated
+	// is set, which leaves out those chunks.
+	RevertChange  uint64 `protobuf:"varint,11,opt,name=revert_change,json=revertChange,proto3" json:"revert_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[6]
+	mi := &file_chunksched_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +1101,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[6]
+	mi := &file_chunksched_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +1114,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeRequest) GetDataset() string {
@@ -917,6 +1180,20 @@ func (x *ChangeRequest) GetNewObjects() bool {
 	return false
 }
 
+func (x *ChangeRequest) GetAllowEmpty() bool {
+	if x != nil {
+		return x.AllowEmpty
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetRevertChange() uint64 {
+	if x != nil {
+		return x.RevertChange
+	}
+	return 0
+}
+
 // Change is the status of a submitted change.
 type Change struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -937,6 +1214,15 @@ type Change struct {
 	// The additions that skip_outdated left out, and why it left out the first.
 	SkippedCount uint32 `protobuf:"varint,15,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
 	SkipReason   string `protobuf:"bytes,16,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
+	// For display only: the submitter's name, and the leader's wall clock. Zero if unknown.
+	Author                      string `protobuf:"bytes,17,opt,name=author,proto3" json:"author,omitempty"`
+	SubmittedAtUnixMilliseconds int64  `protobuf:"varint,18,opt,name=submitted_at_unix_milliseconds,json=submittedAtUnixMilliseconds,proto3" json:"submitted_at_unix_milliseconds,omitempty"`
+	EndedAtUnixMilliseconds     int64  `protobuf:"varint,19,opt,name=ended_at_unix_milliseconds,json=endedAtUnixMilliseconds,proto3" json:"ended_at_unix_milliseconds,omitempty"`
+	// In key order. They cover every added and removed chunk, and neighbors are merged
+	// so that there are at most eight.
+	Ranges []*KeyRange `protobuf:"bytes,20,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The change that this one reverts, or zero.
+	Reverts uint64 `protobuf:"varint,21,opt,name=reverts,proto3" json:"reverts,omitempty"`
 	// The remaining fields are observations of the leader, and are not stored.
 	WaitingReason string `protobuf:"bytes,12,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
 	// Additions that have their floor of confirmed replicas.
@@ -949,7 +1235,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[7]
+	mi := &file_chunksched_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1247,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[7]
+	mi := &file_chunksched_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1260,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetId() uint64 {
@@ -1068,6 +1354,41 @@ func (x *Change) GetSkipReason() string {
 	return ""
 }
 
+func (x *Change) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *Change) GetSubmittedAtUnixMilliseconds() int64 {
+	if x != nil {
+		return x.SubmittedAtUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *Change) GetEndedAtUnixMilliseconds() int64 {
+	if x != nil {
+		return x.EndedAtUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *Change) GetRanges() []*KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Change) GetReverts() uint64 {
+	if x != nil {
+		return x.Reverts
+	}
+	return 0
+}
+
 func (x *Change) GetWaitingReason() string {
 	if x != nil {
 		return x.WaitingReason
@@ -1089,11 +1410,46 @@ func (x *Change) GetServed() bool {
 	return false
 }
 
+var file_chunksched_v1_types_proto_extTypes = []protoimpl.ExtensionInfo{
+	{
+		ExtendedType:  (*descriptorpb.FieldOptions)(nil),
+		ExtensionType: (*uint32)(nil),
+		Field:         50001,
+		Name:          "chunksched.v1.since_command_version",
+		Tag:           "varint,50001,opt,name=since_command_version",
+		Filename:      "chunksched/v1/types.proto",
+	},
+	{
+		ExtendedType:  (*descriptorpb.EnumValueOptions)(nil),
+		ExtensionType: (*uint32)(nil),
+		Field:         50001,
+		Name:          "chunksched.v1.kind_since_command_version",
+		Tag:           "varint,50001,opt,name=kind_since_command_version",
+		Filename:      "chunksched/v1/types.proto",
+	},
+}
+
+// Extension fields to descriptorpb.FieldOptions.
+var (
+	// The first command version at which the field has an effect in the log.
+	//
+	// optional uint32 since_command_version = 50001;
+	E_SinceCommandVersion = &file_chunksched_v1_types_proto_extTypes[0]
+)
+
+// Extension fields to descriptorpb.EnumValueOptions.
+var (
+	// The first command version at which an operation of this kind has an effect.
+	//
+	// optional uint32 kind_since_command_version = 50001;
+	E_KindSinceCommandVersion = &file_chunksched_v1_types_proto_extTypes[1]
+)
+
 var File_chunksched_v1_types_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x19chunksched/v1/types.proto\x12\rchunksched.v1\"\x82\x01\n" +
+	"\x19chunksched/v1/types.proto\x12\rchunksched.v1\x1a google/protobuf/descriptor.proto\"\x82\x01\n" +
 	"\bSettings\x12;\n" +
 	"\x06values\x18\x01 \x03(\v2#.chunksched.v1.Settings.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
@@ -1101,18 +1457,27 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"V\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xb0\x01\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x1b\n" +
-	"\tkey_field\x18\x03 \x01(\tR\bkeyField\"\xa5\x01\n" +
+	"\tkey_field\x18\x03 \x01(\tR\bkeyField\x128\n" +
+	"\x06format\x18\x04 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatB\x04\x88\xb5\x18\x02R\x06format\x12\x1e\n" +
+	"\adeleted\x18\x05 \x01(\bB\x04\x88\xb5\x18\x02R\adeleted\"\xf1\x01\n" +
 	"\tChunkSpec\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x05 \x01(\tR\x06sha256\x122\n" +
-	"\x06format\x18\x06 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\xd5\x01\n" +
+	"\x06format\x18\x06 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x18\n" +
+	"\x04root\x18\a \x01(\tB\x04\x88\xb5\x18\x02R\x04root\x120\n" +
+	"\x05patch\x18\b \x01(\v2\x14.chunksched.v1.PatchB\x04\x88\xb5\x18\x02R\x05patch\"N\n" +
+	"\x05Patch\x12\x1f\n" +
+	"\vbase_sha256\x18\x01 \x03(\tR\n" +
+	"baseSha256\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xc3\x02\n" +
 	"\n" +
 	"WorkerSpec\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
@@ -1120,7 +1485,10 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x0fdownload_budget\x18\x03 \x01(\x01R\x0edownloadBudget\x12%\n" +
 	"\x0equery_capacity\x18\x04 \x01(\x01R\rqueryCapacity\x12)\n" +
 	"\x10software_version\x18\x05 \x01(\tR\x0fsoftwareVersion\x12\x16\n" +
-	"\x06adopts\x18\x06 \x01(\bR\x06adopts\"\xec\x01\n" +
+	"\x06adopts\x18\x06 \x01(\bR\x06adopts\x12\x18\n" +
+	"\x04site\x18\a \x01(\tB\x04\x88\xb5\x18\x02R\x04site\x12'\n" +
+	"\fupload_limit\x18\b \x01(\x01B\x04\x88\xb5\x18\x02R\vuploadLimit\x12)\n" +
+	"\rfeature_level\x18\t \x01(\rB\x04\x88\xb5\x18\x02R\ffeatureLevel\"\x99\x02\n" +
 	"\fWorkerStatus\x123\n" +
 	"\bliveness\x18\x01 \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\x12\x1e\n" +
 	"\n" +
@@ -1130,7 +1498,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\vprobe_error\x18\x04 \x01(\tR\n" +
 	"probeError\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12,\n" +
-	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\"\xf5\x02\n" +
+	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\x12+\n" +
+	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xc7\x03\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
@@ -1141,7 +1510,11 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05force\x18\a \x01(\bR\x05force\x12#\n" +
 	"\rskip_outdated\x18\b \x01(\bR\fskipOutdated\x12\x1f\n" +
 	"\vnew_objects\x18\t \x01(\bR\n" +
-	"newObjects\"\xa8\x04\n" +
+	"newObjects\x12%\n" +
+	"\vallow_empty\x18\n" +
+	" \x01(\bB\x04\x88\xb5\x18\x02R\n" +
+	"allowEmpty\x12)\n" +
+	"\rrevert_change\x18\v \x01(\x04B\x04\x88\xb5\x18\x02R\frevertChange\"\x8d\x06\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x120\n" +
@@ -1159,15 +1532,32 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05error\x18\v \x01(\tR\x05error\x12#\n" +
 	"\rskipped_count\x18\x0f \x01(\rR\fskippedCount\x12\x1f\n" +
 	"\vskip_reason\x18\x10 \x01(\tR\n" +
-	"skipReason\x12%\n" +
+	"skipReason\x12\x16\n" +
+	"\x06author\x18\x11 \x01(\tR\x06author\x12C\n" +
+	"\x1esubmitted_at_unix_milliseconds\x18\x12 \x01(\x03R\x1bsubmittedAtUnixMilliseconds\x12;\n" +
+	"\x1aended_at_unix_milliseconds\x18\x13 \x01(\x03R\x17endedAtUnixMilliseconds\x12/\n" +
+	"\x06ranges\x18\x14 \x03(\v2\x17.chunksched.v1.KeyRangeR\x06ranges\x12\x18\n" +
+	"\areverts\x18\x15 \x01(\x04R\areverts\x12%\n" +
 	"\x0ewaiting_reason\x18\f \x01(\tR\rwaitingReason\x12\x1f\n" +
 	"\vready_count\x18\r \x01(\rR\n" +
 	"readyCount\x12\x16\n" +
-	"\x06served\x18\x0e \x01(\bR\x06served*a\n" +
+	"\x06served\x18\x0e \x01(\bR\x06served*{\n" +
 	"\vChunkFormat\x12\x1c\n" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
-	"\x13CHUNK_FORMAT_OPAQUE\x10\x02*\xd5\x01\n" +
+	"\x13CHUNK_FORMAT_OPAQUE\x10\x02\x12\x18\n" +
+	"\x14CHUNK_FORMAT_PARQUET\x10\x03*y\n" +
+	"\vObjectState\x12\x1c\n" +
+	"\x18OBJECT_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16OBJECT_STATE_UNCHECKED\x10\x01\x12\x18\n" +
+	"\x14OBJECT_STATE_PRESENT\x10\x02\x12\x16\n" +
+	"\x12OBJECT_STATE_WRONG\x10\x03*\x9d\x01\n" +
+	"\x0eTransferSource\x12\x1f\n" +
+	"\x1bTRANSFER_SOURCE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16TRANSFER_SOURCE_ORIGIN\x10\x01\x12\x18\n" +
+	"\x14TRANSFER_SOURCE_PEER\x10\x02\x12\x19\n" +
+	"\x15TRANSFER_SOURCE_PATCH\x10\x03\x12\x19\n" +
+	"\x15TRANSFER_SOURCE_LOCAL\x10\x04*\xd5\x01\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\x19REPLICA_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REPLICA_STATE_ASSIGNED\x10\x01\x12\x1c\n" +
@@ -1202,7 +1592,9 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x14CHANGE_STATE_VISIBLE\x10\x02\x12\x1b\n" +
 	"\x17CHANGE_STATE_SUPERSEDED\x10\x03\x12\x1a\n" +
 	"\x16CHANGE_STATE_CANCELLED\x10\x04\x12\x17\n" +
-	"\x13CHANGE_STATE_FAILED\x10\x05BGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\x13CHANGE_STATE_FAILED\x10\x05:S\n" +
+	"\x15since_command_version\x12\x1d.google.protobuf.FieldOptions\x18ц\x03 \x01(\rR\x13sinceCommandVersion:`\n" +
+	"\x1akind_since_command_version\x12!.google.protobuf.EnumValueOptions\x18ц\x03 \x01(\rR\x17kindSinceCommandVersionBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_types_proto_rawDescOnce sync.Once
@@ -1216,39 +1608,49 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_types_proto_rawDescData
 }
 
-var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_chunksched_v1_types_proto_goTypes = []any{
-	(ChunkFormat)(0),      // 0: chunksched.v1.ChunkFormat
-	(ReplicaState)(0),     // 1: chunksched.v1.ReplicaState
-	(Reason)(0),           // 2: chunksched.v1.Reason
-	(Liveness)(0),         // 3: chunksched.v1.Liveness
-	(ChangePriority)(0),   // 4: chunksched.v1.ChangePriority
-	(ChangeState)(0),      // 5: chunksched.v1.ChangeState
-	(*Settings)(nil),      // 6: chunksched.v1.Settings
-	(*KeyRange)(nil),      // 7: chunksched.v1.KeyRange
-	(*Dataset)(nil),       // 8: chunksched.v1.Dataset
-	(*ChunkSpec)(nil),     // 9: chunksched.v1.ChunkSpec
-	(*WorkerSpec)(nil),    // 10: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),  // 11: chunksched.v1.WorkerStatus
-	(*ChangeRequest)(nil), // 12: chunksched.v1.ChangeRequest
-	(*Change)(nil),        // 13: chunksched.v1.Change
-	nil,                   // 14: chunksched.v1.Settings.ValuesEntry
+	(ChunkFormat)(0),                      // 0: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                      // 1: chunksched.v1.ObjectState
+	(TransferSource)(0),                   // 2: chunksched.v1.TransferSource
+	(ReplicaState)(0),                     // 3: chunksched.v1.ReplicaState
+	(Reason)(0),                           // 4: chunksched.v1.Reason
+	(Liveness)(0),                         // 5: chunksched.v1.Liveness
+	(ChangePriority)(0),                   // 6: chunksched.v1.ChangePriority
+	(ChangeState)(0),                      // 7: chunksched.v1.ChangeState
+	(*Settings)(nil),                      // 8: chunksched.v1.Settings
+	(*KeyRange)(nil),                      // 9: chunksched.v1.KeyRange
+	(*Dataset)(nil),                       // 10: chunksched.v1.Dataset
+	(*ChunkSpec)(nil),                     // 11: chunksched.v1.ChunkSpec
+	(*Patch)(nil),                         // 12: chunksched.v1.Patch
+	(*WorkerSpec)(nil),                    // 13: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),                  // 14: chunksched.v1.WorkerStatus
+	(*ChangeRequest)(nil),                 // 15: chunksched.v1.ChangeRequest
+	(*Change)(nil),                        // 16: chunksched.v1.Change
+	nil,                                   // 17: chunksched.v1.Settings.ValuesEntry
+	(*descriptorpb.FieldOptions)(nil),     // 18: google.protobuf.FieldOptions
+	(*descriptorpb.EnumValueOptions)(nil), // 19: google.protobuf.EnumValueOptions
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	14, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
-	0,  // 1: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
-	3,  // 2: chunksched.v1.WorkerStatus.liveness:type_name -> chunksched.v1.Liveness
-	9,  // 3: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
-	7,  // 4: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
-	4,  // 5: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
-	5,  // 6: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
-	4,  // 7: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	17, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 2: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
+	12, // 3: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
+	5,  // 4: chunksched.v1.WorkerStatus.liveness:type_name -> chunksched.v1.Liveness
+	11, // 5: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
+	9,  // 6: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
+	6,  // 7: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
+	7,  // 8: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
+	6,  // 9: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
+	9,  // 10: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
+	18, // 11: chunksched.v1.since_command_version:extendee -> google.protobuf.FieldOptions
+	19, // 12: chunksched.v1.kind_since_command_version:extendee -> google.protobuf.EnumValueOptions
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	11, // [11:13] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_types_proto_init() }
@@ -1261,15 +1663,16 @@ func file_chunksched_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   9,
-			NumExtensions: 0,
+			NumEnums:      8,
+			NumMessages:   10,
+			NumExtensions: 2,
 			NumServices:   0,
 		},
 		GoTypes:           file_chunksched_v1_types_proto_goTypes,
 		DependencyIndexes: file_chunksched_v1_types_proto_depIdxs,
 		EnumInfos:         file_chunksched_v1_types_proto_enumTypes,
 		MessageInfos:      file_chunksched_v1_types_proto_msgTypes,
+		ExtensionInfos:    file_chunksched_v1_types_proto_extTypes,
 	}.Build()
 	File_chunksched_v1_types_proto = out.File
 	file_chunksched_v1_types_proto_goTypes = nil

@@ -10,7 +10,7 @@ import (
 // connected workers than their floor, and those with none. It scans the catalog.
 func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
 	for version := range p.state.Versions() {
-		if count := version.CountConnected(state.Listed); version.Phase == state.Visible && count < version.Floor() {
+		if count := version.CountEligible(state.Listed); version.Phase == state.Visible && count < version.Floor() {
 			belowFloor++
 			if count == 0 {
 				unavailable++

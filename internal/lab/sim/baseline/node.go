@@ -131,7 +131,7 @@ func (n *node) lacksSpace(version *state.Version) bool {
 
 // isAvailable reports whether the worker can be expected to download the version soon.
 func (p *Planner) isAvailable(current *node, version *state.Version) bool {
-	if !current.worker.IsConnected() || p.config.UseSubstitutes && current.isLagging {
+	if !current.worker.IsEligible() || p.config.UseSubstitutes && current.isLagging {
 		return false
 	}
 	switch p.getState(version, current.worker) {

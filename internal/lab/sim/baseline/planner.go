@@ -213,7 +213,7 @@ func (p *Planner) publishChanges() {
 
 func (p *Planner) lacksConfirmations(version *state.Version) bool {
 	return version.CountOperators(func(replica *state.Replica) bool {
-		return p.getState(version, replica.Worker) == state.Confirmed && replica.Worker.IsConnected()
+		return p.getState(version, replica.Worker) == state.Confirmed && replica.Worker.IsEligible()
 	}) < version.Floor()
 }
 

@@ -64,7 +64,7 @@ func (p *Planner) updateListing(version *state.Version, holders []*state.Worker)
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
 		switch replicaState, isHolder := p.getState(version, worker), slices.Contains(holders, worker); {
-		case worker.IsConnected() && (replicaState == state.Confirmed || replicaState == state.Retired && isHolder):
+		case worker.IsEligible() && (replicaState == state.Confirmed || replicaState == state.Retired && isHolder):
 			p.emitOperation(state.OpList, version, worker, noReason)
 			isListing = true
 		case replicaState == state.Listed && !isHolder && canRetire(version, worker) && (surplus == nil || rankSurplus(worker) > rankSurplus(surplus)):
@@ -112,10 +112,10 @@ func (p *Planner) countCopies(version *state.Version, holders []*state.Worker) c
 	c := coverage{version: version, usesSubstitutes: p.config.UseSubstitutes || slices.ContainsFunc(holders, lacksSpace)}
 	for _, replica := range version.Replicas {
 		worker, replicaState := replica.Worker, p.getState(version, replica.Worker)
-		isRelisted := replicaState == state.Retired && version.Phase == state.Visible && worker.IsConnected() && slices.Contains(holders, worker)
+		isRelisted := replicaState == state.Retired && version.Phase == state.Visible && worker.IsEligible() && slices.Contains(holders, worker)
 		switch {
 		case replicaState != state.Confirmed && replicaState != state.Listed && !isRelisted:
-		case version.Phase == state.Pending && worker.IsConnected(), version.Phase == state.Visible && worker.IsMember():
+		case version.Phase == state.Pending && worker.IsEligible(), version.Phase == state.Visible && worker.IsMember():
 			c.addCopy(worker)
 		case version.Phase == state.Visible && worker.Liveness != state.Dead:
 			c.drainingCount++
@@ -198,7 +198,7 @@ func (p *Planner) reviewDownload(c *coverage, replica state.Replica, isHolder bo
 	switch reason := p.addDownload(c, worker); {
 	case reason == balance && !isHolder:
 		p.emitOperation(state.OpCancel, c.version, worker, noReason)
-	case nodeprotocol.Precedes(reason, replica.Reason) && worker.IsConnected():
+	case nodeprotocol.Precedes(reason, replica.Reason) && worker.IsEligible():
 		p.emitOperation(state.OpAssign, c.version, worker, reason)
 	}
 }

@@ -1,0 +1,137 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"path"
+	"strings"
+
+	"github.com/fathom-archive/chunksched/internal/base/enumname"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file holds what is known of a version's bytes: their format, the root of their
+// Merkle tree, and whether the origin has them.
+
+// Short names of the formats; see pb.ChunkFormat.
+const (
+	formatUnknown = pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+	formatOpaque  = pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
+)
+
+// Short names of the object states; see pb.ObjectState.
+const (
+	ObjectVerified  = pb.ObjectState_OBJECT_STATE_UNSPECIFIED
+	ObjectUnchecked = pb.ObjectState_OBJECT_STATE_UNCHECKED
+	ObjectPresent   = pb.ObjectState_OBJECT_STATE_PRESENT
+	ObjectWrong     = pb.ObjectState_OBJECT_STATE_WRONG
+)
+
+// AreProofsRequired reports whether OpRequireProofs has been committed.
+func (s *State) AreProofsRequired() bool { return s.proofsRequired }
+
+// HasRoot reports whether reads of the version can be verified.
+func (v *Version) HasRoot() bool { return v.Root != [len(v.Root)]byte{} }
+
+// NeedsRoot reports whether the version awaits OpSetRoot, for its root or its format.
+func (s *State) NeedsRoot(version *Version) bool {
+	return s.hasVersion2() && version.Phase != Expired && (!version.HasRoot() || version.Format == formatUnknown)
+}
+
+// ExplainUnverified returns what a pending version lacks for its publication apart
+// from replicas, or "".
+func (s *State) ExplainUnverified(version *Version) string {
+	switch {
+	case s.proofsRequired && s.NeedsRoot(version):
+		return "the root of its Merkle tree is not yet agreed"
+	case version.Object == ObjectUnchecked:
+		return "its object in the origin is not yet checked"
+	}
+	return ""
+}
+
+// setRoot never replaces a root or a format, because gateways may have relied on it.
+func (s *State) setRoot(version *Version, root []byte, format pb.ChunkFormat) bool {
+	if !s.NeedsRoot(version) || len(root) != len(version.Root) || format == formatUnknown {
+		return false
+	}
+	s.touchVersion(version)
+	for _, replica := range version.Replicas {
+		s.touchEntry(version, replica.Worker)
+	}
+	dataset := version.Dataset
+	if !version.HasRoot() {
+		copy(version.Root[:], root)
+		if version.Phase == Visible && version.HasRoot() {
+			dataset.ChunksWithoutRoot--
+		}
+	}
+	if version.Format != formatUnknown {
+		return true
+	}
+	version.Format = format
+	switch {
+	case version.Phase == Visible && dataset.Format == formatUnknown && format != formatOpaque:
+		s.setDatasetFormat(dataset, format)
+	case version.Phase == Pending && dataset.Format != formatUnknown && format != dataset.Format:
+		s.abortChange(version.Change, pb.ChangeState_CHANGE_STATE_FAILED, fmt.Sprintf("chunk %d:%d has the format %s, and dataset %q has %s",
+			version.Start, version.End, enumname.Format(format), dataset.Name, enumname.Format(dataset.Format)))
+	}
+	return true
+}
+
+func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
+	if !version.IsLive() || version.Object == next || version.Object == ObjectVerified || next == ObjectUnchecked {
+		return false
+	}
+	s.touchVersion(version)
+	version.Object = next
+	if next == ObjectWrong && version.Phase == Pending {
+		s.abortChange(version.Change, pb.ChangeState_CHANGE_STATE_FAILED,
+			fmt.Sprintf("chunk %d:%d: the object %s is missing, or has another size or SHA-256", version.Start, version.End, version.URL))
+	}
+	return true
+}
+
+// resolveFormat returns the format that workers check a new version against.
+func (v *Version) resolveFormat() pb.ChunkFormat {
+	return cmp.Or(v.declaredFormat, v.Dataset.Format, getFormatByExtension(v.URL))
+}
+
+func getFormatByExtension(url string) pb.ChunkFormat {
+	name, _, _ := strings.Cut(url, "?")
+	switch strings.ToLower(path.Ext(name)) {
+	case ".jsonl", ".ndjson":
+		return pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
+	case ".parquet":
+		return pb.ChunkFormat_CHUNK_FORMAT_PARQUET
+	}
+	return formatUnknown
+}
+
+func (s *State) setDatasetFormat(dataset *Dataset, format pb.ChunkFormat) {
+	if format != formatUnknown && format != dataset.Format {
+		dataset.Format = format
+		s.touchDataset(dataset)
+	}
+}
+
+// adoptFirstFormat gives a dataset without visible bytes the format of a version that
+// is about to become visible.
+func (s *State) adoptFirstFormat(version *Version) {
+	if s.hasVersion2() && version.Dataset.VisibleBytes == 0 && version.Size > 0 {
+		s.setDatasetFormat(version.Dataset, version.Format)
+	}
+}
+
+// adoptDeclaredFormat gives a dataset of command version 1 the format of its rows. An
+// opaque chunk is no evidence, because it may have been published by mistake.
+func (s *State) adoptDeclaredFormat(dataset *Dataset) {
+	for version := range dataset.iterateHead(math.MinInt64, math.MaxInt64) {
+		if version.Size > 0 && version.Format != formatUnknown && version.Format != formatOpaque {
+			s.setDatasetFormat(dataset, version.Format)
+			return
+		}
+	}
+}
