@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -13,6 +15,56 @@ import (
 // connected workers than their floor, and those with none.
 func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
 	return p.belowFloorCount, p.unavailableCount
+}
+
+// ListEndangered returns up to limit of the chunks that CountEndangered counts,
+// those with the fewest replicas first.
+func (p *Planner) ListEndangered(limit int) []*state.Version {
+	var versions []*state.Version
+	for version, task := range p.tasks {
+		if task.isBelowFloor && version.Phase == state.Visible {
+			versions = append(versions, version)
+		}
+	}
+	slices.SortFunc(versions, func(a, b *state.Version) int {
+		return cmp.Or(cmp.Compare(a.CountEligible(state.Listed), b.CountEligible(state.Listed)), cmp.Compare(a.ID, b.ID))
+	})
+	return versions[:min(limit, len(versions))]
+}
+
+// GetRemainingBytes returns the bytes that remain to be copied until a visible version has its floor.
+func (p *Planner) GetRemainingBytes(version *state.Version) int64 {
+	if version.Phase != state.Visible {
+		return 0
+	}
+	missingCount := max(version.Floor()-version.CountEligible(state.Listed)-version.CountEligible(state.Confirmed), 0)
+	remainingBytes := int64(missingCount) * version.Size
+	for _, replica := range version.Replicas {
+		entry := p.findDownload(version, replica.Worker)
+		if entry != nil && replica.Worker.IsEligible() && missingCount > 0 {
+			remainingBytes -= entry.received
+			missingCount--
+		}
+	}
+	return remainingBytes
+}
+
+// SumRemainingBytes sums GetRemainingBytes over the chunks that are below their floor.
+func (p *Planner) SumRemainingBytes() (remainingBytes int64) {
+	for version, task := range p.tasks {
+		if task.isBelowFloor {
+			remainingBytes += p.GetRemainingBytes(version)
+		}
+	}
+	return remainingBytes
+}
+
+// ExplainWorker returns why the worker's downloads keep failing, or "". It takes constant time.
+func (p *Planner) ExplainWorker(worker *state.Worker) string {
+	if current := p.fleet.nodes[worker]; current != nil && current.excludedUntil != 0 {
+		return "a download failed"
+	}
+	return ""
 }
 
 // GetDownloadRate returns the worker's last observed bytes per second, or zero.

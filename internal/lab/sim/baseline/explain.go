@@ -20,6 +20,18 @@ func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
 	return belowFloor, unavailable
 }
 
+// ListEndangered returns nil: only the operator API asks for it, which no baseline serves.
+func (p *Planner) ListEndangered(int) []*state.Version { return nil }
+
+// GetRemainingBytes returns zero, for unknown: a baseline tracks no progress.
+func (p *Planner) GetRemainingBytes(*state.Version) int64 { return 0 }
+
+// SumRemainingBytes returns zero, as GetRemainingBytes does.
+func (p *Planner) SumRemainingBytes() int64 { return 0 }
+
+// ExplainWorker returns "": a baseline counts no failures by worker.
+func (p *Planner) ExplainWorker(*state.Worker) string { return "" }
+
 // GetDownloadRate returns zero, for unknown: a baseline measures no throughput.
 func (p *Planner) GetDownloadRate(*state.Worker) float64 { return 0 }
 
