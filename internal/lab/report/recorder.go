@@ -25,8 +25,12 @@ type Recorder struct {
 	placement placement
 	start     time.Duration
 	// submitted holds the first submission attempt of each unfinished change.
-	submitted                   map[*scenario.Change]time.Duration
-	corrections, bursts, cycles []float64
+	submitted                    map[*scenario.Change]time.Duration
+	corrections, edits, rewrites []float64
+	appends, bursts, reverts     []float64
+	cycles                       []float64
+	// The counts cover the short queries that a worker answered.
+	readCount, remoteReadCount int64
 	// sampledCorrectionCount is the length of corrections at the last Sample.
 	sampledCorrectionCount int
 	// latencies are those since the last Sample. Growing one slice to the millions
@@ -105,11 +109,41 @@ func (r *Recorder) FinishChange(change *scenario.Change, now time.Duration) {
 func (r *Recorder) finishChange(change *scenario.Change, now time.Duration) {
 	submitted, isPending := r.submitted[change]
 	delete(r.submitted, change)
-	switch seconds := (now - submitted).Seconds(); {
-	case isPending && !change.Background:
+	if !isPending {
+		return
+	}
+	seconds := (now - submitted).Seconds()
+	switch {
+	case change.Action == scenario.RevertChange:
+		r.bursts, r.reverts = append(r.bursts, seconds), append(r.reverts, seconds)
+	case !change.Background:
 		r.bursts = append(r.bursts, seconds)
-	case isPending && change.Action == scenario.CorrectChunks:
-		r.corrections = append(r.corrections, seconds)
+	case change.Action == scenario.AppendChunks:
+		r.appends = append(r.appends, seconds)
+	case change.IsEdit():
+		r.corrections, r.edits = append(r.corrections, seconds), append(r.edits, seconds)
+	default:
+		r.corrections, r.rewrites = append(r.corrections, seconds), append(r.rewrites, seconds)
+	}
+}
+
+// AddOriginBytes counts the part of the bytes of AddBytesMoved that the origin sent.
+func (r *Recorder) AddOriginBytes(byteCount int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.placement.isMeasuring {
+		r.report.OriginBytes += byteCount
+	}
+}
+
+// AddReads counts short queries that a worker answered. remoteCount of them were
+// answered outside the site of their gateway.
+func (r *Recorder) AddReads(readCount, remoteCount int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.placement.isMeasuring {
+		r.readCount += readCount
+		r.remoteReadCount += remoteCount
 	}
 }
 
@@ -199,7 +233,10 @@ func (r *Recorder) Finish(wallTime, now time.Duration) *Report {
 		report.MoveAmplification = new(float64(report.BytesMoved) / float64(report.BytesRequired))
 	}
 	report.CorrectionSeconds = Summarize(r.corrections)
-	report.BurstSeconds = Summarize(r.bursts)
+	report.EditSeconds, report.RewriteSeconds = Summarize(r.edits), Summarize(r.rewrites)
+	report.AppendSeconds = Summarize(r.appends)
+	report.BurstSeconds, report.RevertSeconds = Summarize(r.bursts), Summarize(r.reverts)
+	report.RemoteReadFraction = float64(r.remoteReadCount) / float64(max(1, r.readCount))
 	report.Queries.LatencySeconds = Summarize(slices.Concat(append(r.sampledLatencies, r.latencies)...))
 	report.CycleSeconds = Summarize(r.cycles)
 	report.WallSeconds = wallTime.Seconds()

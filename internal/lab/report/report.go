@@ -16,7 +16,7 @@ import (
 )
 
 // Promises are the keys of Report.Violations.
-var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9"}
+var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11"}
 
 // Report is the result of a run. docs/scenarios.md defines each field. Durations
 // are in seconds.
@@ -28,6 +28,10 @@ type Report struct {
 	// ViolationExamples describes the first violations of each promise.
 	ViolationExamples       []string         `json:"violation_examples,omitempty"`
 	CorrectionSeconds       Distribution     `json:"correction_seconds"`
+	EditSeconds             Distribution     `json:"edit_seconds"`
+	RewriteSeconds          Distribution     `json:"rewrite_seconds"`
+	AppendSeconds           Distribution     `json:"append_seconds"`
+	RevertSeconds           Distribution     `json:"revert_seconds"`
 	BurstSeconds            Distribution     `json:"burst_seconds"`
 	RepairSeconds           Distribution     `json:"repair_seconds"`
 	UnfinishedChanges       int              `json:"unfinished_changes"`
@@ -38,6 +42,8 @@ type Report struct {
 	BytesRequired           int64            `json:"bytes_required"`
 	MoveAmplification       *float64         `json:"move_amplification"`
 	BytesMovedByReason      map[string]int64 `json:"bytes_moved_by_reason"`
+	OriginBytes             int64            `json:"origin_bytes"`
+	RemoteReadFraction      float64          `json:"remote_read_fraction"`
 	MaxBudgetUse            float64          `json:"max_budget_use"`
 	MaxDiskUse              float64          `json:"max_disk_use"`
 	FillMaxOverMean         float64          `json:"fill_max_over_mean"`
@@ -144,11 +150,16 @@ func (r *Report) formatRows() []row {
 		{"scenario", fmt.Sprintf("%q, seed %d", r.Scenario, r.Seed)},
 		{"violations", strings.Join(violations, ", ")},
 		{"correction time", r.CorrectionSeconds.String()},
+		{"  of edits", r.EditSeconds.String()},
+		{"  of rewrites", r.RewriteSeconds.String()},
+		{"append time", r.AppendSeconds.String()},
 		{"burst time", r.BurstSeconds.String()},
+		{"  of reverts", r.RevertSeconds.String()},
 		{"repair time", r.RepairSeconds.String()},
 		{"at the end", fmt.Sprintf("%d unfinished changes, %d chunks below floor", r.UnfinishedChanges, r.ChunksBelowFloor)},
 		{"chunk-seconds", fmt.Sprintf("%.0f below floor, %.0f unavailable", r.BelowFloorChunkSeconds, r.UnavailableChunkSeconds)},
 		{"bytes moved", fmt.Sprintf("%s (%s)", units.FormatSize(r.BytesMoved), strings.Join(reasons, ", "))},
+		{"  from the origin", units.FormatSize(r.OriginBytes)},
 		{"bytes required", fmt.Sprintf("%s, amplification %s", units.FormatSize(r.BytesRequired), amplification)},
 		{"peak use", fmt.Sprintf("budget %.3f, disk %.3f, retired %s", r.MaxBudgetUse, r.MaxDiskUse, units.FormatSize(r.RetiredBytesPeak))},
 		{"fill max/mean", fmt.Sprintf("%.3f", r.FillMaxOverMean)},
@@ -156,6 +167,7 @@ func (r *Report) formatRows() []row {
 		{"queries", fmt.Sprintf("%d total, %d wrong, %d failed (%d avoidable, %d overload)",
 			queries.Total, queries.Wrong, queries.Failed, queries.FailedAvoidable, queries.FailedOverload)},
 		{"query latency", queries.LatencySeconds.String()},
+		{"remote reads", fmt.Sprintf("%.3g%%", 100*r.RemoteReadFraction)},
 		{"cycle time", r.CycleSeconds.String()},
 		{"wall time", formatSeconds(r.WallSeconds)},
 	}

@@ -14,10 +14,13 @@ const KeysPerChunk = 1 << 26
 
 // Chunk is one version of a chunk as its publisher knows it.
 type Chunk struct {
-	// Object identifies the version's bytes. It counts from 1 in the order of
+	// Object identifies the version. It counts from 1 in the order of
 	// creation, so a later version of a key has a higher one. The cluster's own
 	// version IDs are unrelated.
 	Object uint64
+	// Content identifies the version's bytes. It equals Object, except that a revert
+	// restores the Content of an earlier version.
+	Content uint64
 	// Dataset is an index into Scenario.Datasets.
 	Dataset    int
 	Start, End int64
@@ -38,6 +41,10 @@ type Catalog struct {
 	queryZipf, correctionZipf zipf
 	lastObject                uint64
 	changeCount               int
+	// latestAtomic is the latest atomic correction, and latestAtomicSlots holds the
+	// slot of each of its additions.
+	latestAtomic      *Change
+	latestAtomicSlots []int32
 }
 
 // NewCatalog returns the initial catalog. Each dataset covers the keys from 0
@@ -78,7 +85,7 @@ func (c *Catalog) growTables() {
 
 func (c *Catalog) addSlot(chunk Chunk) int32 {
 	c.lastObject++
-	chunk.Object = c.lastObject
+	chunk.Object, chunk.Content = c.lastObject, c.lastObject
 	c.chunks = append(c.chunks, chunk)
 	return int32(len(c.chunks) - 1)
 }

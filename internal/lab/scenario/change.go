@@ -18,12 +18,25 @@ type Change struct {
 	// Action and Background are those of the event that caused the change.
 	Action     Action
 	Background bool
-	// Add and Remove are in key order.
+	// Add and Remove are in key order. In a correction or a revert, Add[i] replaces Remove[i].
 	Add, Remove []Chunk
+	// ChangedFraction is the share of the bytes of each corrected chunk that differ.
+	ChangedFraction float64
+	// Reverted is the correction that a revert undoes, or nil.
+	Reverted *Change
 }
 
-// BuildRequest returns the change as an API request. describe sets the URL, the
-// SHA-256 and the format of each added chunk.
+// IsEdit reports whether the change is a correction that is published with patches.
+func (c *Change) IsEdit() bool { return c.Action == CorrectChunks && c.ChangedFraction < 1 }
+
+// BuildRevertRequest returns a revert as an API request. revertedID is the
+// cluster's ID of c.Reverted, which must be visible.
+func (c *Change) BuildRevertRequest(revertedID uint64) *pb.ChangeRequest {
+	return &pb.ChangeRequest{Dataset: c.Dataset, IdempotencyKey: c.IdempotencyKey, RevertChange: revertedID, SkipOutdated: true}
+}
+
+// BuildRequest returns a change other than a revert as an API request. describe
+// sets the URL, the SHA-256 and the format of each added chunk.
 func (c *Change) BuildRequest(describe func(chunk Chunk, spec *pb.ChunkSpec)) *pb.ChangeRequest {
 	request := &pb.ChangeRequest{Dataset: c.Dataset, IdempotencyKey: c.IdempotencyKey}
 	for _, chunk := range c.Add {
@@ -37,9 +50,9 @@ func (c *Change) BuildRequest(describe func(chunk Chunk, spec *pb.ChunkSpec)) *p
 	return request
 }
 
-// ApplyEvent applies a correct_chunks, repartition_chunks or append_chunks event
-// and returns the changes to submit. An event without a dataset uses the first,
-// except that background corrections draw from all of them.
+// ApplyEvent applies a correct_chunks, revert_change, repartition_chunks or
+// append_chunks event and returns the changes to submit. An event without a
+// dataset uses the first, except that background corrections draw from all of them.
 func (c *Catalog) ApplyEvent(event Event) ([]*Change, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -49,6 +62,8 @@ func (c *Catalog) ApplyEvent(event Event) ([]*Change, error) {
 	switch {
 	case event.Action == AppendChunks:
 		return c.appendChunks(event, dataset, random), nil
+	case event.Action == RevertChange:
+		return c.revertLatestAtomic(event), nil
 	case event.Background && len(c.ranking) == 0:
 		return nil, nil
 	case event.Background:
@@ -63,7 +78,8 @@ func (c *Catalog) ApplyEvent(event Event) ([]*Change, error) {
 	slots := drawItems(random, slices.Clone(c.keyOrder[dataset]), event.Count)
 	if event.Atomic {
 		slices.SortFunc(slots, func(a, b int32) int { return cmp.Compare(c.chunks[a].Start, c.chunks[b].Start) })
-		return []*Change{c.correctSlots(event, slots)}, nil
+		c.latestAtomic, c.latestAtomicSlots = c.correctSlots(event, slots), slices.Clone(slots)
+		return []*Change{c.latestAtomic}, nil
 	}
 	var changes []*Change
 	for slot := range slices.Chunk(slots, 1) {
@@ -77,7 +93,7 @@ func (c *Catalog) newChange(event Event, add, remove []Chunk) *Change {
 	return &Change{
 		IdempotencyKey: fmt.Sprintf("scenario-%d-%d", c.scenario.Seed, c.changeCount),
 		Dataset:        c.scenario.Datasets[add[0].Dataset].Name,
-		Action:         event.Action, Background: event.Background, Add: add, Remove: remove,
+		Action:         event.Action, Background: event.Background, Add: add, Remove: remove, ChangedFraction: event.ChangedFraction,
 	}
 }
 
@@ -85,9 +101,29 @@ func (c *Catalog) correctSlots(event Event, slots []int32) *Change {
 	removed := c.copyChunks(slots)
 	for _, slot := range slots {
 		c.lastObject++
-		c.chunks[slot].Object = c.lastObject
+		c.chunks[slot].Object, c.chunks[slot].Content = c.lastObject, c.lastObject
 	}
 	return c.newChange(event, c.copyChunks(slots), removed)
+}
+
+// revertLatestAtomic returns no change if every chunk of the correction has changed since.
+func (c *Catalog) revertLatestAtomic(event Event) []*Change {
+	var added, removed []Chunk
+	for index, slot := range c.latestAtomicSlots {
+		corrected := c.latestAtomic.Add[index]
+		if c.chunks[slot] != corrected {
+			continue
+		}
+		c.lastObject++
+		c.chunks[slot].Object, c.chunks[slot].Content = c.lastObject, c.latestAtomic.Remove[index].Content
+		added, removed = append(added, c.chunks[slot]), append(removed, corrected)
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	change := c.newChange(event, added, removed)
+	change.Reverted = c.latestAtomic
+	return []*Change{change}
 }
 
 func (c *Catalog) appendChunks(event Event, dataset int, random *rand.Rand) []*Change {
@@ -132,6 +168,7 @@ func (c *Catalog) repartitionChunks(event Event, dataset int, random *rand.Rand)
 	// Each new chunk takes the rank of the old chunk at the same relative position.
 	successors := make(map[int32][]int32, len(oldSlots))
 	for index, slot := range oldSlots {
+		c.chunks[slot] = Chunk{}
 		successors[slot] = newSlots[index*len(newSlots)/len(oldSlots) : (index+1)*len(newSlots)/len(oldSlots)]
 	}
 	ranking := make([]int32, 0, len(c.ranking)+len(newSlots))

@@ -12,19 +12,23 @@ type Worker struct {
 	Name     string
 	Operator string
 	Class    *WorkerClass
+	// Site is an index into Scenario.Sites. An operator's workers share it.
+	Site int
 }
 
 // Fleet lists every worker that has ever joined. It is not safe for concurrent use.
 type Fleet struct {
 	// Workers is in the order of joining.
-	Workers      []Worker
-	scenario     *Scenario
-	initialCount int
+	Workers       []Worker
+	scenario      *Scenario
+	initialCount  int
+	operatorSites map[string]int
+	siteAllocator siteAllocator
 }
 
 // NewFleet returns the initial workers.
 func (s *Scenario) NewFleet() *Fleet {
-	f := &Fleet{scenario: s}
+	f := &Fleet{scenario: s, operatorSites: map[string]int{}, siteAllocator: s.newSiteAllocator()}
 	for index := range s.Workers {
 		for ordinal := range s.Workers[index].Count {
 			f.addWorker(&s.Workers[index], ordinal)
@@ -41,6 +45,10 @@ func (f *Fleet) addWorker(class *WorkerClass, ordinal int) {
 	if class.Operators > 0 {
 		worker.Operator = fmt.Sprintf("operator-%d", ordinal%class.Operators+1)
 	}
+	if _, isKnown := f.operatorSites[worker.Operator]; !isKnown {
+		f.operatorSites[worker.Operator] = f.siteAllocator.allocateSite()
+	}
+	worker.Site = f.operatorSites[worker.Operator]
 	f.Workers = append(f.Workers, worker)
 }
 

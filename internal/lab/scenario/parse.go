@@ -27,7 +27,10 @@ const (
 	maxTimelineEvents = 5_000_000
 )
 
-// namePattern limits class and dataset names, which become parts of paths and URLs.
+// defaultDiskRate is 250 MB/s.
+const defaultDiskRate = 250e6
+
+// namePattern limits class, site and dataset names, which become parts of paths and URLs.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 
 // Load reads and validates the scenario file at path.
@@ -58,10 +61,13 @@ func Parse(text []byte) (*Scenario, error) {
 		Name: "unnamed", Seed: 1, Settle: -1, Gateways: 1,
 		Config: map[string]string{}, Settings: settings.Default(),
 		Queries: Queries{ResponseSize: 4 << 10, Timeout: 10 * time.Second, LongChunks: 50},
-		Churn:   Churn{RestartDowntime: time.Minute},
+		Churn:   Churn{RestartDowntime: time.Minute}, Corrections: Corrections{ChangedFraction: 1},
 	}
 	if err := decodeMapping(root, "the scenario", s.bindKeys(), "duration", "workers", "datasets"); err != nil {
 		return nil, err
+	}
+	if len(s.Sites) == 0 {
+		s.Sites = []Site{{Share: 1, RoundTrips: []time.Duration{0}}}
 	}
 	if s.Settle < 0 {
 		s.Settle = 2 * s.Settings.Retention()
@@ -97,17 +103,19 @@ func parseDocument(text []byte) (*yaml.Node, error) {
 func (s *Scenario) bindKeys() map[string]decoder {
 	parseSeed := func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) }
 	return map[string]decoder{
-		"name":            bindText(&s.Name),
-		"seed":            bindScalar(&s.Seed, describeSyntax(parseSeed, "a non-negative integer")),
-		"warmup":          bindDuration(&s.Warmup, 0),
-		"duration":        bindDuration(&s.Duration, time.Millisecond),
-		"settle":          bindDuration(&s.Settle, 0),
-		"config":          s.decodeConfig,
-		"network_latency": bindDuration(&s.NetworkLatency, 0),
-		"schedulers":      bindChoice(new(string), strconv.Itoa(SchedulerCount)),
-		"gateways":        bindInt(&s.Gateways, 1, maxGateways),
-		"workers":         bindList(s.decodeWorkerClass),
-		"datasets":        bindList(s.decodeDataset),
+		"name":              bindText(&s.Name),
+		"seed":              bindScalar(&s.Seed, describeSyntax(parseSeed, "a non-negative integer")),
+		"warmup":            bindDuration(&s.Warmup, 0),
+		"duration":          bindDuration(&s.Duration, time.Millisecond),
+		"settle":            bindDuration(&s.Settle, 0),
+		"config":            s.decodeConfig,
+		"network_latency":   bindDuration(&s.NetworkLatency, 0),
+		"origin_first_byte": bindDuration(&s.OriginFirstByte, 0),
+		"sites":             s.decodeSites,
+		"schedulers":        bindChoice(new(string), strconv.Itoa(SchedulerCount)),
+		"gateways":          bindInt(&s.Gateways, 1, maxGateways),
+		"workers":           bindList(s.decodeWorkerClass),
+		"datasets":          bindList(s.decodeDataset),
 		"queries": bindMapping("queries", map[string]decoder{
 			"rate":          bindRate(&s.Queries.Rate),
 			"response_size": bindSize(&s.Queries.ResponseSize),
@@ -126,8 +134,9 @@ func (s *Scenario) bindKeys() map[string]decoder {
 			"restart_downtime": bindDuration(&s.Churn.RestartDowntime, 0),
 		}),
 		"corrections": bindMapping("corrections", map[string]decoder{
-			"rate": bindRate(&s.Corrections.Rate),
-			"zipf": bindExponent(&s.Corrections.Zipf),
+			"rate":             bindRate(&s.Corrections.Rate),
+			"zipf":             bindExponent(&s.Corrections.Zipf),
+			"changed_fraction": bindFloat(&s.Corrections.ChangedFraction, 0, 1),
 		}),
 		"appends": bindMapping("appends", map[string]decoder{"rate": bindRate(&s.AppendRate)}),
 		"events":  bindList(s.decodeEvent),
@@ -164,12 +173,13 @@ func (s *Scenario) decodeConfig(node *yaml.Node) (err error) {
 }
 
 func (s *Scenario) decodeWorkerClass(node *yaml.Node) error {
-	class := WorkerClass{Name: "class-" + strconv.Itoa(len(s.Workers)+1)}
+	class := WorkerClass{Name: "class-" + strconv.Itoa(len(s.Workers)+1), DiskRate: defaultDiskRate}
 	err := decodeMapping(node, "a worker class", map[string]decoder{
 		"name":            bindName(&class.Name, func(name string) bool { return s.findClass(name) >= 0 }),
 		"count":           bindInt(&class.Count, 0, maxWorkers),
 		"capacity":        bindSize(&class.Capacity),
 		"download_budget": bindRange(&class.DownloadBudget, units.ParseByteRate, 1, 1e12),
+		"disk_rate":       bindRange(&class.DiskRate, units.ParseByteRate, 1, 1e12),
 		"operators":       bindInt(&class.Operators, 1, maxWorkers),
 		"query_capacity":  bindRange(&class.QueryCapacity, units.ParseEventRate, 0.001, 1e9),
 	}, "count", "capacity", "download_budget")

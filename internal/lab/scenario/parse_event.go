@@ -24,6 +24,11 @@ var keysByAction = map[Action]actionKeys{
 	PartitionWorkers:    {"duration from", workerTargetKeys},
 	CorruptReplicas:     {"count", "class select"},
 	FillDisks:           {"duration", workerTargetKeys},
+	BreakDisks:          {"duration mode", workerTargetKeys},
+	DenyOrigin:          {"duration", workerTargetKeys},
+	ForgeAnswers:        {"duration", workerTargetKeys},
+	HangSchedulerDisks:  {"target duration", ""},
+	PartitionSite:       {"site duration", ""},
 	LagGateways:         {"count duration delay", ""},
 	PartitionGateways:   {"count duration", ""},
 	CrashGateways:       {"count duration", ""},
@@ -31,7 +36,8 @@ var keysByAction = map[Action]actionKeys{
 	PauseSchedulers:     {"target duration", ""},
 	PartitionSchedulers: {"target duration", ""},
 	OriginOutage:        {"duration", ""},
-	CorrectChunks:       {"count", "dataset atomic"},
+	CorrectChunks:       {"count", "dataset atomic changed_fraction"},
+	RevertChange:        {"", ""},
 	RepartitionChunks:   {"count into", "dataset"},
 	AppendChunks:        {"count", "dataset"},
 	SetQueryRate:        {"rate", ""},
@@ -41,27 +47,30 @@ var keysByAction = map[Action]actionKeys{
 
 func (e *Event) bindKeys() map[string]decoder {
 	return map[string]decoder{
-		"at":        bindDuration(&e.At, 0),
-		"action":    bindText(new(string)),
-		"every":     bindDuration(&e.Every, time.Millisecond),
-		"times":     bindInt(&e.Times, 1, maxTimelineEvents),
-		"count":     bindInt(&e.Count, 1, maxChunks),
-		"operators": bindInt(&e.Operators, 1, maxWorkers),
-		"class":     bindText(&e.Class),
-		"select":    bindChoice(&e.Select, SelectRandom, SelectHottest, SelectDownloading),
-		"duration":  bindDuration(&e.Duration, time.Millisecond),
-		"disk":      bindChoice(&e.Disk, DiskIntact, DiskEmpty, DiskOld),
-		"disk_age":  bindDuration(&e.DiskAge, time.Millisecond),
-		"delay":     bindDuration(&e.Delay, time.Millisecond),
-		"offset":    bindDuration(&e.Offset, -maxDuration),
-		"factor":    bindFloat(&e.Factor, 1e-6, 1),
-		"rate":      bindRate(&e.Rate),
-		"from":      bindChoice(&e.From, FromSchedulers, FromGateways, FromOrigin, FromAll),
-		"target":    bindChoice(&e.Target, TargetLeader, TargetFollower, TargetAll),
-		"role":      bindChoice(&e.Role, RoleWorker, RoleGateway, RoleScheduler),
-		"dataset":   bindText(&e.Dataset),
-		"atomic":    bindBool(&e.Atomic),
-		"into":      bindInt(&e.Into, 1, maxChunks),
+		"at":               bindDuration(&e.At, 0),
+		"action":           bindText(new(string)),
+		"every":            bindDuration(&e.Every, time.Millisecond),
+		"times":            bindInt(&e.Times, 1, maxTimelineEvents),
+		"count":            bindInt(&e.Count, 1, maxChunks),
+		"operators":        bindInt(&e.Operators, 1, maxWorkers),
+		"class":            bindText(&e.Class),
+		"select":           bindChoice(&e.Select, SelectRandom, SelectHottest, SelectDownloading),
+		"duration":         bindDuration(&e.Duration, time.Millisecond),
+		"disk":             bindChoice(&e.Disk, DiskIntact, DiskEmpty, DiskOld),
+		"disk_age":         bindDuration(&e.DiskAge, time.Millisecond),
+		"delay":            bindDuration(&e.Delay, time.Millisecond),
+		"offset":           bindDuration(&e.Offset, -maxDuration),
+		"factor":           bindFloat(&e.Factor, 1e-6, 1),
+		"rate":             bindRate(&e.Rate),
+		"from":             bindChoice(&e.From, FromSchedulers, FromGateways, FromOrigin, FromAll),
+		"target":           bindChoice(&e.Target, TargetLeader, TargetFollower, TargetAll),
+		"role":             bindChoice(&e.Role, RoleWorker, RoleGateway, RoleScheduler),
+		"dataset":          bindText(&e.Dataset),
+		"atomic":           bindBool(&e.Atomic),
+		"mode":             bindChoice(&e.Mode, ModeHang, ModeIOError, ModeReadOnly),
+		"site":             bindText(&e.Site),
+		"changed_fraction": bindFloat(&e.ChangedFraction, 0, 1),
+		"into":             bindInt(&e.Into, 1, maxChunks),
 	}
 }
 
@@ -92,7 +101,7 @@ func (s *Scenario) decodeEvent(node *yaml.Node) error {
 	if err != nil {
 		return err
 	}
-	event := Event{Action: action, Line: node.Line, Select: SelectRandom, Disk: DiskIntact}
+	event := Event{Action: action, Line: node.Line, Select: SelectRandom, Disk: DiskIntact, ChangedFraction: 1}
 	keys := keysByAction[action]
 	required := strings.Fields("at action " + keys.required)
 	allowed := slices.Concat(required, strings.Fields("every times "+keys.optional))

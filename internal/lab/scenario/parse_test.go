@@ -49,13 +49,13 @@ events:
 `)
 	assert.Equal(t, 200*time.Millisecond, s.Settings.Cycle)
 	assert.Equal(t, 6*time.Minute, s.Settle, "the default is twice the retention")
-	assert.Equal(t, []WorkerClass{{Name: "standard", Count: 6, Capacity: 1e9, DownloadBudget: 1e6, Operators: 3}}, s.Workers)
+	assert.Equal(t, []WorkerClass{{Name: "standard", Count: 6, Capacity: 1e9, DownloadBudget: 1e6, DiskRate: 250e6, Operators: 3}}, s.Workers)
 	assert.Equal(t, []Dataset{{Name: "history", Chunks: 20, ChunkSize: 1e6, Replicas: 3}}, s.Datasets)
 	assert.Equal(t, Queries{Rate: 2, ResponseSize: 1024, Timeout: 10 * time.Second, NewestFirst: true, LongChunks: 50, LongDuration: time.Minute}, s.Queries)
 	assert.InDelta(t, 0.01, s.Churn.Joins, 1e-12)
 	assert.Equal(t, []Event{{
 		At: 90 * time.Second, Action: CrashWorkers, Operators: 1, Duration: time.Minute, Disk: DiskOld, DiskAge: 5 * time.Second,
-		Every: 10 * time.Minute, Times: 2, Select: SelectRandom, Line: 9,
+		Every: 10 * time.Minute, Times: 2, Select: SelectRandom, ChangedFraction: 1, Line: 9,
 	}}, s.Events)
 }
 
@@ -142,7 +142,7 @@ func FuzzParse(f *testing.F) {
 			switch event.Action {
 			case JoinWorkers:
 				require.Len(t, fleet.JoinWorkers(event), event.Count)
-			case CorrectChunks, RepartitionChunks, AppendChunks:
+			case CorrectChunks, RevertChange, RepartitionChunks, AppendChunks:
 				if _, err := catalog.ApplyEvent(event); err != nil {
 					require.ErrorContains(t, err, "line ")
 				}

@@ -26,15 +26,19 @@ type Scenario struct {
 	Config map[string]string
 	// Settings are the product's defaults with Config applied.
 	Settings settings.Settings
-	// NetworkLatency is the one-way delay between any two nodes.
+	// NetworkLatency is the one-way delay between two nodes of one site.
 	NetworkLatency time.Duration
-	Gateways       int
-	Workers        []WorkerClass
-	Datasets       []Dataset
-	Queries        Queries
-	Churn          Churn
-	Corrections    Corrections
-	AppendRate     float64
+	// OriginFirstByte is added to each of the origin's answers.
+	OriginFirstByte time.Duration
+	// Sites has at least one element.
+	Sites       []Site
+	Gateways    int
+	Workers     []WorkerClass
+	Datasets    []Dataset
+	Queries     Queries
+	Churn       Churn
+	Corrections Corrections
+	AppendRate  float64
 	// Events are as written in the file. BuildTimeline expands them.
 	Events []Event
 }
@@ -45,6 +49,8 @@ type WorkerClass struct {
 	Count          int
 	Capacity       int64
 	DownloadBudget float64
+	// DiskRate is the rate at which a version is built from a patch, verified and synced.
+	DiskRate float64
 	// Operators is the number of failure domains. Zero gives each worker its own.
 	Operators int
 	// QueryCapacity is the chunk reads per second of one worker. Zero is unlimited.
@@ -82,6 +88,8 @@ type Churn struct {
 type Corrections struct {
 	Rate float64
 	Zipf float64
+	// ChangedFraction is the share of a chunk's bytes that differ. It is 1 for a rewrite.
+	ChangedFraction float64
 }
 
 // Action is the kind of an event.
@@ -98,6 +106,11 @@ const (
 	PartitionWorkers    Action = "partition_workers"
 	CorruptReplicas     Action = "corrupt_replicas"
 	FillDisks           Action = "fill_disks"
+	BreakDisks          Action = "break_disks"
+	DenyOrigin          Action = "deny_origin"
+	ForgeAnswers        Action = "forge_answers"
+	HangSchedulerDisks  Action = "hang_scheduler_disks"
+	PartitionSite       Action = "partition_site"
 	LagGateways         Action = "lag_gateways"
 	PartitionGateways   Action = "partition_gateways"
 	CrashGateways       Action = "crash_gateways"
@@ -106,6 +119,7 @@ const (
 	PartitionSchedulers Action = "partition_schedulers"
 	OriginOutage        Action = "origin_outage"
 	CorrectChunks       Action = "correct_chunks"
+	RevertChange        Action = "revert_change"
 	RepartitionChunks   Action = "repartition_chunks"
 	AppendChunks        Action = "append_chunks"
 	SetQueryRate        Action = "set_query_rate"
@@ -118,6 +132,10 @@ const (
 	DiskIntact = "intact"
 	DiskEmpty  = "empty"
 	DiskOld    = "old"
+
+	ModeHang     = "hang"
+	ModeIOError  = "io_error"
+	ModeReadOnly = "read_only"
 
 	SelectRandom      = "random"
 	SelectHottest     = "hottest"
@@ -148,16 +166,18 @@ type Event struct {
 	Count, Operators int
 	Class, Select    string
 	// Duration is zero only for a fault that never ends.
-	Duration      time.Duration
-	Disk          string
-	DiskAge       time.Duration
-	Delay, Offset time.Duration
-	Factor, Rate  float64
-	From, Target  string
-	Role          string
-	Dataset       string
-	Atomic        bool
-	Into          int
+	Duration        time.Duration
+	Disk            string
+	DiskAge         time.Duration
+	Delay, Offset   time.Duration
+	Factor, Rate    float64
+	From, Target    string
+	Role            string
+	Dataset         string
+	Atomic          bool
+	Into            int
+	Mode, Site      string
+	ChangedFraction float64
 
 	// Line is the event's line in the file. It is zero for a background event.
 	Line int

@@ -47,7 +47,8 @@ func (s *Scenario) drawArrivals(stream string, rate float64, action Action) []Ev
 	for seconds := random.ExpFloat64() / rate; seconds < s.Duration.Seconds(); seconds += random.ExpFloat64() / rate {
 		arrivals = append(arrivals, Event{
 			At: time.Duration(seconds * float64(time.Second)), Action: action, Times: 1, Count: 1,
-			Select: SelectRandom, Disk: DiskIntact, Background: true, seed: random.Uint64(),
+			Select: SelectRandom, Disk: DiskIntact, ChangedFraction: s.Corrections.ChangedFraction,
+			Background: true, seed: random.Uint64(),
 		})
 	}
 	return arrivals

@@ -3,6 +3,8 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 )
 
 // validate checks the conditions that involve several keys.
@@ -60,6 +62,14 @@ func (s *Scenario) validateEvent(event Event) error {
 		return newLineError(event.Line, "class: no worker class is named %q", event.Class)
 	case event.Dataset != "" && s.FindDataset(event.Dataset) < 0:
 		return newLineError(event.Line, "dataset: no dataset is named %q", event.Dataset)
+	case event.Action == PartitionSite && (event.Site == "" || s.FindSite(event.Site) < 0):
+		return newLineError(event.Line, "site: no site is named %q", event.Site)
+	case event.Action == RevertChange && !s.hasAtomicCorrectionBy(event.At):
+		return newLineError(event.Line, "revert_change needs an earlier correct_chunks event with atomic: true")
 	}
 	return nil
+}
+
+func (s *Scenario) hasAtomicCorrectionBy(deadline time.Duration) bool {
+	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.Atomic && event.At <= deadline })
 }
