@@ -1,0 +1,137 @@
+package proof
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+
+	"lukechampine.com/blake3/guts"
+)
+
+// ErrInvalid means that the sender's bytes are not those of the object.
+var ErrInvalid = errors.New("invalid proof")
+
+// Verifier is an io.Reader that decodes the encoding of a range, and returns only
+// bytes that it has verified. It fails with ErrInvalid, with io.ErrUnexpectedEOF if
+// the encoding is truncated, or with the source's error. Every error is final. It
+// reads nothing beyond the encoding.
+type Verifier struct {
+	source    io.Reader
+	root      Root
+	size      int64
+	requested byteRange
+	// offset is the first byte that is not verified yet.
+	offset int64
+	// verified holds the bytes of buffer that Read has not returned yet.
+	verified []byte
+	err      error
+
+	// anchors holds the hashes of the subtrees after offset, by getAnchorIndex.
+	anchors  [maxTreeHeight + 1]chainingValue
+	siblings [maxFrameHashes]byteRange
+	hashes   [maxFrameHashes * hashSize]byte
+	// unusedHashes is the part of hashes that hashSubtree has not consumed.
+	unusedHashes []byte
+	// buffer has the spare capacity with which any part of a group is hashed in place.
+	buffer [2 * GroupSize]byte
+}
+
+// NewVerifier returns a reader of the bytes [start, end) of the object with root and
+// size, whose encoding source supplies.
+func NewVerifier(source io.Reader, root Root, size, start, end int64) *Verifier {
+	verifier := new(Verifier)
+	verifier.Reset(source, root, size, start, end)
+	return verifier
+}
+
+// Reset makes v equivalent to the result of NewVerifier.
+func (v *Verifier) Reset(source io.Reader, root Root, size, start, end int64) {
+	v.source, v.root, v.size = source, root, size
+	v.requested, v.offset, v.verified = byteRange{start, end}, start, nil
+	v.err = checkRange(size, start, end)
+}
+
+// Read implements io.Reader. It reads one frame at most. If destination holds
+// GroupSize bytes, it avoids a copy by using destination as scratch space.
+func (v *Verifier) Read(destination []byte) (int, error) {
+	if len(v.verified) == 0 && v.err == nil {
+		if v.offset >= v.requested.end {
+			return 0, io.EOF
+		}
+		if len(destination) >= GroupSize && v.offset%GroupSize == 0 {
+			var data []byte
+			data, v.err = v.readFrame(destination[:len(destination):len(destination)])
+			return len(data), v.err
+		}
+		v.verified, v.err = v.readFrame(v.buffer[:])
+	}
+	count := copy(destination, v.verified)
+	v.verified = v.verified[count:]
+	return count, v.err
+}
+
+// readFrame reads the leaves of the next frame into buffer, and returns the requested part.
+func (v *Verifier) readFrame(buffer []byte) ([]byte, error) {
+	next := getFrame(v.size, v.requested, v.offset)
+	hashCount := len(appendSiblings(v.siblings[:0], next.anchor, next.leaves))
+	v.unusedHashes = v.hashes[:hashCount*hashSize]
+	data := buffer[:next.leaves.getSize()]
+	if err := v.readFull(v.unusedHashes); err != nil {
+		return nil, err
+	}
+	if err := v.readFull(data); err != nil {
+		return nil, err
+	}
+	if !v.verifyFrame(next, data) {
+		return nil, fmt.Errorf("%w: the bytes [%d, %d) do not match the root %s", ErrInvalid, next.leaves.start, next.leaves.end, v.root)
+	}
+	start, end := v.offset, min(next.leaves.end, v.requested.end)
+	v.offset = end
+	return data[start-next.leaves.start : end-next.leaves.start], nil
+}
+
+func (v *Verifier) readFull(buffer []byte) error {
+	_, err := io.ReadFull(v.source, buffer)
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+func (v *Verifier) verifyFrame(next frame, data []byte) bool {
+	node := v.buildNode(next.anchor, next.leaves, data)
+	if next.anchor.start == 0 {
+		return finalizeRoot(node) == v.root
+	}
+	return guts.ChainingValue(node) == v.anchors[getAnchorIndex(next.anchor)]
+}
+
+// getAnchorIndex differs among the right siblings on any path, and among a subtree
+// and the right siblings inside it.
+func getAnchorIndex(subtree byteRange) int {
+	return bits.TrailingZeros64(uint64(subtree.start / LeafSize))
+}
+
+// buildNode returns the node of a subtree that overlaps leaves, whose bytes are data.
+func (v *Verifier) buildNode(subtree, leaves byteRange, data []byte) guts.Node {
+	if leaves.contains(subtree) {
+		return hashLeaves(data[subtree.start-leaves.start:subtree.end-leaves.start], subtree.start)
+	}
+	left, right := splitSubtree(subtree)
+	return joinChildren(v.hashSubtree(left, leaves, data), v.hashSubtree(right, leaves, data))
+}
+
+// hashSubtree records the anchors of later frames before they are proven. That is
+// safe because no frame follows one that fails.
+func (v *Verifier) hashSubtree(subtree, leaves byteRange, data []byte) chainingValue {
+	if leaves.overlaps(subtree) {
+		return guts.ChainingValue(v.buildNode(subtree, leaves, data))
+	}
+	hash := decodeHash(v.unusedHashes)
+	v.unusedHashes = v.unusedHashes[hashSize:]
+	if subtree.start >= leaves.end {
+		v.anchors[getAnchorIndex(subtree)] = hash
+	}
+	return hash
+}
