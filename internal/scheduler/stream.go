@@ -75,7 +75,7 @@ func (s nodeService) StreamWorker(ctx context.Context, stream chunkschedv1connec
 func (s nodeService) StreamGateway(ctx context.Context, stream chunkschedv1connect.NodeServiceStreamGatewayServerStream) error {
 	caller, _ := pki.GetIdentity(ctx)
 	call, _ := connect.CallInfoForServerContext(ctx)
-	format := pageFormat{isBinary: call.Codec == "proto"}
+	isBinary := call.Codec == "proto"
 	return nodeStream[*pb.GatewayMessage, *pb.GatewayUpdate]{
 		receive: stream.Receive,
 		send:    stream.Send,
@@ -86,15 +86,14 @@ func (s nodeService) StreamGateway(ctx context.Context, stream chunkschedv1conne
 		emit: func(ctx context.Context, update queuedUpdate, send func(*pb.GatewayUpdate) error) error {
 			switch {
 			case update.snapshot != nil:
-				return s.sendPages(ctx, transferKey{update.snapshot, format}, send)
-			case format.isBinary && update.gateway.update.GetDelta() != nil:
+				return s.sendPages(ctx, transferKey{update.snapshot, isBinary}, send)
+			case isBinary && update.gateway.update.GetDelta() != nil:
 				return send(update.gateway.getEncoded())
 			default:
 				return send(update.gateway.update)
 			}
 		},
 		open: func(id schedulercore.StreamID, hello *pb.Hello, now time.Duration) error {
-			format.useColumns = hello.GetAcceptsColumns()
 			return s.core.OpenGatewayStream(id, caller.Name, hello, now)
 		},
 		deliver: func(id schedulercore.StreamID, message *pb.GatewayMessage, now time.Duration) {

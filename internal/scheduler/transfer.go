@@ -17,12 +17,10 @@ const (
 	maxPageSlots    = 8
 )
 
-// pageFormat is what a gateway's stream accepts.
-type pageFormat struct{ isBinary, useColumns bool }
-
 type transferKey struct {
-	full   *snapshot.Snapshot
-	format pageFormat
+	full *snapshot.Snapshot
+	// isBinary means that the stream has the binary codec.
+	isBinary bool
 }
 
 // transfer holds the pages of a full snapshot. They are built on demand, once for
@@ -68,12 +66,8 @@ func (t *transferTable) acquireTransfer(key transferKey) *transfer {
 	}
 	shared := t.transfers[key]
 	if shared == nil {
-		pages := key.full.Pages()
-		if key.format.useColumns {
-			pages = key.full.ColumnPages()
-		}
-		shared = &transfer{isBinary: key.format.isBinary}
-		shared.next, shared.stop = iter.Pull(pages)
+		shared = &transfer{isBinary: key.isBinary}
+		shared.next, shared.stop = iter.Pull(key.full.ColumnPages())
 		t.transfers[key] = shared
 	}
 	shared.streamCount++

@@ -20,8 +20,8 @@ func TestOverlappingTransfersShareTheirPages(t *testing.T) {
 	full, err := snapshot.Empty().Advance(delta)
 	require.NoError(t, err)
 
-	for _, format := range []pageFormat{{}, {isBinary: true}, {useColumns: true}, {isBinary: true, useColumns: true}} {
-		key := transferKey{full, format}
+	for _, isBinary := range []bool{false, true} {
+		key := transferKey{full, isBinary}
 		var outer, inner []*pb.GatewayUpdate
 		require.NoError(t, s.sendPages(t.Context(), key, func(page *pb.GatewayUpdate) error {
 			if outer = append(outer, page); len(outer) > 1 {
@@ -41,7 +41,6 @@ func TestOverlappingTransfersShareTheirPages(t *testing.T) {
 			require.NoError(t, err)
 			received := &pb.GatewayUpdate{}
 			require.NoError(t, proto.Unmarshal(data, received))
-			assert.Equal(t, format.useColumns, len(received.GetDelta().GetChunkColumns()) > 0)
 			rebuilt, err = rebuilt.Apply(received.GetDelta())
 			require.NoError(t, err)
 		}

@@ -18,19 +18,22 @@ func (s *Snapshot) Apply(delta *pb.SnapshotDelta) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !next.partial && next.Checksum() != delta.Checksum {
-		return nil, fmt.Errorf("%w: snapshot %d has checksum %016x, expected %016x", ErrChecksum, next.number, next.Checksum(), delta.Checksum)
+	if next.partial {
+		return next, nil
+	}
+	if err := next.verifyChecksums(delta); err != nil {
+		return nil, err
 	}
 	return next, nil
 }
 
-// Advance is Apply for the author of the delta: it sets delta.Checksum instead of checking it.
+// Advance is Apply for the author of the delta: it sets the checksums instead of checking them.
 func (s *Snapshot) Advance(delta *pb.SnapshotDelta) (*Snapshot, error) {
 	next, err := s.buildNext(delta)
 	if err != nil {
 		return nil, err
 	}
-	delta.Checksum = next.Checksum()
+	next.writeChecksums(delta)
 	return next, nil
 }
 
@@ -72,7 +75,9 @@ func (s *Snapshot) checkSequence(delta *pb.SnapshotDelta) error {
 }
 
 func (s *Snapshot) isUnchangedBy(delta *pb.SnapshotDelta) bool {
-	entryCount := len(delta.Datasets) + len(delta.Workers) + len(delta.RemovedWorkers) + len(delta.Chunks) + len(delta.ExpiredVersions)
-	return entryCount == 0 && !delta.Full && delta.Settings == nil &&
-		delta.HistoryStart <= s.historyStart && delta.LastVersion <= s.lastVersion
+	entryCount := len(delta.Datasets) + len(delta.RemovedDatasets) + len(delta.Workers) + len(delta.RemovedWorkers) + len(delta.Chunks) + len(delta.ExpiredVersions)
+	if entryCount > 0 || delta.Full || delta.Settings != nil {
+		return false
+	}
+	return delta.HistoryStart <= s.historyStart && delta.LastVersion <= s.lastVersion && delta.ProofsRequired == s.proofsRequired
 }

@@ -47,7 +47,7 @@ func buildFleetSnapshot(t require.TestingT, chunkCount int) *snapshot.Snapshot {
 // "dependent" cases each key depends on the previous result, so that the
 // processor cannot overlap the cache misses of consecutive lookups.
 func BenchmarkLookup(b *testing.B) {
-	built := applyPages(b, buildFleetSnapshot(b, fleetChunkCount).ColumnPages())
+	built := applyPages(b, buildFleetSnapshot(b, fleetChunkCount).Pages())
 	random := rand.New(rand.NewPCG(1, 1))
 	chunksByRank := slices.Collect(built.Versions())
 	random.Shuffle(len(chunksByRank), reflect.Swapper(chunksByRank))
@@ -126,7 +126,7 @@ func measureHeap() float64 {
 func BenchmarkColdBuild(b *testing.B) {
 	for _, chunkCount := range []int{fleetChunkCount, 5_000_000} {
 		b.Run(fmt.Sprint("chunks=", chunkCount), func(b *testing.B) {
-			pages := slices.Collect(buildFleetSnapshot(b, chunkCount).ColumnPages())
+			pages := slices.Collect(buildFleetSnapshot(b, chunkCount).Pages())
 			for b.Loop() {
 				applyPages(b, slices.Values(pages))
 			}

@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"fmt"
+
 	"github.com/cespare/xxhash/v2"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -18,11 +20,41 @@ const (
 	countersSeed
 )
 
-// Checksum returns the checksum of everything in the snapshot but its number and
-// LastVersion. A submission raises that without taking a number, so it can be
-// higher in a snapshot that a scheduler rebuilt from its state.
+// checksums has one sum for the fields of each feature level.
+type checksums struct{ base, extended uint64 }
+
+func (c *checksums) add(entry checksums) {
+	c.base += entry.base
+	c.extended += entry.extended
+}
+
+func (c *checksums) subtract(entry checksums) { c.add(checksums{-entry.base, -entry.extended}) }
+
+// Checksum covers the fields of feature level 0 but the number and LastVersion. A
+// submission raises that without taking a number, so it can be higher in a snapshot
+// that a scheduler rebuilt from its state.
 func (s *Snapshot) Checksum() uint64 {
-	return s.entrySum + s.config.hash + hashValues(countersSeed, s.historyStart)
+	return s.entrySum.base + s.config.hash + hashValues(countersSeed, s.historyStart)
+}
+
+// ExtendedChecksum covers the fields of feature level 1.
+func (s *Snapshot) ExtendedChecksum() uint64 {
+	return s.entrySum.extended + hashValues(countersSeed, uint64(countIf(s.proofsRequired)))
+}
+
+func (s *Snapshot) writeChecksums(delta *pb.SnapshotDelta) {
+	delta.Checksum, delta.ExtendedChecksum = s.Checksum(), new(s.ExtendedChecksum())
+}
+
+func (s *Snapshot) verifyChecksums(delta *pb.SnapshotDelta) error {
+	if s.Checksum() != delta.Checksum {
+		return fmt.Errorf("%w: snapshot %d has checksum %016x, expected %016x", ErrChecksum, s.number, s.Checksum(), delta.Checksum)
+	}
+	if delta.ExtendedChecksum != nil && s.ExtendedChecksum() != *delta.ExtendedChecksum {
+		return fmt.Errorf("%w: snapshot %d has extended checksum %016x, expected %016x, which is normal once after an upgrade of the schedulers",
+			ErrChecksum, s.number, s.ExtendedChecksum(), *delta.ExtendedChecksum)
+	}
+	return nil
 }
 
 // hashValues folds the values into hash with the SplitMix64 step.
@@ -36,22 +68,29 @@ func hashValues(hash uint64, values ...uint64) uint64 {
 	return hash
 }
 
-func hashChunk(chunk *Chunk) uint64 {
-	hash := hashValues(chunkSeed, chunk.Version, xxhash.Sum64String(chunk.Dataset()), uint64(chunk.Start),
+func hashChunk(chunk *Chunk) checksums {
+	base := hashValues(chunkSeed, chunk.Version, xxhash.Sum64String(chunk.Dataset()), uint64(chunk.Start),
 		uint64(chunk.End), uint64(chunk.Size), chunk.VisibleFrom, chunk.ReplacedAt)
 	for _, id := range chunk.Replicas {
-		hash = hashValues(hash, uint64(id))
+		base = hashValues(base, uint64(id))
 	}
-	return hash
+	return checksums{base, hashValues(chunkSeed, chunk.Version, xxhash.Sum64(chunk.SHA256[:]), xxhash.Sum64(chunk.Root[:]), uint64(chunk.Format))}
 }
 
-func hashWorker(worker *Worker) uint64 {
-	return hashValues(workerSeed, uint64(worker.ID), uint64(worker.Liveness),
-		xxhash.Sum64String(worker.Name), xxhash.Sum64String(worker.Address))
+func hashWorker(worker *Worker) checksums {
+	return checksums{
+		base: hashValues(workerSeed, uint64(worker.ID), uint64(worker.Liveness), xxhash.Sum64String(worker.Name), xxhash.Sum64String(worker.Address)),
+		extended: hashValues(workerSeed, uint64(worker.ID), xxhash.Sum64String(worker.Operator), xxhash.Sum64String(worker.Site),
+			uint64(countIf(worker.Quarantined)), uint64(worker.FeatureLevel)),
+	}
 }
 
-func hashDataset(dataset *Dataset) uint64 {
-	return hashValues(datasetSeed, xxhash.Sum64String(dataset.Name), xxhash.Sum64String(dataset.KeyField), uint64(dataset.Replicas))
+func hashDataset(dataset *Dataset) checksums {
+	name := xxhash.Sum64String(dataset.Name)
+	return checksums{
+		base:     hashValues(datasetSeed, name, xxhash.Sum64String(dataset.KeyField), uint64(dataset.Replicas)),
+		extended: hashValues(datasetSeed, name, uint64(dataset.Format), uint64(countIf(dataset.Deleted))),
+	}
 }
 
 func hashConfig(message *pb.Settings, revokedNodes []string) (sum uint64) {

@@ -83,7 +83,7 @@ func TestChunkIndexMatchesSlice(t *testing.T) {
 				current, err = current.Advance(delta)
 				require.NoError(t, err)
 				rebuilt := Empty()
-				for page := range current.ColumnPages() {
+				for page := range current.Pages() {
 					rebuilt, err = rebuilt.Apply(page)
 					require.NoError(t, err)
 				}

@@ -22,6 +22,8 @@ func (w *columnWriter) appendChunk(page *pb.SnapshotDelta, chunk *Chunk) {
 	c.ReplacedAt = append(c.ReplacedAt, chunk.ReplacedAt)
 	c.ReplicaCounts = append(c.ReplicaCounts, uint32(len(chunk.Replicas)))
 	c.Replicas = append(c.Replicas, chunk.Replicas...)
+	c.Digests = append(append(c.Digests, chunk.SHA256[:]...), chunk.Root[:]...)
+	c.Formats = append(c.Formats, chunk.Format)
 	w.previous = chunk
 }
 
@@ -36,6 +38,11 @@ func readColumns(c *pb.ChunkColumns, insert func(*pb.RoutingChunk) error) error 
 			return fmt.Errorf("a column of dataset %q has %d elements, expected %d", c.GetDataset(), length, chunkCount)
 		}
 	}
+	digests := c.GetDigests()
+	hasDigests := len(digests)+len(c.GetFormats()) > 0
+	if hasDigests && (len(digests) != 2*digestSize*chunkCount || len(c.Formats) != chunkCount) {
+		return fmt.Errorf("dataset %q has %d bytes of digests and %d formats for %d chunks", c.GetDataset(), len(digests), len(c.Formats), chunkCount)
+	}
 	chunk := &pb.RoutingChunk{Dataset: c.GetDataset()}
 	for index := range chunkCount {
 		length, replicaCount := chunk.End-chunk.Start+c.LengthDifferences[index], c.ReplicaCounts[index]
@@ -47,6 +54,10 @@ func readColumns(c *pb.ChunkColumns, insert func(*pb.RoutingChunk) error) error 
 			return fmt.Errorf("version %d has %d replicas, but the column has %d left", chunk.Version, replicaCount, len(replicas))
 		}
 		chunk.Replicas, replicas = replicas[:replicaCount], replicas[replicaCount:]
+		if hasDigests {
+			chunk.Sha256, chunk.Root, chunk.Format = digests[:digestSize], digests[digestSize:2*digestSize], c.Formats[index]
+			digests = digests[2*digestSize:]
+		}
 		if err := insert(chunk); err != nil {
 			return fmt.Errorf("version %d: %w", chunk.Version, err)
 		}

@@ -44,6 +44,8 @@ func TestMalformedColumnsAreRefused(t *testing.T) {
 		"is repeated":                func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.VersionDifferences[1] = 0 },
 		"unknown worker 9":           func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.Replicas[5] = 9 },
 		"checksum mismatch":          func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.Sizes[0]++ },
+		"127 bytes of digests":       func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.Digests = c.Digests[1:] },
+		"extended checksum":          func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.Digests[40]++ },
 		"without full":               func(d *pb.SnapshotDelta, _ *pb.ChunkColumns) { d.Full = false },
 	} {
 		page := slices.Collect(buildSnapshot(t, 2).ColumnPages())[0]

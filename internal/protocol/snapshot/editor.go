@@ -52,6 +52,7 @@ func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
 	e.isFull, e.partial = delta.Full, delta.MorePages
 	e.historyStart = max(e.historyStart, delta.HistoryStart)
 	e.lastVersion = max(e.lastVersion, delta.LastVersion)
+	e.proofsRequired = e.proofsRequired || delta.ProofsRequired
 	if delta.Settings != nil {
 		if err := e.setConfig(delta.Settings, delta.RevokedNodes); err != nil {
 			return err
@@ -63,15 +64,20 @@ func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
 		}
 	}
 	for _, message := range delta.Workers {
-		worker := &Worker{ID: message.GetId(), Name: message.GetName(), Address: message.GetAddress(), Liveness: message.GetLiveness()}
+		worker := newWorker(message)
 		if old, found := e.workers.getValue(int64(worker.ID)); found {
-			e.entrySum -= hashWorker(old)
+			e.entrySum.subtract(hashWorker(old))
 		}
 		e.workers.putValue(int64(worker.ID), worker, e.owner)
-		e.entrySum += hashWorker(worker)
+		e.entrySum.add(hashWorker(worker))
 	}
 	if err := e.updateChunks(delta); err != nil {
 		return err
+	}
+	for _, name := range delta.RemovedDatasets {
+		if err := e.removeDataset(name); err != nil {
+			return err
+		}
 	}
 	return e.updateReplicaCounts(delta.RemovedWorkers)
 }
@@ -112,7 +118,7 @@ func (e *editor) putDataset(message *pb.Dataset) error {
 	}
 	dataset := e.editDataset(name)
 	if dataset != nil {
-		e.entrySum -= hashDataset(dataset)
+		e.entrySum.subtract(hashDataset(dataset))
 	} else {
 		dataset = &Dataset{
 			Name:     name,
@@ -123,7 +129,20 @@ func (e *editor) putDataset(message *pb.Dataset) error {
 		e.clonedDatasets[name] = dataset
 	}
 	dataset.KeyField, dataset.Replicas = message.KeyField, message.Replicas
-	e.entrySum += hashDataset(dataset)
+	dataset.Format, dataset.Deleted = message.Format, message.Deleted
+	e.entrySum.add(hashDataset(dataset))
+	return nil
+}
+
+func (e *editor) removeDataset(name string) error {
+	dataset, found := e.datasets.Delete(name)
+	if !found {
+		return nil
+	}
+	if count := dataset.visible.length + dataset.replaced.Len(); count > 0 {
+		return fmt.Errorf("removed dataset %q still has %d versions", name, count)
+	}
+	e.entrySum.subtract(hashDataset(dataset))
 	return nil
 }
 
@@ -151,7 +170,7 @@ func (e *editor) updateReplicaCounts(removedWorkers []uint32) error {
 		}
 		if worker, found := e.workers.getValue(int64(id)); found {
 			e.workers.deleteKey(int64(id), e.owner)
-			e.entrySum -= hashWorker(worker)
+			e.entrySum.subtract(hashWorker(worker))
 		}
 	}
 	return nil

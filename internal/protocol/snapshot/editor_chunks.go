@@ -115,13 +115,15 @@ func (e *editor) removeChunk(chunk *Chunk) {
 func (e *editor) initializeChunk(chunk *Chunk, dataset *Dataset, message *pb.RoutingChunk) {
 	*chunk = Chunk{
 		Version: message.Version, Start: message.Start, End: message.End, Size: message.Size,
-		VisibleFrom: message.VisibleFrom, ReplacedAt: message.ReplacedAt, dataset: dataset.handle,
+		VisibleFrom: message.VisibleFrom, ReplacedAt: message.ReplacedAt, Format: message.Format, dataset: dataset.handle,
 	}
+	copy(chunk.SHA256[:], message.Sha256)
+	copy(chunk.Root[:], message.Root)
 	chunk.setReplicas(message.Replicas)
 	if chunk.ReplacedAt == 0 {
 		dataset.visibleSize += chunk.Size
 	}
-	e.entrySum += hashChunk(chunk)
+	e.entrySum.add(hashChunk(chunk))
 	e.lastChange = max(e.lastChange, chunk.VisibleFrom, chunk.ReplacedAt)
 }
 
@@ -130,7 +132,7 @@ func (e *editor) subtractFromTotals(dataset *Dataset, chunk *Chunk) {
 		dataset.visibleSize -= chunk.Size
 	}
 	e.countReplicas(chunk.Replicas, -1)
-	e.entrySum -= hashChunk(chunk)
+	e.entrySum.subtract(hashChunk(chunk))
 }
 
 func (e *editor) countReplicas(replicas []uint32, change int) {
@@ -169,6 +171,8 @@ func (e *editor) validateChunk(message *pb.RoutingChunk) error {
 		return errors.New("version ID is zero")
 	case message.Start >= message.End:
 		return fmt.Errorf("key range [%d, %d) is empty", message.Start, message.End)
+	case !isOptionalDigest(message.Sha256) || !isOptionalDigest(message.Root):
+		return fmt.Errorf("sha256 has %d bytes and root %d, expected 0 or %d", len(message.Sha256), len(message.Root), digestSize)
 	case message.Size < 0:
 		return fmt.Errorf("size %d is negative", message.Size)
 	case max(message.VisibleFrom, message.ReplacedAt) > e.number:
@@ -181,6 +185,8 @@ func (e *editor) validateChunk(message *pb.RoutingChunk) error {
 	}
 	return nil
 }
+
+func isOptionalDigest(digest []byte) bool { return len(digest) == 0 || len(digest) == digestSize }
 
 func (e *editor) insertChunk(message *pb.RoutingChunk) error {
 	if err := e.validateChunk(message); err != nil {

@@ -92,7 +92,7 @@ func TestSnapshotsMatchModel(t *testing.T) {
 			require.NoError(t, err)
 			snapshots, visibleLists = append(snapshots, current), append(visibleLists, model.listVisible())
 		}
-		rebuilt := applyPages(t, applyPages(t, current.ColumnPages()).Pages())
+		rebuilt := applyPages(t, applyPages(t, current.Pages()).Pages())
 		require.Equal(t, current.Checksum(), rebuilt.Checksum())
 		for version := uint64(1); version <= model.lastVersion; version++ {
 			expected := model.chunks[version]

@@ -20,14 +20,12 @@ import (
 
 // Chunk is one version of a chunk, with the key range [Start, End).
 type Chunk struct {
-	// Start and End are 48 bytes apart, half the size of a Chunk, so that the search
-	// of a chunkBlock loads every cache line of the chunk that it finds.
 	Start   int64
+	End     int64
 	Version uint64
 	Size    int64
 	// Replicas are worker IDs, ascending. Each is a worker of the same snapshot.
 	Replicas []uint32
-	End      int64
 	// The version is visible in snapshots [VisibleFrom, ReplacedAt). ReplacedAt
 	// is zero while it is visible.
 	VisibleFrom uint64
@@ -36,7 +34,20 @@ type Chunk struct {
 	dataset unique.Handle[string]
 	// inlineReplicas is the array behind Replicas, if they fit.
 	inlineReplicas [4]uint32
+	// SHA256 is zero in a snapshot from a scheduler of feature level 0.
+	SHA256 [digestSize]byte
+	// Root is that of the Merkle tree over the chunk's bytes, or zero; see HasRoot.
+	Root   [digestSize]byte
+	Format pb.ChunkFormat
 }
+
+const digestSize = 32
+
+// HasRoot reports whether reads of the chunk can be verified.
+func (c *Chunk) HasRoot() bool { return c.Root != [digestSize]byte{} }
+
+// HasSHA256 reports whether SHA256 is known.
+func (c *Chunk) HasSHA256() bool { return c.SHA256 != [digestSize]byte{} }
 
 // setReplicas copies replicas into c.
 func (c *Chunk) setReplicas(replicas []uint32) {
@@ -64,6 +75,27 @@ type Worker struct {
 	Liveness pb.Liveness
 	Name     string
 	Address  string
+	Operator string
+	// Site is empty for a worker without a label.
+	Site string
+	// Quarantined means that the worker's copies do not count toward floors.
+	Quarantined bool
+	// FeatureLevel is the worker's own claim; see nodeprotocol.FeatureLevel.
+	FeatureLevel uint32
+}
+
+func newWorker(message *pb.RoutingWorker) *Worker {
+	return &Worker{
+		ID: message.GetId(), Name: message.GetName(), Address: message.GetAddress(), Liveness: message.GetLiveness(),
+		Operator: message.GetOperator(), Site: message.GetSite(), Quarantined: message.GetQuarantined(), FeatureLevel: message.GetFeatureLevel(),
+	}
+}
+
+func (w *Worker) toProto() *pb.RoutingWorker {
+	return &pb.RoutingWorker{
+		Id: w.ID, Name: w.Name, Address: w.Address, Liveness: w.Liveness,
+		Operator: w.Operator, Site: w.Site, Quarantined: w.Quarantined, FeatureLevel: w.FeatureLevel,
+	}
 }
 
 // Dataset is a dataset and its chunks in one snapshot.
@@ -72,6 +104,9 @@ type Dataset struct {
 	KeyField string
 	// Replicas is the replica floor.
 	Replicas uint32
+	Format   pb.ChunkFormat
+	// Deleted means that the dataset remains only for its retained versions.
+	Deleted bool
 
 	handle  unique.Handle[string]
 	visible chunkIndex
@@ -109,14 +144,15 @@ type content struct {
 	// partial is true between the first and the last page of a full snapshot.
 	partial bool
 	// entrySum is the sum of the hashes of all datasets, workers and chunks.
-	entrySum     uint64
-	historyStart uint64
-	lastVersion  uint64
-	lastChange   uint64
-	config       *clusterConfig
-	datasets     *btree.Map[string, *Dataset]
-	workers      tree[*Worker]
-	versions     tree[versionLocation]
+	entrySum       checksums
+	proofsRequired bool
+	historyStart   uint64
+	lastVersion    uint64
+	lastChange     uint64
+	config         *clusterConfig
+	datasets       *btree.Map[string, *Dataset]
+	workers        tree[*Worker]
+	versions       tree[versionLocation]
 	// replicaCounts has the number of chunks that name each worker, if not zero.
 	replicaCounts tree[int]
 }
@@ -160,6 +196,10 @@ func (s *Snapshot) IsRevoked(name string) bool {
 	_, found := slices.BinarySearch(s.config.revokedNodes, name)
 	return found
 }
+
+// AreProofsRequired reports whether every worker must prove its reads of a chunk
+// that has a root, whatever its feature level.
+func (s *Snapshot) AreProofsRequired() bool { return s.proofsRequired }
 
 // HistoryStart returns the lowest number that ChunksAsOf accepts.
 func (s *Snapshot) HistoryStart() uint64 { return s.historyStart }

@@ -156,7 +156,7 @@ func FuzzAdvance(f *testing.F) {
 	base := buildSnapshot(f, 4)
 	replaced := newChunk(1)
 	replaced.ReplacedAt = 2
-	for _, seed := range append(slices.AppendSeq(slices.Collect(base.Pages()), base.ColumnPages()),
+	for _, seed := range append(slices.Collect(base.Pages()),
 		&pb.SnapshotDelta{Base: 1, Number: 2, Chunks: []*pb.RoutingChunk{replaced, newChunk(7)}, ExpiredVersions: []uint64{2, 99}, RemovedWorkers: []uint32{8}},
 	) {
 		encoded, err := proto.Marshal(seed)

@@ -137,9 +137,8 @@ type Hello struct {
 	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The highest number that the node has applied. The scheduler sends no state
 	// until it has reached that number itself.
-	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	// Gateways only: a full snapshot may use SnapshotDelta.chunk_columns.
-	AcceptsColumns bool `protobuf:"varint,4,opt,name=accepts_columns,json=acceptsColumns,proto3" json:"accepts_columns,omitempty"`
+	Applied        uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	AcceptsColumns bool   `protobuf:"varint,4,opt,name=accepts_columns,json=acceptsColumns,proto3" json:"accepts_columns,omitempty"`
 	// nodeprotocol.FeatureLevel of the node's release.
 	FeatureLevel  uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2135,14 +2134,17 @@ type SnapshotDelta struct {
 	RevokedNodes []string `protobuf:"bytes,13,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
 	// The highest version ID issued, which tells an expired ID from an unknown one.
 	LastVersion uint64 `protobuf:"varint,14,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	// Further chunks of a page of a full snapshot, after Hello.accepts_columns.
+	// Further chunks of a page of a full snapshot.
 	ChunkColumns []*ChunkColumns `protobuf:"bytes,15,rep,name=chunk_columns,json=chunkColumns,proto3" json:"chunk_columns,omitempty"`
 	// Set in every delta from OPERATION_KIND_REQUIRE_PROOFS on.
 	ProofsRequired bool `protobuf:"varint,16,opt,name=proofs_required,json=proofsRequired,proto3" json:"proofs_required,omitempty"`
 	// Deleted datasets. They have no chunks left, not even replaced ones.
 	RemovedDatasets []string `protobuf:"bytes,17,rep,name=removed_datasets,json=removedDatasets,proto3" json:"removed_datasets,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Like checksum, for the fields of feature level 1. A scheduler of level 0 sends
+	// neither, so a snapshot that came from one fails this check and is replaced.
+	ExtendedChecksum *uint64 `protobuf:"fixed64,18,opt,name=extended_checksum,json=extendedChecksum,proto3,oneof" json:"extended_checksum,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotDelta) Reset() {
@@ -2294,7 +2296,14 @@ func (x *SnapshotDelta) GetRemovedDatasets() []string {
 	return nil
 }
 
-// ChunkColumns holds RoutingChunks of one dataset in a third of their bytes. Each
+func (x *SnapshotDelta) GetExtendedChecksum() uint64 {
+	if x != nil && x.ExtendedChecksum != nil {
+		return *x.ExtendedChecksum
+	}
+	return 0
+}
+
+// ChunkColumns holds RoutingChunks of one dataset in fewer bytes. Each
 // list but replicas has one element for each chunk. A difference wraps around at
 // 64 bits, and the first chunk follows one whose fields are all zero.
 type ChunkColumns struct {
@@ -2312,7 +2321,11 @@ type ChunkColumns struct {
 	ReplacedAt             []uint64 `protobuf:"varint,7,rep,packed,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
 	ReplicaCounts          []uint32 `protobuf:"varint,8,rep,packed,name=replica_counts,json=replicaCounts,proto3" json:"replica_counts,omitempty"`
 	// The replicas of all chunks, concatenated.
-	Replicas      []uint32 `protobuf:"varint,9,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []uint32 `protobuf:"varint,9,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	// For each chunk, its SHA-256 and then its root, or zeros: 64 bytes. This and
+	// formats are empty from a scheduler of feature level 0.
+	Digests       []byte        `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"`
+	Formats       []ChunkFormat `protobuf:"varint,11,rep,packed,name=formats,proto3,enum=chunksched.v1.ChunkFormat" json:"formats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2406,6 +2419,20 @@ func (x *ChunkColumns) GetReplicaCounts() []uint32 {
 func (x *ChunkColumns) GetReplicas() []uint32 {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ChunkColumns) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *ChunkColumns) GetFormats() []ChunkFormat {
+	if x != nil {
+		return x.Formats
 	}
 	return nil
 }
@@ -2956,7 +2983,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x02 \x01(\rR\treadCount\"\xb7\x05\n" +
+	"read_count\x18\x02 \x01(\rR\treadCount\"\xff\x05\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -2976,7 +3003,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\x12@\n" +
 	"\rchunk_columns\x18\x0f \x03(\v2\x1b.chunksched.v1.ChunkColumnsR\fchunkColumns\x12'\n" +
 	"\x0fproofs_required\x18\x10 \x01(\bR\x0eproofsRequired\x12)\n" +
-	"\x10removed_datasets\x18\x11 \x03(\tR\x0fremovedDatasets\"\xd0\x02\n" +
+	"\x10removed_datasets\x18\x11 \x03(\tR\x0fremovedDatasets\x120\n" +
+	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01B\x14\n" +
+	"\x12_extended_checksum\"\xa0\x03\n" +
 	"\fChunkColumns\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12/\n" +
 	"\x13version_differences\x18\x02 \x03(\x12R\x12versionDifferences\x12\x12\n" +
@@ -2987,7 +3016,10 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\vreplaced_at\x18\a \x03(\x04R\n" +
 	"replacedAt\x12%\n" +
 	"\x0ereplica_counts\x18\b \x03(\rR\rreplicaCounts\x12\x1a\n" +
-	"\breplicas\x18\t \x03(\rR\breplicas\"\xf9\x01\n" +
+	"\breplicas\x18\t \x03(\rR\breplicas\x12\x18\n" +
+	"\adigests\x18\n" +
+	" \x01(\fR\adigests\x124\n" +
+	"\aformats\x18\v \x03(\x0e2\x1a.chunksched.v1.ChunkFormatR\aformats\"\xf9\x01\n" +
 	"\rRoutingWorker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3144,26 +3176,27 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	29, // 40: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
 	30, // 41: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
 	28, // 42: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	44, // 43: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	40, // 44: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	32, // 45: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	12, // 46: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	25, // 47: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	6,  // 48: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	23, // 49: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	18, // 50: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	20, // 51: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	31, // 52: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	7,  // 53: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	24, // 54: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	19, // 55: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	21, // 56: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	33, // 57: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	53, // [53:58] is the sub-list for method output_type
-	48, // [48:53] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	40, // 43: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	44, // 44: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	40, // 45: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	32, // 46: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	12, // 47: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	25, // 48: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	6,  // 49: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	23, // 50: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	18, // 51: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	20, // 52: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	31, // 53: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	7,  // 54: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	24, // 55: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	19, // 56: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	21, // 57: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	33, // 58: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	54, // [54:59] is the sub-list for method output_type
+	49, // [49:54] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -3193,6 +3226,7 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
 	}
+	file_chunksched_v1_node_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
