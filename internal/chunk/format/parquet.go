@@ -1,0 +1,159 @@
+package format
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/parquet-go/parquet-go/deprecated"
+	parquet "github.com/parquet-go/parquet-go/format"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	parquetMagic = "PAR1"
+	// parquetTrailerSize covers the footer's length and the magic number.
+	parquetTrailerSize = 8
+	// maxFooterSize is enough for several hundred thousand column chunks.
+	maxFooterSize = 64 << 20
+)
+
+// ErrInvalidParquet means that a Parquet file's footer is invalid, or that the
+// statistics of its key column contradict the chunk's range.
+var ErrInvalidParquet = errors.New("invalid Parquet file")
+
+func newParquetError(message string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalidParquet, fmt.Sprintf(message, arguments...))
+}
+
+// validateParquet reads the footer only.
+func validateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string) error {
+	footer, err := readFooter(file)
+	if err != nil {
+		return err
+	}
+	metadata, err := decodeFooter(footer)
+	if err != nil {
+		return newParquetError("its footer cannot be decoded: %.200v", err)
+	}
+	dataEnd := file.Size() - parquetTrailerSize - int64(len(footer))
+	keyColumn := findKeyColumn(metadata.Schema, keyField)
+	for groupIndex, group := range metadata.RowGroups {
+		for index := range group.Columns {
+			column := &group.Columns[index].MetaData
+			err := checkColumnExtent(column, dataEnd)
+			if err == nil && keyColumn != nil && slices.Equal(column.PathInSchema, []string{keyColumn.Name}) {
+				err = checkKeyStatistics(&column.Statistics, keyColumn, chunk)
+			}
+			if err != nil {
+				return newParquetError("row group %d, column %.80q: %v", groupIndex, strings.Join(column.PathInSchema, "."), err)
+			}
+		}
+	}
+	return nil
+}
+
+func readFooter(file *io.SectionReader) ([]byte, error) {
+	availableSize := file.Size() - parquetTrailerSize - int64(len(parquetMagic))
+	if availableSize <= 0 {
+		return nil, newParquetError("it has only %d bytes", file.Size())
+	}
+	var header [len(parquetMagic)]byte
+	var trailer [parquetTrailerSize]byte
+	if err := errors.Join(readSection(file, header[:], 0), readSection(file, trailer[:], file.Size()-parquetTrailerSize)); err != nil {
+		return nil, err
+	}
+	footerSize := int64(binary.LittleEndian.Uint32(trailer[:]))
+	switch {
+	case string(header[:]) != parquetMagic:
+		return nil, newParquetError("it starts with %q, expected %q", header, parquetMagic)
+	case !strings.HasSuffix(string(trailer[:]), parquetMagic):
+		return nil, newParquetError("it does not end with %q: it is truncated, or its writer was not closed", parquetMagic)
+	case footerSize > min(availableSize, maxFooterSize):
+		return nil, newParquetError("its footer has %d bytes, expected at most %d", footerSize, min(availableSize, maxFooterSize))
+	}
+	footer := make([]byte, footerSize)
+	return footer, readSection(file, footer, file.Size()-parquetTrailerSize-footerSize)
+}
+
+func readSection(file io.ReaderAt, buffer []byte, offset int64) error {
+	_, err := io.ReadFull(io.NewSectionReader(file, offset, int64(len(buffer))), buffer)
+	return err
+}
+
+// checkColumnExtent detects a file that has lost bytes before its footer.
+func checkColumnExtent(column *parquet.ColumnMetaData, dataEnd int64) error {
+	start := column.DataPageOffset
+	if column.DictionaryPageOffset > 0 {
+		start = min(start, column.DictionaryPageOffset)
+	}
+	if start < 0 || column.TotalCompressedSize < 0 || column.TotalCompressedSize > dataEnd-start {
+		return fmt.Errorf("%d bytes at offset %d exceed the data, which ends at offset %d", column.TotalCompressedSize, start, dataEnd)
+	}
+	return nil
+}
+
+// findKeyColumn returns the top-level integer column named keyField, or nil. Like SQL
+// engines, it ignores letter case if no name is equal.
+func findKeyColumn(schema []parquet.SchemaElement, keyField string) *parquet.SchemaElement {
+	var result *parquet.SchemaElement
+	// The schema is a tree in depth-first order, and starts with its root.
+	descendantCount := 0
+	for index := 1; index < len(schema); index++ {
+		element := &schema[index]
+		switch {
+		case descendantCount > 0:
+			descendantCount--
+		case element.Name == keyField, result == nil && strings.EqualFold(element.Name, keyField):
+			result = element
+		}
+		descendantCount += int(element.NumChildren.V)
+	}
+	if result == nil || result.Type.V != parquet.Int32 && result.Type.V != parquet.Int64 {
+		return nil
+	}
+	return result
+}
+
+func checkKeyStatistics(statistics *parquet.Statistics, column *parquet.SchemaElement, chunk *pb.ChunkSpec) error {
+	if statistics.NullCount > 0 {
+		return fmt.Errorf("%d keys are null", statistics.NullCount)
+	}
+	isUnsigned := column.ConvertedType.Valid && column.ConvertedType.V >= deprecated.Uint8 && column.ConvertedType.V <= deprecated.Uint64
+	// Min and Max are the fields of older writers. They are values of the column too.
+	for _, bound := range [][]byte{statistics.MinValue, statistics.MaxValue, statistics.Min, statistics.Max} {
+		if len(bound) == 0 {
+			continue
+		}
+		key, err := decodeKey(bound, isUnsigned)
+		if err != nil {
+			return err
+		}
+		if key < chunk.GetStart() || key >= chunk.GetEnd() {
+			return fmt.Errorf("key %d is outside the chunk's range [%d, %d)", key, chunk.GetStart(), chunk.GetEnd())
+		}
+	}
+	return nil
+}
+
+// decodeKey decodes an INT32 or an INT64 in the PLAIN encoding.
+func decodeKey(encoded []byte, isUnsigned bool) (int64, error) {
+	switch {
+	case len(encoded) == 4 && isUnsigned:
+		return int64(binary.LittleEndian.Uint32(encoded)), nil
+	case len(encoded) == 4:
+		return int64(int32(binary.LittleEndian.Uint32(encoded))), nil
+	case len(encoded) != 8:
+		return 0, fmt.Errorf("a bound in its statistics has %d bytes, expected 4 or 8", len(encoded))
+	}
+	key := binary.LittleEndian.Uint64(encoded)
+	if isUnsigned && key > math.MaxInt64 {
+		return 0, fmt.Errorf("key %d exceeds the signed 64-bit range", key)
+	}
+	return int64(key), nil
+}

@@ -1,0 +1,67 @@
+package format
+
+import (
+	"cmp"
+	"errors"
+	"io"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Result describes a validated object.
+type Result struct {
+	// Format is the declared format, or else the detected one.
+	Format pb.ChunkFormat
+	// Index is nil unless the format is JSONLines.
+	Index *rows.Index
+}
+
+// IsInvalid reports whether err is a defect of an object, and not a failure to read it.
+func IsInvalid(err error) bool {
+	_, isLineError := errors.AsType[*rows.LineError](err)
+	return isLineError || errors.Is(err, ErrInvalidParquet)
+}
+
+// Validator is an io.Writer that checks an object. Its result does not depend on how
+// the bytes are split among writes.
+type Validator struct {
+	chunk    *pb.ChunkSpec
+	keyField string
+	rows     *rows.Validator
+	size     int64
+}
+
+// NewValidator returns a validator for the format, key range and size of chunk. It
+// detects an unspecified format. An empty keyField selects rows.DefaultKeyField.
+func NewValidator(chunk *pb.ChunkSpec, keyField string) *Validator {
+	return &Validator{chunk: chunk, keyField: cmp.Or(keyField, rows.DefaultKeyField), rows: rows.NewValidator(chunk, keyField)}
+}
+
+// Write consumes the next bytes. From the first invalid line on, it returns a *rows.LineError.
+func (v *Validator) Write(data []byte) (int, error) {
+	v.size += int64(len(data))
+	return v.rows.Write(data)
+}
+
+// Finish ends the object. It reads the prefix and a Parquet footer from object, which
+// holds the bytes that were written. The Result is also valid with ErrInvalidParquet.
+// An object of zero bytes is valid in every format.
+func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
+	index, err := v.rows.Finish()
+	if err != nil || index != nil {
+		return Result{Format: JSONLines, Index: index}, err
+	}
+	result := Result{Format: v.chunk.GetFormat()}
+	if result.Format == Unspecified {
+		prefix, err := ReadPrefix(object)
+		if err != nil {
+			return result, err
+		}
+		result.Format = Detect(prefix)
+	}
+	if result.Format == Parquet && v.size > 0 {
+		err = validateParquet(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
+	}
+	return result, err
+}
