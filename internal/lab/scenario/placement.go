@@ -19,21 +19,27 @@ const (
 type Placer struct {
 	fleet  *Fleet
 	random *rand.Rand
-	// slots holds each worker's index a number of times that is proportional to its capacity.
-	slots     []int
-	usedBytes []int64
+	// slots holds, by site, each worker's index a number of times that is proportional
+	// to its capacity.
+	slots [][]int
+	// siteShares holds the share of all replicas that each site gets.
+	siteShares []float64
+	usedBytes  []int64
 }
 
 // NewPlacer returns a placer on the fleet's current workers, all empty.
 func (f *Fleet) NewPlacer() *Placer {
 	p := &Placer{fleet: f, random: f.scenario.NewRandom("preload"), usedBytes: make([]int64, len(f.Workers))}
+	p.slots, p.siteShares = make([][]int, len(f.scenario.Sites)), make([]float64, len(f.scenario.Sites))
 	var totalCapacity float64
 	for _, worker := range f.Workers {
 		totalCapacity += float64(worker.Class.Capacity)
 	}
 	for index, worker := range f.Workers {
 		share := float64(worker.Class.Capacity) / totalCapacity
-		p.slots = append(p.slots, slices.Repeat([]int{index}, max(1, int(share*float64(slotsPerWorker*len(f.Workers))+0.5)))...)
+		slotCount := max(1, int(share*float64(slotsPerWorker*len(f.Workers))+0.5))
+		p.slots[worker.Site] = append(p.slots[worker.Site], slices.Repeat([]int{index}, slotCount)...)
+		p.siteShares[worker.Site] += share
 	}
 	return p
 }
@@ -43,8 +49,8 @@ func (f *Fleet) NewPlacer() *Placer {
 func (p *Placer) PlaceChunk(chunk Chunk) []int {
 	floor := p.fleet.scenario.Datasets[chunk.Dataset].Replicas
 	holders := make([]int, 0, floor)
-	for range floor {
-		holder := p.selectHolder(chunk.Size, holders)
+	for _, site := range p.drawSites(floor) {
+		holder := p.selectHolder(chunk.Size, site, holders)
 		if holder < 0 {
 			break
 		}
@@ -54,19 +60,48 @@ func (p *Placer) PlaceChunk(chunk Chunk) []int {
 	return holders
 }
 
-// selectHolder returns a worker with space and with another operator than holders, or -1.
-func (p *Placer) selectHolder(size int64, holders []int) int {
+// drawSites returns the site of each replica of a chunk, by systematic sampling: a
+// site gets its share of replicaCount, rounded up or down. All sites are then equally
+// full, and a chunk repeats a site only if the site's share requires that.
+func (p *Placer) drawSites(replicaCount int) []int {
+	sites := make([]int, replicaCount)
+	if len(p.siteShares) == 1 {
+		return sites
+	}
+	offset := p.random.Float64()
+	site, cumulativeShare := 0, p.siteShares[0]
+	for index := range sites {
+		position := (offset + float64(index)) / float64(replicaCount)
+		for position >= cumulativeShare && site+1 < len(p.siteShares) {
+			site++
+			cumulativeShare += p.siteShares[site]
+		}
+		sites[index] = site
+	}
+	return sites
+}
+
+// selectHolder returns a worker with space and with another operator than holders, or
+// -1. The worker is at site unless that has none.
+func (p *Placer) selectHolder(size int64, site int, holders []int) int {
 	workers, selected, selectedFill := p.fleet.Workers, -1, 0.0
 	considerWorker := func(index int) {
 		usedBytes, capacity := p.usedBytes[index], workers[index].Class.Capacity
 		fill := float64(usedBytes+size/2) / float64(capacity)
-		if (selected < 0 || fill < selectedFill) && usedBytes+size <= capacity &&
-			!slices.ContainsFunc(holders, func(holder int) bool { return workers[holder].Operator == workers[index].Operator }) {
+		isEmptiest := selected < 0 || fill < selectedFill
+		hasSameOperator := func(holder int) bool { return workers[holder].Operator == workers[index].Operator }
+		if isEmptiest && usedBytes+size <= capacity && !slices.ContainsFunc(holders, hasSameOperator) {
 			selected, selectedFill = index, fill
 		}
 	}
-	for range placementChoices {
-		considerWorker(p.slots[p.random.IntN(len(p.slots))])
+	slots := p.slots[site]
+	for range min(placementChoices, len(slots)) {
+		considerWorker(slots[p.random.IntN(len(slots))])
+	}
+	if selected < 0 {
+		for _, index := range slots {
+			considerWorker(index)
+		}
 	}
 	if selected < 0 {
 		for index := range p.usedBytes {

@@ -41,23 +41,27 @@ func (arrival *attemptArrival) receive(any) {
 	s.schedule(s.now, &a.process.process, a, nil)
 }
 
+func (a *attempt) drawLatency() time.Duration {
+	return a.query.s.drawLatency(a.query.gateway.site, a.host.Site)
+}
+
 func (a *attempt) send() {
 	s := a.query.s
 	a.process = a.host.process
 	switch {
-	case s.now < a.host.gatewaysCutUntil:
+	case s.now < a.host.gatewaysCutUntil || s.areSitesPartitioned(a.query.gateway.site, a.host.Site):
 		a.answer(gatewaycore.Unreachable, s.settings.HeartbeatInterval)
 	case a.process == nil:
-		a.answer(gatewaycore.Unreachable, s.drawLatency())
+		a.answer(gatewaycore.Unreachable, a.drawLatency())
 	default:
-		s.schedule(s.now+s.drawLatency(), nil, (*attemptArrival)(a), nil)
+		s.schedule(s.now+a.drawLatency(), nil, (*attemptArrival)(a), nil)
 	}
 }
 
 func (a *attempt) answer(outcome gatewaycore.Outcome, delay time.Duration) {
 	s := a.query.s
 	a.outcome = outcome
-	s.schedule(s.now+delay+s.drawLatency(), nil, (*attemptAnswer)(a), nil)
+	s.schedule(s.now+delay+a.drawLatency(), nil, (*attemptAnswer)(a), nil)
 }
 
 // receive handles the request on the worker.

@@ -24,8 +24,9 @@ type trackedChange struct {
 
 // submittedVersion is what the publisher submitted under a version ID.
 type submittedVersion struct {
-	size   int64
-	object uint32
+	size int64
+	// object and content are those of the scenario.Chunk.
+	object, content uint32
 }
 
 type changeTracker struct {
@@ -75,7 +76,7 @@ func (t *changeTracker) addVersions(firstID uint64, chunks []scenario.Chunk) {
 	t.versions = extendSlice(t.versions, epoch+1)
 	t.versions[epoch] = extendSlice(t.versions[epoch], first+len(chunks))
 	for index, chunk := range chunks {
-		t.versions[epoch][first+index] = submittedVersion{size: chunk.Size, object: uint32(chunk.Object)}
+		t.versions[epoch][first+index] = submittedVersion{size: chunk.Size, object: uint32(chunk.Object), content: uint32(chunk.Content)}
 	}
 }
 

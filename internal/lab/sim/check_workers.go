@@ -182,7 +182,7 @@ func (c *checker) checkListing(host *workerHost, version uint64) {
 // until a fault of which the scheduler cannot yet know.
 func (c *checker) canCountCopy(host *workerHost, version uint64) bool {
 	if content := host.disk.files[version]; content.isIntact() {
-		return content.object == c.getVersion(version).object
+		return content.object == c.getVersion(version).content
 	}
 	lost, isLost := host.audit.lostCopies[version]
 	return isLost && !lost.isKnown

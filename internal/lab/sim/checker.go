@@ -43,8 +43,7 @@ type publication struct {
 	hasChange    bool
 	// isRestoring means that its replica lists are incomplete.
 	isRestoring bool
-	// delta and snapshot are kept for the grace window, for lagging gateways.
-	delta    *pb.SnapshotDelta
+	// snapshot is kept for the grace window, for lagging gateways.
 	snapshot *snapshot.Snapshot
 }
 
@@ -89,7 +88,7 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 		c.s.abort(errFinished)
 		return
 	}
-	c.addPublication(delta, source.machine.Snapshot())
+	c.addPublication(source.machine.Snapshot())
 	c.publications[delta.Number].hasChange = c.newest.LastChange() > previous.LastChange()
 	c.observeDelta(delta)
 	for _, changed := range commit.Assignments {
@@ -99,15 +98,15 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 	c.checkVisibility(previous, delta)
 }
 
-func (c *checker) addPublication(delta *pb.SnapshotDelta, published *snapshot.Snapshot) {
+func (c *checker) addPublication(published *snapshot.Snapshot) {
 	if former := c.newest.Settings(); c.newest.Number() > 0 {
 		c.publications[c.newest.Number()].coveredUntil = c.s.now + former.GraceWindow
 		c.retainedUntil = max(c.retainedUntil, c.s.now+former.Retention())
 	}
-	added := &publication{coveredUntil: timeline.Never, checksum: published.Checksum(), isRestoring: c.newestState.IsRestoring(), delta: delta, snapshot: published}
+	added := &publication{coveredUntil: timeline.Never, checksum: published.Checksum(), isRestoring: c.newestState.IsRestoring(), snapshot: published}
 	c.publications[published.Number()], c.retained, c.newest = added, append(c.retained, added), published
 	for ; c.retained[0].coveredUntil < c.s.now; c.retained = c.retained[1:] {
-		c.retained[0].delta, c.retained[0].snapshot = nil, nil
+		c.retained[0].snapshot = nil
 	}
 }
 
@@ -133,9 +132,14 @@ func (c *checker) hasChange(number uint64) bool {
 	return known != nil && known.hasChange
 }
 
-// applyDelta is Snapshot.Apply, which it skips when the result is already known.
+// applyDelta is Snapshot.Apply, which it skips when the result is already known, so
+// that all gateways share one snapshot. Each scheduler with its own state builds its
+// own delta, so the checksum identifies a delta, and its address does not.
 func (c *checker) applyDelta(base *snapshot.Snapshot, delta *pb.SnapshotDelta) (*snapshot.Snapshot, error) {
-	if known := c.publications[delta.Number]; known != nil && known.delta == delta && base.Number() == delta.Base && !base.IsPartial() {
+	known := c.publications[delta.Number]
+	isKnown := known != nil && known.snapshot != nil && known.checksum == delta.Checksum
+	continuesBase := !delta.Full && !base.IsPartial() && base.Number() == delta.Base
+	if isKnown && continuesBase {
 		return known.snapshot, nil
 	}
 	return base.Apply(delta)

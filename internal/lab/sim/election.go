@@ -16,13 +16,15 @@ import (
 
 // schedulerHost is a scheduler's machine, which outlives its processes.
 type schedulerHost struct {
-	index int
+	index, site int
 	// process is nil while the scheduler is down or recovering.
-	process                     *schedulerProcess
-	downUntil, partitionedUntil time.Duration
+	process                                     *schedulerProcess
+	downUntil, partitionedUntil, diskHangsUntil time.Duration
 	// storedCount is the number of log entries on the disk at the next start.
 	storedCount int
 	isDiskEmpty bool
+	// isDiskReplaced means that the next process has no proof that its disk has lost nothing.
+	isDiskReplaced bool
 }
 
 // getElectionTimeout is half a heartbeat interval, which is about the failover
@@ -33,7 +35,28 @@ func (l *replicatedLog) getElectionTimeout() time.Duration {
 
 // isReachable reports whether the scheduler answers its peers.
 func (l *replicatedLog) isReachable(host *schedulerHost) bool {
-	return l.s.now >= max(host.downUntil, host.partitionedUntil) && (host.process == nil || !host.process.isPaused())
+	isPaused := host.process != nil && host.process.isPaused()
+	return l.s.now >= host.downUntil && !l.isPartitioned(host) && !isPaused
+}
+
+// isPartitioned reports whether the scheduler is cut off from both of its peers.
+func (l *replicatedLog) isPartitioned(host *schedulerHost) bool {
+	isLinked := func(peer *schedulerHost) bool { return peer != host && !l.s.areSitesPartitioned(host.site, peer.site) }
+	return l.s.now < host.partitionedUntil || !slices.ContainsFunc(l.hosts[:], isLinked)
+}
+
+func (l *replicatedLog) canStore(host *schedulerHost) bool {
+	return l.isVoting(host) && l.s.now >= host.diskHangsUntil
+}
+
+// hangDisk stalls the scheduler's log writes. Once one has been outstanding for the
+// silence timeout, the scheduler leaves the group until its disk works again.
+func (l *replicatedLog) hangDisk(host *schedulerHost, until time.Duration) {
+	host.diskHangsUntil = max(host.diskHangsUntil, until)
+	l.s.runAfter(l.s.settings.SilenceTimeout(), func() {
+		host.partitionedUntil = max(host.partitionedUntil, until)
+		l.updateMembership()
+	})
 }
 
 func (l *replicatedLog) isVoting(host *schedulerHost) bool {
@@ -48,12 +71,12 @@ func hasQuorum(voters []*schedulerHost) bool { return 2*len(voters) > scenario.S
 
 // updateMembership must follow the start and the end of every scheduler fault.
 func (l *replicatedLog) updateMembership() {
-	// The recovery gate: a starting scheduler needs an answer from both peers.
-	if !slices.ContainsFunc(l.hosts[:], func(host *schedulerHost) bool { return !l.isReachable(host) }) {
-		for _, host := range l.hosts {
-			if host.process == nil {
-				l.startScheduler(host)
-			}
+	// The recovery gate: a scheduler whose disk was replaced needs an answer from both peers.
+	isAnyUnreachable := slices.ContainsFunc(l.hosts[:], func(host *schedulerHost) bool { return !l.isReachable(host) })
+	for _, host := range l.hosts {
+		isRecovering := host.isDiskReplaced && isAnyUnreachable
+		if host.process == nil && l.s.now >= host.downUntil && !isRecovering {
+			l.startScheduler(host)
 		}
 	}
 	if deposed := l.leader; deposed != nil && (!l.isVoting(deposed.host) || !hasQuorum(l.listVoters())) {
@@ -68,8 +91,9 @@ func (l *replicatedLog) updateMembership() {
 	}
 	if l.leader == nil && !l.isElecting {
 		l.isElecting = true
-		l.s.runAfter(l.getElectionTimeout()/2+l.s.drawDuration(l.getElectionTimeout())+6*l.s.latency, l.electLeader)
+		l.s.runAfter(l.getElectionTimeout()/2+l.s.drawDuration(l.getElectionTimeout())+3*l.s.getMaxRoundTrip(), l.electLeader)
 	}
+	l.commitDelivered()
 }
 
 func (l *replicatedLog) electLeader() {
@@ -83,7 +107,7 @@ func (l *replicatedLog) electLeader() {
 	leader.applyEntries(l.committedCount)
 	// Any prefix of the last term's uncommitted entries may have reached this node.
 	inherited := l.uncommitted[:l.s.random.IntN(len(l.uncommitted)+1)]
-	l.leader, l.uncommitted = leader, nil
+	l.leader, l.uncommitted, l.deliveredCount = leader, nil, 0
 	for _, entry := range inherited {
 		entry.answer = nil
 		l.commit(entry)
@@ -107,6 +131,7 @@ func (l *replicatedLog) crashScheduler(host *schedulerHost, event scenario.Event
 		host.storedCount, host.process = host.process.appliedCount, nil
 	}
 	host.downUntil = max(host.downUntil, l.s.now+event.Duration)
+	host.isDiskReplaced = host.isDiskReplaced || event.Disk != scenario.DiskIntact
 	switch event.Disk {
 	case scenario.DiskEmpty:
 		host.isDiskEmpty = true
@@ -119,7 +144,7 @@ func (l *replicatedLog) crashScheduler(host *schedulerHost, event scenario.Event
 func (l *replicatedLog) startScheduler(host *schedulerHost) {
 	s := l.s
 	p := &schedulerProcess{
-		process: s.newProcess("scheduler-" + strconv.Itoa(host.index+1)), host: host, startCount: l.committedCount,
+		process: s.newProcess("scheduler-"+strconv.Itoa(host.index+1), host.site), host: host, startCount: l.committedCount,
 	}
 	switch {
 	case l.shared != nil:
@@ -137,7 +162,7 @@ func (l *replicatedLog) startScheduler(host *schedulerHost) {
 		p.replica, p.appliedCount = l.restoreReplica(l.committedCount), l.committedCount
 		p.scheduler.ReplaceMachine(p.machine, p.readClock())
 	}
-	host.process, host.isDiskEmpty = p, false
+	host.process, host.isDiskEmpty, host.isDiskReplaced = p, false, false
 	p.armTimer()
 }
 

@@ -22,8 +22,10 @@ func (s *simulation) injectEvent(event scenario.Event) {
 		s.corruptReplicas(event)
 	case scenario.LagGateways, scenario.PartitionGateways, scenario.CrashGateways:
 		s.injectGatewayFault(event, until)
-	case scenario.CrashSchedulers, scenario.PauseSchedulers, scenario.PartitionSchedulers:
+	case scenario.CrashSchedulers, scenario.PauseSchedulers, scenario.PartitionSchedulers, scenario.HangSchedulerDisks:
 		s.injectSchedulerFault(event, until)
+	case scenario.PartitionSite:
+		s.isolateSite(s.scenario.FindSite(event.Site), until)
 	case scenario.OriginOutage:
 		s.originDownUntil = max(s.originDownUntil, until)
 	case scenario.CorrectChunks, scenario.RepartitionChunks, scenario.AppendChunks:
@@ -141,6 +143,8 @@ func (s *simulation) injectSchedulerFault(event scenario.Event, until time.Durat
 		switch host := log.hosts[index]; {
 		case event.Action == scenario.CrashSchedulers:
 			log.crashScheduler(host, event)
+		case event.Action == scenario.HangSchedulerDisks:
+			log.hangDisk(host, until)
 		case event.Action == scenario.PauseSchedulers && host.process != nil:
 			host.process.pausedUntil = max(host.process.pausedUntil, until)
 		default:

@@ -12,6 +12,7 @@ import (
 type gatewayHost struct {
 	s    *simulation
 	name string
+	site int
 	// process is nil while the gateway is down.
 	process *gatewayProcess
 	link    linkFaults
@@ -35,7 +36,7 @@ type gatewayProcess struct {
 
 func (h *gatewayHost) start() {
 	s := h.s
-	p := &gatewayProcess{streamClient: streamClient{process: s.newProcess(h.name), faults: &h.link}, host: h, readsCountedAt: s.now}
+	p := &gatewayProcess{streamClient: streamClient{process: s.newProcess(h.name, h.site), faults: &h.link}, host: h, readsCountedAt: s.now}
 	config := gatewaycore.Config{Seed: s.random.Uint64()}
 	if s.isLarge() {
 		config.Apply = s.checker.applyDelta
@@ -50,7 +51,7 @@ func (h *gatewayHost) crash() {
 }
 
 func (h *gatewayHost) hasFault() bool {
-	return h.isRestarting || h.s.now < max(h.link.laggingUntil, h.link.partitionedUntil)
+	return h.isRestarting || h.s.now < max(h.link.laggingUntil, h.link.partitionedUntil, h.s.isolatedUntil[h.site])
 }
 
 func (p *gatewayProcess) NextDeadline() time.Duration { return p.gateway.NextDeadline() }
@@ -109,7 +110,7 @@ func (p *gatewayProcess) Reconnect(error) { p.reconnect() }
 
 func (p *gatewayProcess) Probe(worker *snapshot.Worker) {
 	s, host := p.s, p.s.workersByName[worker.Name]
-	isReachable, delay := host.isServing(), 2*s.latency
+	isReachable, delay := host.isServingSite(p.site), s.getRoundTrip(p.site, host.Site)
 	if !isReachable && host.process != nil {
 		delay = s.settings.HeartbeatInterval / 2
 	}

@@ -98,7 +98,7 @@ func TestDelayedAndReorderedMessagesOmitNoChunk(t *testing.T) {
 func TestHalfFinishedMoveIsNoSurplus(t *testing.T) {
 	c := startTestCluster(t, continuousMoves, Options{})
 	// Each step of a move takes a round trip, which is now longer than a cycle.
-	c.latency = 60 * time.Millisecond
+	c.latencies[0][0] = 60 * time.Millisecond
 	c.requireFloorsOnDisk()
 	retireCount := c.countOperations(state.OpRetire)
 	require.NoError(t, c.finish())

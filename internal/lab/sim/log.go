@@ -29,7 +29,7 @@ type logEntry struct {
 type commitOutcome struct{ number, checksum uint64 }
 
 // replicatedLog is an ideal consensus group: a committed entry is never lost,
-// and an entry commits one round trip after a leader with a quorum proposes it.
+// and an entry commits after one round trip from the leader to its nearest voter.
 type replicatedLog struct {
 	s     *simulation
 	hosts [scenario.SchedulerCount]*schedulerHost
@@ -45,15 +45,17 @@ type replicatedLog struct {
 	term   uint64
 	leader *schedulerProcess
 	// uncommitted holds the entries of the last leader that no quorum has confirmed.
-	uncommitted  []*logEntry
-	lastCommitAt time.Duration
-	isElecting   bool
+	uncommitted []*logEntry
+	// deliveredCount of them have had their round trip, and wait only for a disk.
+	deliveredCount int
+	lastCommitAt   time.Duration
+	isElecting     bool
 }
 
 func newReplicatedLog(s *simulation) *replicatedLog {
 	l := &replicatedLog{s: s}
 	for index := range l.hosts {
-		l.hosts[index] = &schedulerHost{index: index}
+		l.hosts[index] = &schedulerHost{index: index, site: s.scenario.GetSchedulerSite(index)}
 	}
 	return l
 }
@@ -68,14 +70,43 @@ func (l *replicatedLog) propose(proposer *schedulerProcess, entry *logEntry) {
 		entry.command = intercept(entry.command)
 	}
 	entry.term, l.uncommitted = l.term, append(l.uncommitted, entry)
-	l.lastCommitAt = max(l.lastCommitAt, l.s.now+l.s.drawLatency()+fsyncTime+l.s.drawLatency())
+	l.lastCommitAt = max(l.lastCommitAt, l.s.now+l.getQuorumRoundTrip()+l.s.drawJitter()+fsyncTime+l.s.drawJitter())
 	l.s.schedule(l.lastCommitAt, nil, l, entry)
 }
 
 // receive handles the quorum's confirmation of an entry.
 func (l *replicatedLog) receive(message any) {
 	if entry := message.(*logEntry); l.leader != nil && entry.term == l.term {
+		l.deliveredCount++
+		l.commitDelivered()
+	}
+}
+
+// getQuorumRoundTrip returns the round trip from the leader to the nearest follower
+// that can store an entry.
+func (l *replicatedLog) getQuorumRoundTrip() time.Duration {
+	roundTrip := l.s.getMaxRoundTrip()
+	for _, host := range l.hosts {
+		if host != l.leader.host && l.canStore(host) {
+			roundTrip = min(roundTrip, l.s.getRoundTrip(l.leader.site, host.site))
+		}
+	}
+	return roundTrip
+}
+
+// commitDelivered commits nothing unless the disks of the leader and of a follower work.
+func (l *replicatedLog) commitDelivered() {
+	if l.leader == nil || !l.canStore(l.leader.host) {
+		return
+	}
+	isStoringFollower := func(host *schedulerHost) bool { return host != l.leader.host && l.canStore(host) }
+	if !slices.ContainsFunc(l.hosts[:], isStoringFollower) {
+		return
+	}
+	for l.deliveredCount > 0 {
+		entry := l.uncommitted[0]
 		l.uncommitted = slices.Delete(l.uncommitted, 0, 1)
+		l.deliveredCount--
 		l.commit(entry)
 	}
 }
@@ -83,7 +114,7 @@ func (l *replicatedLog) receive(message any) {
 // commit applies the entry on the leader, which publishes it, and replicates it.
 func (l *replicatedLog) commit(entry *logEntry) {
 	leader := l.leader
-	entry.committedAt = l.s.now
+	entry.committedAt, leader.applyDelay = l.s.now, 0
 	l.committedCount++
 	startedAt := time.Now()
 	commit := leader.applyEntry(entry)
@@ -106,6 +137,7 @@ func (l *replicatedLog) commit(entry *logEntry) {
 	}
 	for _, host := range l.hosts {
 		if host.process != nil && host.process != leader {
+			host.process.applyDelay = l.s.getLatency(leader.site, host.site)
 			host.process.handleCommit(commit)
 		}
 	}
@@ -126,8 +158,8 @@ func (p *schedulerProcess) handleCommit(commit *schedulercore.Commit) {
 func (l *replicatedLog) replicateEntries() {
 	committedCount := l.committedCount
 	for _, host := range l.hosts {
-		if follower := host.process; l.isVoting(host) && follower.appliedCount < committedCount {
-			follower.runAfter(l.s.drawLatency(), func() { follower.applyEntries(committedCount) })
+		if follower := host.process; l.canStore(host) && follower.appliedCount < committedCount {
+			follower.runAfter(l.s.drawLatency(l.leader.site, host.site), func() { follower.applyEntries(committedCount) })
 		}
 	}
 }

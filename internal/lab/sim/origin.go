@@ -24,8 +24,8 @@ func formatDigest(object uint32) string {
 }
 
 func describeObject(chunk scenario.Chunk, spec *pb.ChunkSpec) {
-	spec.Url = objectURLPrefix + strconv.FormatUint(chunk.Object, 10)
-	spec.Sha256, spec.Format = formatDigest(uint32(chunk.Object)), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
+	spec.Url = objectURLPrefix + strconv.FormatUint(chunk.Content, 10)
+	spec.Sha256, spec.Format = formatDigest(uint32(chunk.Content)), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
 }
 
 // findObject returns the object at url, or false if the origin has none.

@@ -69,8 +69,8 @@ func (s *simulation) preloadCluster() error {
 		s.log.base = s.log.encodeState(p.state)
 	}
 	s.checker.newestState = p.state
-	s.checker.addPublication(nil, preloaded.machine.Snapshot())
-	for page := range s.checker.newest.Pages() {
+	s.checker.addPublication(preloaded.machine.Snapshot())
+	for page := range p.state.RoutingPages() {
 		// Each page only adds entries, so it can be observed like a delta.
 		page.Full = false
 		s.checker.observeDelta(page)
@@ -117,7 +117,7 @@ func (p *preloader) placeBatch(batch *preloadBatch) error {
 		}
 		for _, holder := range holders {
 			host := p.s.workers[holder]
-			host.disk.files[version] = file{size: chunk.Size, object: uint32(chunk.Object), state: fileComplete}
+			host.disk.files[version] = file{size: chunk.Size, object: uint32(chunk.Content), state: fileComplete}
 			host.disk.usedBytes += chunk.Size
 			batch.holders = append(batch.holders, host)
 		}

@@ -21,6 +21,7 @@ type process struct {
 	s    *simulation
 	name string
 	core timedCore
+	site int
 	// clockOffset gives each process its own monotonic origin, so a core that
 	// compared times of two processes would break a promise.
 	clockOffset time.Duration
@@ -32,8 +33,8 @@ type process struct {
 	hasCrashed bool
 }
 
-func (s *simulation) newProcess(name string) process {
-	return process{s: s, name: name, clockOffset: s.drawDuration(time.Hour), timerAt: timeline.Never}
+func (s *simulation) newProcess(name string, site int) process {
+	return process{s: s, name: name, site: site, clockOffset: s.drawDuration(time.Hour), timerAt: timeline.Never}
 }
 
 // readClock returns the process's monotonic time.
@@ -62,7 +63,8 @@ func (p *process) receive(any) {
 	if p.lastTickAt != p.s.now {
 		p.lastTickAt, p.tickCount = p.s.now, 0
 	}
-	if p.tickCount++; p.tickCount > maxTicksPerInstant {
+	p.tickCount++
+	if p.tickCount > maxTicksPerInstant {
 		p.s.abort(fmt.Errorf("%s: NextDeadline is still due after %d calls of Tick", p.name, maxTicksPerInstant))
 	}
 	p.core.Tick(p.readClock())

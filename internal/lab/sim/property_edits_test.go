@@ -48,7 +48,8 @@ func (m *editModel) drawSubmission(random *rand.Rand) *pb.Command {
 		if random.IntN(4) > 0 {
 			m.lastObject++
 			size := drawItem(random, 0, meanChunkSize, drawBetween[int64](random, 1, meanChunkSize))
-			change.Add = append(change.Add, scenario.Chunk{Object: firstEditObject + m.lastObject, Start: key, End: next, Size: size})
+			object := firstEditObject + m.lastObject
+			change.Add = append(change.Add, scenario.Chunk{Object: object, Content: object, Start: key, End: next, Size: size})
 		}
 		key = next
 	}

@@ -136,7 +136,7 @@ func (c *testCluster) isInOutage(scan *query) bool {
 	for _, source := range []*snapshot.Snapshot{scan.snapshot, scan.gateway.gateway.Selector().Snapshot()} {
 		if chunk := source.Version(version); chunk != nil && slices.ContainsFunc(chunk.Replicas, func(id uint32) bool {
 			host := c.workersByName[source.Worker(id).Name]
-			return host.isServing() && host.disk.files[version].isIntact()
+			return host.isServingSite(scan.gateway.site) && host.disk.files[version].isIntact()
 		}) {
 			return false
 		}

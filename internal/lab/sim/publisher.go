@@ -31,7 +31,9 @@ type apiCall struct {
 
 func (p *publisher) submitChanges(changes []*scenario.Change) {
 	for _, change := range changes {
-		p.s.recorder.SubmitChange(change, p.s.now)
+		if p.s.now >= p.s.measuredFrom {
+			p.s.recorder.SubmitChange(change, p.s.now)
+		}
 		p.queued = append(p.queued, p.s.checker.trackChange(change))
 	}
 	p.submitQueued()
@@ -91,9 +93,9 @@ func (p *publisher) sendCall(call *apiCall) {
 	if p.call != call {
 		return
 	}
-	s.runAfter(s.settings.HeartbeatInterval+4*s.drawLatency()+fsyncTime, func() { p.sendCall(call) })
+	s.runAfter(s.settings.HeartbeatInterval+2*s.getMaxRoundTrip()+4*s.drawJitter()+fsyncTime, func() { p.sendCall(call) })
 	leader := s.log.leader
-	if leader == nil || leader.state.ClusterID() == "" || leader.state.IsRestoring() {
+	if leader == nil || leader.state.ClusterID() == "" || leader.state.IsRestoring() || s.areSitesPartitioned(scenario.OriginSite, leader.site) {
 		return
 	}
 	var commits []*schedulercore.Commit
@@ -101,7 +103,7 @@ func (p *publisher) sendCall(call *apiCall) {
 		if commits = append(commits, commit); len(commits) < len(call.commands) {
 			return
 		}
-		s.runAfter(s.drawLatency(), func() {
+		s.runAfter(s.drawLatency(leader.site, scenario.OriginSite), func() {
 			if p.call == call && !leader.hasCrashed {
 				p.call = nil
 				call.acknowledge(commits)
@@ -109,7 +111,7 @@ func (p *publisher) sendCall(call *apiCall) {
 			}
 		})
 	}
-	leader.runAfter(s.drawLatency(), func() {
+	leader.runAfter(s.drawLatency(scenario.OriginSite, leader.site), func() {
 		for _, command := range call.commands {
 			s.log.propose(leader, &logEntry{command: command, answer: answer})
 		}

@@ -138,7 +138,8 @@ func (q *query) isRunning() bool {
 
 // observeSnapshot handles a new snapshot of the gateway.
 func (q *query) observeSnapshot() {
-	if q.isWaitingForSnapshot = false; q.isRunning() {
+	q.isWaitingForSnapshot = false
+	if q.isRunning() {
 		q.read.ObserveSnapshot(q.gateway.readClock())
 		q.armTimer()
 	}
@@ -171,11 +172,17 @@ func (q *query) handleAnswer(a *attempt) {
 		q.armTimer()
 		return
 	}
-	if expected := q.s.checker.getVersion(a.version).object; a.object != expected {
+	if expected := q.s.checker.getVersion(a.version).content; a.object != expected {
 		q.isWrong = true
 		q.s.checker.addViolation("P6", "%s answered a read of version %d with object %d, expected object %d", a.host.Name, a.version, a.object, expected)
 	}
-	if q.hasBytes = true; !q.isLong {
+	q.hasBytes = true
+	if !q.isLong {
+		var remoteCount int64
+		if a.host.Site != q.gateway.site {
+			remoteCount = 1
+		}
+		q.s.recorder.AddReads(1, remoteCount)
 		q.finish(report.QuerySucceeded)
 		return
 	}
@@ -189,7 +196,7 @@ func (q *query) finishChunk(winner *attempt) {
 	winner.releaseFile()
 	switch {
 	case !q.isRunning():
-	case winner.process.hasCrashed || !winner.host.isServing():
+	case winner.process.hasCrashed || !winner.host.isServingSite(q.gateway.site):
 		q.resumedAt = q.s.now
 		q.read.Resume(true, q.gateway.readClock())
 		q.armTimer()
@@ -229,7 +236,8 @@ func (q *query) FailRead(cause error) {
 		_, isLost := host.audit.lostCopies[chunk.Version]
 		// The worker may have downloaded the copy again since it answered.
 		isLost = isLost || slices.ContainsFunc(q.attempts, func(made *attempt) bool { return made.host == host && made.foundInjectedLoss })
-		if !q.isCovered || isLost || host.process == nil || host.unreachableUntil > q.readStartedAt {
+		reachableFrom := max(host.unreachableUntil, s.getPartitionEnd(q.gateway.site, host.Site))
+		if !q.isCovered || isLost || host.process == nil || reachableFrom > q.readStartedAt {
 			continue
 		}
 		// A paced query notices its deadline only at its next read.

@@ -48,13 +48,20 @@ func (e *event) moveFrom(source *event) {
 // heapEntry has no pointers, so sifting needs no write barriers.
 type heapEntry struct {
 	eventKey
+	// slot is an index into eventQueue.slots, or the complement of one into eventQueue.rings.
 	slot int32
 }
 
-const heapArity = 4
+const (
+	heapArity = 4
+	// maxRings bounds the linear search for the ring of a delay.
+	maxRings = 32
+)
 
-// eventRing is a FIFO buffer of events in ascending order.
+// eventRing is a FIFO buffer of the events that were scheduled with one delay,
+// which are therefore in ascending order.
 type eventRing struct {
+	delay time.Duration
 	// events has a power-of-two length. head and tail are not reduced modulo it.
 	events     []event
 	head, tail int
@@ -67,7 +74,7 @@ func (r *eventRing) getEvent(offset int) *event { return &r.events[(r.head+offse
 
 func (r *eventRing) push(e *event) {
 	if r.getLength() == len(r.events) {
-		grown := make([]event, max(1024, 2*len(r.events)))
+		grown := make([]event, max(64, 2*len(r.events)))
 		for offset := range r.events {
 			grown[offset] = *r.getEvent(offset)
 		}
@@ -87,9 +94,9 @@ func (r *eventRing) pop(e *event) {
 
 // eventQueue is a priority queue with a fast path.
 type eventQueue struct {
-	// messages holds the events with the common latency, which are most events and
-	// are scheduled in time order.
-	messages  eventRing
+	// rings hold the stream messages, which are most events. The heap has only the
+	// first event of each ring.
+	rings     []eventRing
 	heap      []heapEntry
 	slots     []event
 	freeSlots []int32
@@ -103,6 +110,29 @@ func (q *eventQueue) push(e *event) {
 		q.slots = append(q.slots, event{})
 	}
 	q.slots[entry.slot].moveFrom(e)
+	q.insertEntry(entry)
+}
+
+// pushDelayed adds an event that is due delay after the present time.
+func (q *eventQueue) pushDelayed(delay time.Duration, e *event) {
+	index := 0
+	for index < len(q.rings) && q.rings[index].delay != delay {
+		index++
+	}
+	switch index {
+	case maxRings:
+		q.push(e)
+		return
+	case len(q.rings):
+		q.rings = append(q.rings, eventRing{delay: delay})
+	}
+	if q.rings[index].getLength() == 0 {
+		q.insertEntry(heapEntry{e.eventKey, ^int32(index)})
+	}
+	q.rings[index].push(e)
+}
+
+func (q *eventQueue) insertEntry(entry heapEntry) {
 	index := len(q.heap)
 	q.heap = append(q.heap, entry)
 	for index > 0 && entry.precedes(q.heap[(index-1)/heapArity].eventKey) {
@@ -114,24 +144,32 @@ func (q *eventQueue) push(e *event) {
 
 // pop moves the earliest event to e. The queue must not be empty.
 func (q *eventQueue) pop(e *event) {
-	if q.messages.getLength() > 0 && (len(q.heap) == 0 || q.messages.getEvent(0).precedes(q.heap[0].eventKey)) {
-		q.messages.pop(e)
+	slot := q.heap[0].slot
+	if slot >= 0 {
+		e.moveFrom(&q.slots[slot])
+		q.freeSlots = append(q.freeSlots, slot)
+		q.removeRoot()
 		return
 	}
-	slot := q.heap[0].slot
-	e.moveFrom(&q.slots[slot])
-	q.freeSlots = append(q.freeSlots, slot)
-	q.removeRoot()
+	ring := &q.rings[^slot]
+	ring.pop(e)
+	if ring.getLength() == 0 {
+		q.removeRoot()
+		return
+	}
+	q.replaceRoot(heapEntry{ring.getEvent(0).eventKey, slot})
 }
 
 func (q *eventQueue) removeRoot() {
 	entry := q.heap[len(q.heap)-1]
-	heap := q.heap[:len(q.heap)-1]
-	q.heap = heap
-	if len(heap) == 0 {
-		return
+	q.heap = q.heap[:len(q.heap)-1]
+	if len(q.heap) > 0 {
+		q.replaceRoot(entry)
 	}
-	index := 0
+}
+
+func (q *eventQueue) replaceRoot(entry heapEntry) {
+	heap, index := q.heap, 0
 	for first := 1; first < len(heap); first = index*heapArity + 1 {
 		least := first + findEarliest(heap[first:min(first+heapArity, len(heap))])
 		if !heap[least].precedes(entry.eventKey) {

@@ -9,15 +9,19 @@ import (
 )
 
 func TestEventQueuePopsInOrder(t *testing.T) {
-	s := &simulation{latency: 50}
+	s := &simulation{}
 	random := rand.New(rand.NewPCG(1, 2))
 	var previous eventKey
 	pendingCount := 0
 	for step := 0; step < 20_000 || pendingCount > 0; step++ {
 		// The queue first grows past the ring's initial size, and then drains.
 		if step < 20_000 && random.IntN(3) > 0 || pendingCount == 0 {
-			delay := []time.Duration{s.latency, time.Duration(random.IntN(100))}[random.IntN(2)]
-			s.schedule(s.now+delay, nil, nil, nil)
+			delay := time.Duration(random.IntN(2 * maxRings))
+			if random.IntN(2) == 0 {
+				s.scheduleMessage(delay, nil, nil, nil)
+			} else {
+				s.schedule(s.now+delay, nil, nil, nil)
+			}
 			pendingCount++
 			continue
 		}
@@ -28,5 +32,5 @@ func TestEventQueuePopsInOrder(t *testing.T) {
 		pendingCount--
 	}
 	require.Empty(t, s.queue.heap)
-	require.Zero(t, s.queue.messages.getLength())
+	require.Len(t, s.queue.rings, maxRings)
 }

@@ -40,7 +40,7 @@ func (c *checker) observeRestore(restored replica) {
 	if number := restored.state.Number(); nodeprotocol.GetEpoch(number) <= nodeprotocol.GetEpoch(previous.Number()) {
 		c.addViolation("P2", "a restore took number %d after number %d", number, previous.Number())
 	}
-	c.addPublication(nil, restored.machine.Snapshot())
+	c.addPublication(restored.machine.Snapshot())
 	for chunk := range previous.Versions() {
 		for _, id := range listVisibleReplicas(previous, chunk.Version) {
 			c.workersByID[id].audit.retainedUntil[chunk.Version] = c.retainedUntil
@@ -49,7 +49,7 @@ func (c *checker) observeRestore(restored replica) {
 	for _, host := range c.s.workers {
 		host.audit.records, host.audit.recordedBytes = map[uint64]struct{}{}, 0
 	}
-	for page := range c.newest.Pages() {
+	for page := range restored.state.RoutingPages() {
 		c.observeDelta(page)
 	}
 	c.rewindChanges()

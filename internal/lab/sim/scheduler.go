@@ -26,7 +26,11 @@ type schedulerProcess struct {
 	replica
 	host      *schedulerHost
 	scheduler *schedulercore.Core
-	streams   streamTable
+	// streams is indexed by stream ID. It is nil for a stream that the scheduler has closed.
+	streams []*stream
+	// applyDelay is how much later than the leader a follower would apply an entry.
+	// One that shares the leader's state applies it at once, and delays its messages instead.
+	applyDelay time.Duration
 	// appliedCount is the number of log entries in replica.
 	appliedCount int
 	// The process serves once it has applied more than startCount entries.
@@ -57,8 +61,8 @@ func (p *schedulerProcess) stepDown() {
 }
 
 func (p *schedulerProcess) crash() {
-	for id := range p.streams.nextID {
-		p.CloseStream(id, nil)
+	for id := range p.streams {
+		p.CloseStream(schedulercore.StreamID(id), nil)
 	}
 	p.hasCrashed = true
 }
@@ -80,7 +84,7 @@ func (p *schedulerProcess) receiveFromNode(st *stream, message any) {
 			p.CloseStream(st.id, err)
 		}
 	case streamReset:
-		st.isClosedByScheduler = true
+		p.streams[st.id] = nil
 		p.scheduler.StreamClosed(st.id)
 	}
 }
@@ -94,8 +98,8 @@ func (p *schedulerProcess) Propose(command *pb.Command) {
 }
 
 func (p *schedulerProcess) Forward(batch *pb.ReportBatch) {
-	if leader := p.s.log.leader; leader != nil && p.s.now >= p.host.partitionedUntil {
-		leader.runAfter(p.s.drawLatency(), func() { leader.scheduler.ReceiveBatch(batch, leader.readClock()) })
+	if leader := p.s.log.leader; leader != nil && !p.s.log.isPartitioned(p.host) {
+		leader.runAfter(p.s.drawLatency(p.site, leader.site), func() { leader.scheduler.ReceiveBatch(batch, leader.readClock()) })
 	}
 }
 
@@ -103,8 +107,8 @@ func (p *schedulerProcess) Forward(batch *pb.ReportBatch) {
 var contactHeartbeat = &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{}}}
 
 func (p *schedulerProcess) SendToWorker(id schedulercore.StreamID, update *pb.WorkerUpdate) {
-	switch st := p.streams.getStream(id); {
-	case st.isClosedByScheduler:
+	switch st := p.streams[id]; {
+	case st == nil:
 	case !st.isLagging() || update.GetWelcome() != nil:
 		st.sendToNode(update)
 	default:
@@ -120,8 +124,8 @@ func (p *schedulerProcess) SendToGateway(id schedulercore.StreamID, update *pb.G
 }
 
 func (p *schedulerProcess) sendToGateway(id schedulercore.StreamID, message any) {
-	switch st := p.streams.getStream(id); {
-	case st.isClosedByScheduler:
+	switch st := p.streams[id]; {
+	case st == nil:
 	case st.isLagging():
 		st.sendLagged(message)
 	default:
@@ -140,8 +144,8 @@ func (p *schedulerProcess) SendSnapshot(id schedulercore.StreamID, full *snapsho
 }
 
 func (p *schedulerProcess) CloseStream(id schedulercore.StreamID, _ error) {
-	if st := p.streams.getStream(id); !st.isClosedByScheduler {
-		st.isClosedByScheduler = true
+	if st := p.streams[id]; st != nil {
+		p.streams[id] = nil
 		st.sendToNode(streamReset{})
 	}
 }
@@ -151,10 +155,10 @@ var errProbeFailed = errors.New("the advertised address does not answer")
 func (p *schedulerProcess) Probe(name, _ string, session uint64) {
 	host := p.s.workersByName[name]
 	// TCP, TLS and the request take one round trip each.
-	delay, err := 6*p.s.latency, error(nil)
+	delay, err := 3*p.s.getRoundTrip(p.site, host.Site), error(nil)
 	if host.process == nil {
 		err = errProbeFailed
-	} else if host.process.isPaused() || p.s.now < host.link.partitionedUntil {
+	} else if host.process.isPaused() || host.process.isPartitionedFrom(p.host) {
 		delay, err = p.s.settings.SilenceTimeout(), errProbeFailed
 	}
 	p.runAfter(delay, func() { p.scheduler.ProbeFinished(name, session, err, p.readClock()) })

@@ -38,9 +38,10 @@ type simulation struct {
 	catalog  *scenario.Catalog
 	fleet    *scenario.Fleet
 
-	now, latency time.Duration
-	queue        eventQueue
-	sequence     uint64
+	network
+	now      time.Duration
+	queue    eventQueue
+	sequence uint64
 	// measuredFrom is the start of the measured period, or never.
 	measuredFrom time.Duration
 	// err is errFinished after a complete run.
@@ -95,7 +96,7 @@ func newSimulation(spec *scenario.Scenario, options Options) *simulation {
 	s := &simulation{
 		scenario: spec, settings: spec.Settings, options: options, random: spec.NewRandom("simulation"),
 		recorder: report.NewRecorder(spec, report.Promises), catalog: spec.NewCatalog(), fleet: spec.NewFleet(),
-		latency: spec.NetworkLatency, measuredFrom: timeline.Never, workersByName: map[string]*workerHost{},
+		network: newNetwork(spec), measuredFrom: timeline.Never, workersByName: map[string]*workerHost{},
 	}
 	for _, event := range spec.Events {
 		s.maxDiskAge = max(s.maxDiskAge, event.DiskAge)
@@ -137,11 +138,14 @@ func (s *simulation) abort(err error) {
 func (s *simulation) schedule(at time.Duration, owner *process, target receiver, message any) {
 	s.sequence++
 	e := event{eventKey{at, s.sequence}, owner, target, message}
-	if at == s.now+s.latency {
-		s.queue.messages.push(&e)
-	} else {
-		s.queue.push(&e)
-	}
+	s.queue.push(&e)
+}
+
+// scheduleMessage is a faster schedule for a delay that many events share.
+func (s *simulation) scheduleMessage(delay time.Duration, owner *process, target receiver, message any) {
+	s.sequence++
+	e := event{eventKey{s.now + delay, s.sequence}, owner, target, message}
+	s.queue.pushDelayed(delay, &e)
 }
 
 func (s *simulation) runAfter(delay time.Duration, action func()) {
@@ -157,14 +161,6 @@ func (s *simulation) runPeriodically(interval time.Duration, action func()) {
 // drawDuration returns a uniform duration in [0, limit].
 func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit) + 1))
-}
-
-// drawLatency returns the one-way delay of a message.
-func (s *simulation) drawLatency() time.Duration {
-	if s.options.MaxMessageDelay == 0 {
-		return s.latency
-	}
-	return s.latency + s.drawDuration(s.options.MaxMessageDelay)
 }
 
 func (s *simulation) describeTime() string {

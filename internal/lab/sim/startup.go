@@ -20,12 +20,14 @@ func (s *simulation) isLarge() bool { return s.options.Scale == ScaleLarge }
 
 // canShareState is false if a running scheduler can fall behind the others.
 func (s *simulation) canShareState() bool {
-	return !slices.ContainsFunc(s.scenario.Events, func(event scenario.Event) bool {
-		return event.Action == scenario.PauseSchedulers || event.Action == scenario.PartitionSchedulers
-	})
+	delayingActions := []scenario.Action{scenario.PauseSchedulers, scenario.PartitionSchedulers, scenario.HangSchedulerDisks, scenario.PartitionSite}
+	return !slices.ContainsFunc(s.scenario.Events, func(event scenario.Event) bool { return slices.Contains(delayingActions, event.Action) })
 }
 
 func (s *simulation) startCluster() error {
+	if err := s.scenario.CheckRoundTrips(); err != nil {
+		return err
+	}
 	if s.options.Scale == ScaleAutomatic && s.catalog.CountChunks() > maxSmallChunkCount {
 		s.options.Scale = ScaleLarge
 	}
@@ -40,8 +42,8 @@ func (s *simulation) startCluster() error {
 		s.submitInitialChunks()
 	}
 	s.log.updateMembership()
-	for index := range s.scenario.Gateways {
-		s.gateways = append(s.gateways, &gatewayHost{s: s, name: "gateway-" + strconv.Itoa(index+1)})
+	for index, site := range s.scenario.ListGatewaySites() {
+		s.gateways = append(s.gateways, &gatewayHost{s: s, name: "gateway-" + strconv.Itoa(index+1), site: site})
 		s.gateways[index].start()
 	}
 	s.waitForInitialLoad(s.estimateLoadTimeout())
@@ -67,7 +69,6 @@ func (s *simulation) submitInitialChunks() {
 	var changes []*scenario.Change
 	for index, dataset := range s.scenario.Datasets {
 		for chunks := range slices.Chunk(s.catalog.ListChunks(index), 1) {
-			// Background appends are in none of the report's distributions.
 			changes = append(changes, &scenario.Change{
 				IdempotencyKey: "initial-" + strconv.Itoa(len(changes)), Dataset: dataset.Name,
 				Action: scenario.AppendChunks, Background: true, Add: chunks,
@@ -91,7 +92,7 @@ func (s *simulation) estimateLoadTimeout() time.Duration {
 			fillSeconds += 4 * totalBytes / s.settings.OriginBudget
 		}
 	}
-	roundTrip := 2 * (s.latency + s.options.MaxMessageDelay)
+	roundTrip := s.getMaxRoundTrip() + s.scenario.OriginFirstByte + 2*s.options.MaxMessageDelay
 	slowdown := 1 + roundTrip.Seconds()/s.settings.Cycle.Seconds()
 	return convertSeconds(4*slowdown*fillSeconds) + s.settings.Retention() + 100*(s.settings.HeartbeatInterval+s.settings.Cycle+roundTrip)
 }

@@ -53,9 +53,10 @@ type stream struct {
 	clientProcess *process
 	scheduler     *schedulerProcess
 	openedAt      time.Duration
+	// site is the client's.
+	site int
 	// The latest arrival times keep each direction in order.
 	upstreamAt, downstreamAt time.Duration
-	isClosedByScheduler      bool
 	// hasFaults is false until the link has had a fault. It saves a broadcast from
 	// reading each node's memory.
 	hasFaults bool
@@ -109,25 +110,31 @@ func (c *streamClient) reconnect() {
 }
 
 func (c *streamClient) connect() {
-	// TCP and TLS take one round trip each.
-	handshakeTime := 4 * c.s.latency
 	c.schedulerIndex = (c.schedulerIndex + 1) % scenario.SchedulerCount
-	target := c.s.log.hosts[c.schedulerIndex].process
-	if c.s.now < c.faults.partitionedUntil || target != nil && target.isPaused() {
+	host := c.s.log.hosts[c.schedulerIndex]
+	target := host.process
+	if c.isPartitionedFrom(host) || target != nil && target.isPaused() {
 		c.runAfter(c.s.settings.HeartbeatInterval, c.reconnect)
 		return
 	}
-	c.runAfter(handshakeTime, func() {
+	// TCP and TLS take one round trip each.
+	c.runAfter(2*c.s.getRoundTrip(c.site, host.site), func() {
 		if target == nil || target.hasCrashed || !target.isServing {
 			c.reconnect()
 			return
 		}
-		c.stream = target.streams.addStream(stream{
+		c.stream = &stream{
+			id: schedulercore.StreamID(len(target.streams)), site: c.site,
 			s: c.s, client: c, clientProcess: &c.process, scheduler: target, openedAt: c.s.now,
 			hasFaults: c.s.now < max(c.faults.laggingUntil, c.faults.partitionedUntil),
-		})
+		}
+		target.streams = append(target.streams, c.stream)
 		c.node.handleStreamOpened()
 	})
+}
+
+func (c *streamClient) isPartitionedFrom(scheduler *schedulerHost) bool {
+	return c.s.now < c.faults.partitionedUntil || c.s.areSitesPartitioned(c.site, scheduler.site)
 }
 
 func (c *streamClient) closeStream() {
@@ -142,10 +149,7 @@ func (c *streamClient) closeStream() {
 
 func (c *streamClient) send(message any) {
 	st := c.stream
-	if message = st.intercept(message); message != nil {
-		st.upstreamAt = st.getArrivalTime(st.upstreamAt)
-		c.s.schedule(st.upstreamAt, &st.scheduler.process, (*upstream)(st), message)
-	}
+	st.transmit(message, 0, &st.upstreamAt, &st.scheduler.process, (*upstream)(st))
 }
 
 func (st *stream) intercept(message any) any {
@@ -157,20 +161,30 @@ func (st *stream) intercept(message any) any {
 	return message
 }
 
-func (st *stream) getArrivalTime(previous time.Duration) time.Duration {
-	sentAt := st.s.now
+// transmit delivers a message after extraDelay and the link's latency, and not
+// before lastArrival, which it advances.
+func (st *stream) transmit(message any, extraDelay time.Duration, lastArrival *time.Duration, owner *process, target receiver) {
+	s := st.s
+	message = st.intercept(message)
+	if message == nil {
+		return
+	}
+	sentAt := max(s.now, s.getPartitionEnd(st.site, st.scheduler.site))
 	if st.hasFaults {
 		sentAt = max(sentAt, st.client.faults.partitionedUntil)
 	}
-	return max(previous, sentAt+st.s.drawLatency())
+	delay := extraDelay + s.getLatency(st.site, st.scheduler.site)
+	*lastArrival = max(*lastArrival, sentAt+delay+s.drawJitter())
+	if *lastArrival == s.now+delay {
+		s.scheduleMessage(delay, owner, target, message)
+	} else {
+		s.schedule(*lastArrival, owner, target, message)
+	}
 }
 
 // sendToNode sends a message that no lag delays.
 func (st *stream) sendToNode(message any) {
-	if message = st.intercept(message); message != nil {
-		st.downstreamAt = st.getArrivalTime(st.downstreamAt)
-		st.s.schedule(st.downstreamAt, st.clientProcess, (*downstream)(st), message)
-	}
+	st.transmit(message, st.scheduler.applyDelay, &st.downstreamAt, st.clientProcess, (*downstream)(st))
 }
 
 func (st *stream) isLagging() bool {
@@ -230,7 +244,7 @@ func (d *downstream) receive(message any) {
 }
 
 func (u *upstream) receive(message any) {
-	if !u.isClosedByScheduler {
+	if u.scheduler.streams[u.id] != nil {
 		u.scheduler.receiveFromNode((*stream)(u), message)
 	}
 }

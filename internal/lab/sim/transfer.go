@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
 )
@@ -32,9 +33,9 @@ func (p *workerProcess) Fetch(request workercore.FetchRequest) {
 	t := &transfer{process: p, request: request, lastSentAt: s.now}
 	p.transfers = append(p.transfers, t)
 	if request.FromPeer {
-		p.runAfter(2*s.latency, t.requestFromPeer)
-	} else if s.now >= p.host.originCutUntil {
-		s.schedule(s.now+s.drawLatency()+s.drawLatency(), nil, t, nil)
+		p.runAfter(s.getRoundTrip(p.site, s.log.hosts[p.schedulerIndex].site), t.requestFromPeer)
+	} else if s.now >= p.host.originCutUntil && !s.areSitesPartitioned(p.site, scenario.OriginSite) {
+		s.schedule(s.now+s.drawRoundTrip(p.site, scenario.OriginSite)+s.scenario.OriginFirstByte, nil, t, nil)
 	}
 }
 
@@ -116,6 +117,9 @@ func (t *transfer) receiveBytes(object uint32, byteCount int64) {
 	}
 	p.s.checker.checkWireBytes(p.host, byteCount)
 	p.s.recorder.AddBytesMoved(nodeprotocol.GetCategory(t.request.Order.Reason), byteCount)
+	if t.peer == nil {
+		p.s.recorder.AddOriginBytes(byteCount)
+	}
 	if p.isPaused() {
 		p.runAfter(0, func() { t.writeBytes(object, byteCount) })
 		return
@@ -171,10 +175,10 @@ func (t *transfer) requestFromPeer() {
 		return
 	}
 	if t.peer = holders[t.request.PeerIndex%len(holders)].process; t.peer == nil {
-		t.fail(2*s.latency, workercore.FaultTransient, "connection refused", true)
+		t.fail(s.getRoundTrip(p.site, p.site), workercore.FaultTransient, "connection refused", true)
 		return
 	}
-	t.peer.runAfter(s.drawLatency(), func() { t.uploadBytes(t.request.Length) })
+	t.peer.runAfter(s.drawLatency(p.site, t.peer.site), func() { t.uploadBytes(t.request.Length) })
 }
 
 // uploadBytes runs on the peer, which sends what its own budget allows.
@@ -185,7 +189,7 @@ func (t *transfer) uploadBytes(remaining int64) {
 	}
 	content, isIntact := peer.readFile(t.request.Version)
 	if !isIntact {
-		t.fail(s.drawLatency(), workercore.FaultTransient, "the peer cannot read the version", true)
+		t.fail(s.drawLatency(peer.site, t.process.site), workercore.FaultTransient, "the peer cannot read the version", true)
 		return
 	}
 	interval := s.settings.Cycle/piecesPerCycle + 1
@@ -204,9 +208,9 @@ func (t *transfer) uploadBytes(remaining int64) {
 		t.lastSentAt = s.now
 		s.checker.checkWireBytes(peer.host, granted)
 		peer.worker.FinishUpload(granted, peer.readClock())
-		s.runAfter(s.drawLatency(), func() { t.deliverBytes(content.object, granted, continueUpload) })
+		s.runAfter(s.drawLatency(peer.site, t.process.site), func() { t.deliverBytes(content.object, granted, continueUpload) })
 	case s.now-t.lastSentAt > 2*s.settings.Cycle:
-		t.fail(s.drawLatency(), workercore.FaultTransient, "the peer has no budget", true)
+		t.fail(s.drawLatency(peer.site, t.process.site), workercore.FaultTransient, "the peer has no budget", true)
 	default:
 		continueUpload()
 	}

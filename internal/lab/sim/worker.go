@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -52,6 +53,7 @@ func (s *simulation) addWorker(worker scenario.Worker) *workerHost {
 func (h *workerHost) getSpec() *pb.WorkerSpec {
 	return &pb.WorkerSpec{
 		Address: h.Name + ":1", Capacity: h.Class.Capacity, DownloadBudget: h.Class.DownloadBudget, QueryCapacity: h.Class.QueryCapacity,
+		Site: h.s.scenario.Sites[h.Site].Name, UploadLimit: h.Class.DownloadBudget, FeatureLevel: nodeprotocol.FeatureLevel,
 	}
 }
 
@@ -65,6 +67,11 @@ func (h *workerHost) getSpeed() float64 {
 
 // isServing reports whether the worker answers gateways now.
 func (h *workerHost) isServing() bool { return h.process != nil && h.s.now >= h.unreachableUntil }
+
+// isServingSite reports whether the worker answers the gateways of a site now.
+func (h *workerHost) isServingSite(site int) bool {
+	return h.isServing() && !h.s.areSitesPartitioned(site, h.Site)
+}
 
 func (h *workerHost) start() {
 	s := h.s
@@ -96,7 +103,7 @@ func (h *workerHost) start() {
 		s.options.ConfigureWorker(h.Name, &config)
 	}
 	p := &workerProcess{
-		streamClient: streamClient{process: s.newProcess(h.Name), operator: h.Operator, faults: &h.link},
+		streamClient: streamClient{process: s.newProcess(h.Name, h.Site), operator: h.Operator, faults: &h.link},
 		host:         h, readCounts: map[uint64]int{},
 	}
 	p.worker = workercore.New(config, p, p.readClock())
