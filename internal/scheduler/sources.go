@@ -22,6 +22,10 @@ const (
 	// maxFoundBytes keeps an answer within the message limit. A version that is
 	// left out is downloaded, or adopted when it is assigned.
 	maxFoundBytes = httpserver.MaxMessageBytes * 3 / 4
+	// maxAttachedSources keeps an assignment within the message limit: a presigned URL can have 2 kB.
+	maxAttachedSources = 32
+	// attachTimeout bounds the delay of an assignment while S3 credentials are refreshed.
+	attachTimeout = 100 * time.Millisecond
 )
 
 // nodeService implements NodeService, from this scheduler's own state.
@@ -34,8 +38,42 @@ func (s nodeService) GetChunkSources(ctx context.Context, request *pb.GetChunkSo
 	if err != nil {
 		return nil, err
 	}
-	response.Url, err = s.origins.ResolveURL(ctx, response.GetUrl())
-	return response, err
+	return response, s.resolveURLs(ctx, response)
+}
+
+// resolveURLs replaces submitted URLs with those that a worker can read.
+func (s *server) resolveURLs(ctx context.Context, sources *pb.GetChunkSourcesResponse) (err error) {
+	if sources.GetPatchUrl() != "" {
+		// Without the patch's URL, the worker downloads the whole object.
+		sources.PatchUrl, _ = s.origins.ResolveURL(ctx, sources.GetPatchUrl())
+	}
+	sources.Url, err = s.origins.ResolveURL(ctx, sources.GetUrl())
+	return err
+}
+
+// attachSources returns update with DownloadOrder.sources set in its first orders.
+func (s *server) attachSources(ctx context.Context, update *pb.WorkerUpdate) *pb.WorkerUpdate {
+	hasOrder := func(entry *pb.AssignmentEntry) bool { return entry.GetDownload() != nil }
+	if !slices.ContainsFunc(update.GetAssignment().GetEntries(), hasOrder) {
+		return update
+	}
+	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
+	defer cancel()
+	update = proto.CloneOf(update)
+	attachedCount := 0
+	for _, entry := range update.GetAssignment().GetEntries() {
+		if !hasOrder(entry) || attachedCount == maxAttachedSources {
+			continue
+		}
+		chunk := entry.GetDownload().GetChunk()
+		sources := &pb.GetChunkSourcesResponse{Url: chunk.GetUrl(), PatchUrl: chunk.GetPatch().GetUrl()}
+		if err := s.resolveURLs(ctx, sources); err != nil {
+			break // The worker gets the error from GetChunkSources.
+		}
+		entry.Download.Sources = sources
+		attachedCount++
+	}
+	return update
 }
 
 // FindVersions scans the catalog for hashes: an index would take memory for every

@@ -57,9 +57,9 @@ func (s nodeService) StreamWorker(ctx context.Context, stream chunkschedv1connec
 		wrapAddresses: func(addresses *pb.SchedulerAddresses) *pb.WorkerUpdate {
 			return &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Schedulers{Schedulers: addresses}}
 		},
-		emit: func(_ context.Context, update queuedUpdate, send func(*pb.WorkerUpdate) error) error {
+		emit: func(ctx context.Context, update queuedUpdate, send func(*pb.WorkerUpdate) error) error {
 			s.workerGate.wait(messageCost)
-			return send(update.worker)
+			return send(s.attachSources(ctx, update.worker))
 		},
 		open: func(id schedulercore.StreamID, hello *pb.Hello, now time.Duration) error {
 			return s.core.OpenWorkerStream(id, caller.Name, caller.Operator, hello, now)

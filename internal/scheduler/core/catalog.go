@@ -118,7 +118,7 @@ func (c *Core) explainReplica(version *state.Version, replica *state.Replica, no
 	}
 }
 
-// GetChunkSources returns a live version's origin URL, as submitted, and the alive
+// GetChunkSources returns a live version's origin URLs, as submitted, and the alive
 // workers that hold a complete copy. Any scheduler answers.
 func (c *Core) GetChunkSources(id uint64) (*pb.GetChunkSourcesResponse, error) {
 	version := c.state.Version(id)
@@ -126,6 +126,9 @@ func (c *Core) GetChunkSources(id uint64) (*pb.GetChunkSourcesResponse, error) {
 		return nil, state.Errorf(state.NotFound, "version %d is neither pending nor visible", id)
 	}
 	sources := &pb.GetChunkSourcesResponse{Url: version.URL}
+	if version.Patch != nil {
+		sources.PatchUrl = version.Patch.URL
+	}
 	for _, replica := range version.Replicas {
 		if replica.Worker.Liveness == state.Alive && (replica.State == state.Confirmed || replica.State == state.Listed || replica.State == state.Retired) {
 			sources.Peers = append(sources.Peers, replica.Worker.ToRouting())

@@ -857,7 +857,10 @@ type DownloadOrder struct {
 	// The commit that assigned the replica.
 	Number uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	// The peer whose upload the planner has counted. Not set selects the origin.
-	Source        *RoutingWorker `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
+	Source *RoutingWorker `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
+	// The answer of GetChunkSources without its peers, which saves that round trip. It
+	// may be missing, and its URLs expire.
+	Sources       *GetChunkSourcesResponse `protobuf:"bytes,7,opt,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -930,6 +933,13 @@ func (x *DownloadOrder) GetNumber() uint64 {
 func (x *DownloadOrder) GetSource() *RoutingWorker {
 	if x != nil {
 		return x.Source
+	}
+	return nil
+}
+
+func (x *DownloadOrder) GetSources() *GetChunkSourcesResponse {
+	if x != nil {
+		return x.Sources
 	}
 	return nil
 }
@@ -1533,7 +1543,9 @@ type GetChunkSourcesResponse struct {
 	// An HTTP or HTTPS URL, presigned if the origin needs credentials.
 	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// Workers that hold a complete copy.
-	Peers         []*RoutingWorker `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers []*RoutingWorker `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
+	// Like url, for the version's patch. Empty if it has none.
+	PatchUrl      string `protobuf:"bytes,3,opt,name=patch_url,json=patchUrl,proto3" json:"patch_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,6 +1592,13 @@ func (x *GetChunkSourcesResponse) GetPeers() []*RoutingWorker {
 		return x.Peers
 	}
 	return nil
+}
+
+func (x *GetChunkSourcesResponse) GetPatchUrl() string {
+	if x != nil {
+		return x.PatchUrl
+	}
+	return ""
 }
 
 type FindVersionsRequest struct {
@@ -2675,7 +2694,9 @@ type ReportBatch struct {
 	Workers  []*WorkerReport        `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
 	Gateways []*GatewayReport       `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The scheduler has refused a worker's connection for lack of capacity.
-	Overloaded    bool `protobuf:"varint,4,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Overloaded bool `protobuf:"varint,4,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// Checks that the scheduler has finished. It may have started them as the leader.
+	Objects       []*ObjectReport `protobuf:"bytes,5,rep,name=objects,proto3" json:"objects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2738,6 +2759,167 @@ func (x *ReportBatch) GetOverloaded() bool {
 	return false
 }
 
+func (x *ReportBatch) GetObjects() []*ObjectReport {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+// ObjectReport is the result of a scheduler's read of a version's object in the origin.
+type ObjectReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// UNCHECKED if the origin could not be read, PRESENT after a check of the size
+	// alone, WRONG, or UNSPECIFIED if the contents are valid.
+	State ObjectState `protobuf:"varint,2,opt,name=state,proto3,enum=chunksched.v1.ObjectState" json:"state,omitempty"`
+	// The cause of UNCHECKED or WRONG.
+	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// Set if the contents are valid.
+	Root          []byte      `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	Format        ChunkFormat `protobuf:"varint,5,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectReport) Reset() {
+	*x = ObjectReport{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectReport) ProtoMessage() {}
+
+func (x *ObjectReport) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
+func (*ObjectReport) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ObjectReport) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ObjectReport) GetState() ObjectState {
+	if x != nil {
+		return x.State
+	}
+	return ObjectState_OBJECT_STATE_UNSPECIFIED
+}
+
+func (x *ObjectReport) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *ObjectReport) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *ObjectReport) GetFormat() ChunkFormat {
+	if x != nil {
+		return x.Format
+	}
+	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+}
+
+// LeaderTimers holds the running timers of a leader. Each periodic barrier carries
+// them, and the next leader resumes those of the last.
+type LeaderTimers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The silence of each alive worker, and of each gateway in contact, whose report is due.
+	WorkerSilenceMilliseconds  map[uint32]int64 `protobuf:"bytes,1,rep,name=worker_silence_milliseconds,json=workerSilenceMilliseconds,proto3" json:"worker_silence_milliseconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	GatewaySilenceMilliseconds map[string]int64 `protobuf:"bytes,2,rep,name=gateway_silence_milliseconds,json=gatewaySilenceMilliseconds,proto3" json:"gateway_silence_milliseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The length so far of the current grace period, with its renewals.
+	GraceMilliseconds int64 `protobuf:"varint,3,opt,name=grace_milliseconds,json=graceMilliseconds,proto3" json:"grace_milliseconds,omitempty"`
+	// The time in the current stage of the fleet's upgrade to mandatory proofs.
+	UpgradeMilliseconds int64 `protobuf:"varint,4,opt,name=upgrade_milliseconds,json=upgradeMilliseconds,proto3" json:"upgrade_milliseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *LeaderTimers) Reset() {
+	*x = LeaderTimers{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderTimers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderTimers) ProtoMessage() {}
+
+func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
+func (*LeaderTimers) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
+	if x != nil {
+		return x.WorkerSilenceMilliseconds
+	}
+	return nil
+}
+
+func (x *LeaderTimers) GetGatewaySilenceMilliseconds() map[string]int64 {
+	if x != nil {
+		return x.GatewaySilenceMilliseconds
+	}
+	return nil
+}
+
+func (x *LeaderTimers) GetGraceMilliseconds() int64 {
+	if x != nil {
+		return x.GraceMilliseconds
+	}
+	return 0
+}
+
+func (x *LeaderTimers) GetUpgradeMilliseconds() int64 {
+	if x != nil {
+		return x.UpgradeMilliseconds
+	}
+	return 0
+}
+
 type BatchID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random; new at every start of the scheduler.
@@ -2749,7 +2931,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2943,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2956,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -2799,7 +2981,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2993,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +3006,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -2888,14 +3070,15 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\breplaced\x18\x03 \x01(\bR\breplaced\x128\n" +
 	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownload\x12\x1d\n" +
 	"\n" +
-	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\xf3\x01\n" +
+	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\xb5\x02\n" +
 	"\rDownloadOrder\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12.\n" +
 	"\x05chunk\x18\x03 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x05chunk\x12-\n" +
 	"\x06reason\x18\x04 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x124\n" +
-	"\x06source\x18\x06 \x01(\v2\x1c.chunksched.v1.RoutingWorkerR\x06source\"\xfc\x05\n" +
+	"\x06source\x18\x06 \x01(\v2\x1c.chunksched.v1.RoutingWorkerR\x06source\x12@\n" +
+	"\asources\x18\a \x01(\v2&.chunksched.v1.GetChunkSourcesResponseR\asources\"\xfc\x05\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -2944,10 +3127,11 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rtransfer_size\x18\x05 \x01(\x03R\ftransferSize\x12\x18\n" +
 	"\awritten\x18\x06 \x01(\x03R\awritten\"2\n" +
 	"\x16GetChunkSourcesRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"_\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"|\n" +
 	"\x17GetChunkSourcesResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x122\n" +
-	"\x05peers\x18\x02 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\x05peers\"?\n" +
+	"\x05peers\x18\x02 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\x05peers\x12\x1b\n" +
+	"\tpatch_url\x18\x03 \x01(\tR\bpatchUrl\"?\n" +
 	"\x13FindVersionsRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x03(\tR\x06sha256\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\"r\n" +
@@ -3042,14 +3226,32 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06sha256\x18\t \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04root\x18\n" +
 	" \x01(\fR\x04root\x122\n" +
-	"\x06format\x18\v \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\xc6\x01\n" +
+	"\x06format\x18\v \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\xfd\x01\n" +
 	"\vReportBatch\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.chunksched.v1.BatchIDR\x02id\x125\n" +
 	"\aworkers\x18\x02 \x03(\v2\x1b.chunksched.v1.WorkerReportR\aworkers\x128\n" +
 	"\bgateways\x18\x03 \x03(\v2\x1c.chunksched.v1.GatewayReportR\bgateways\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x04 \x01(\bR\n" +
-	"overloaded\"?\n" +
+	"overloaded\x125\n" +
+	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xb8\x01\n" +
+	"\fObjectReport\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
+	"\x04root\x18\x04 \x01(\fR\x04root\x122\n" +
+	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\x88\x04\n" +
+	"\fLeaderTimers\x12z\n" +
+	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
+	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
+	"\x12grace_milliseconds\x18\x03 \x01(\x03R\x11graceMilliseconds\x121\n" +
+	"\x14upgrade_milliseconds\x18\x04 \x01(\x03R\x13upgradeMilliseconds\x1aL\n" +
+	"\x1eWorkerSilenceMillisecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
+	"\x1fGatewaySilenceMillisecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"?\n" +
 	"\aBatchID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x18\n" +
@@ -3084,7 +3286,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -3118,22 +3320,27 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*RoutingWorker)(nil),           // 29: chunksched.v1.RoutingWorker
 	(*RoutingChunk)(nil),            // 30: chunksched.v1.RoutingChunk
 	(*ReportBatch)(nil),             // 31: chunksched.v1.ReportBatch
-	(*BatchID)(nil),                 // 32: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 33: chunksched.v1.ForwardReportsResponse
-	(*Settings)(nil),                // 34: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 35: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 36: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 37: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 38: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 39: chunksched.v1.WorkerSpec
-	(ChunkFormat)(0),                // 40: chunksched.v1.ChunkFormat
-	(TransferSource)(0),             // 41: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 42: google.protobuf.Duration
-	(*Dataset)(nil),                 // 43: chunksched.v1.Dataset
-	(Liveness)(0),                   // 44: chunksched.v1.Liveness
+	(*ObjectReport)(nil),            // 32: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 33: chunksched.v1.LeaderTimers
+	(*BatchID)(nil),                 // 34: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 35: chunksched.v1.ForwardReportsResponse
+	nil,                             // 36: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 37: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 38: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 39: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 40: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 41: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 42: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 43: chunksched.v1.WorkerSpec
+	(ChunkFormat)(0),                // 44: chunksched.v1.ChunkFormat
+	(TransferSource)(0),             // 45: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 46: google.protobuf.Duration
+	(*Dataset)(nil),                 // 47: chunksched.v1.Dataset
+	(Liveness)(0),                   // 48: chunksched.v1.Liveness
+	(ObjectState)(0),                // 49: chunksched.v1.ObjectState
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	34, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	38, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	12, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -3142,61 +3349,67 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	10, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	35, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	34, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	36, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	39, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	38, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	40, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	11, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	37, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	38, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	41, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	42, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
 	29, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	39, // 16: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	15, // 17: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	16, // 18: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	17, // 19: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	13, // 20: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
-	14, // 21: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	40, // 22: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 23: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 24: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	41, // 25: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	29, // 26: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	22, // 27: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	11, // 28: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 29: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	25, // 30: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	3,  // 31: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	27, // 32: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	5,  // 33: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	4,  // 34: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	26, // 35: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	42, // 36: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	14, // 37: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	34, // 38: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	43, // 39: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	29, // 40: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	30, // 41: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	28, // 42: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	40, // 43: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	44, // 44: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	40, // 45: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	32, // 46: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	12, // 47: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	25, // 48: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	6,  // 49: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	23, // 50: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	18, // 51: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	20, // 52: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	31, // 53: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	7,  // 54: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	24, // 55: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	19, // 56: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	21, // 57: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	33, // 58: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	54, // [54:59] is the sub-list for method output_type
-	49, // [49:54] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	19, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	43, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	15, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	16, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	17, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	13, // 21: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
+	14, // 22: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	44, // 23: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 24: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 25: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	45, // 26: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	29, // 27: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	22, // 28: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	11, // 29: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 30: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	25, // 31: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	3,  // 32: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	27, // 33: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	5,  // 34: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	4,  // 35: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	26, // 36: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	46, // 37: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	14, // 38: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	38, // 39: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	47, // 40: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	29, // 41: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	30, // 42: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	28, // 43: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	44, // 44: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	48, // 45: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	44, // 46: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	34, // 47: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	12, // 48: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	25, // 49: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	32, // 50: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	49, // 51: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	44, // 52: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	36, // 53: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	37, // 54: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	6,  // 55: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	23, // 56: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	18, // 57: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	20, // 58: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	31, // 59: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	7,  // 60: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	24, // 61: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	19, // 62: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	21, // 63: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	35, // 64: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	60, // [60:65] is the sub-list for method output_type
+	55, // [55:60] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -3233,7 +3446,7 @@ func file_chunksched_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
