@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"sync"
@@ -25,6 +26,20 @@ var encoders = sync.Pool{New: func() any { return new(encoder) }}
 // Encode writes the encoding of the bytes [start, end) of an object of size bytes.
 // tree is the result of Builder.Finish. It is not read if GetTreeSize is zero.
 func Encode(output io.Writer, object, tree io.ReaderAt, size, start, end int64) error {
+	return encodeAfterPrefix(output, nil, object, tree, size, start, end)
+}
+
+// EncodeWithRange is Encode for a range that the sender chooses. The range precedes the
+// encoding, as two big-endian 64-bit integers, which ReadRange reads.
+func EncodeWithRange(output io.Writer, object, tree io.ReaderAt, size, start, end int64) error {
+	var prefix [RangeSize]byte
+	binary.BigEndian.PutUint64(prefix[:], uint64(start))
+	binary.BigEndian.PutUint64(prefix[RangeSize/2:], uint64(end))
+	return encodeAfterPrefix(output, prefix[:], object, tree, size, start, end)
+}
+
+// encodeAfterPrefix includes prefix in its first write, so a short answer takes one write.
+func encodeAfterPrefix(output io.Writer, prefix []byte, object, tree io.ReaderAt, size, start, end int64) error {
 	if err := checkRange(size, start, end); err != nil {
 		return err
 	}
@@ -32,21 +47,30 @@ func Encode(output io.Writer, object, tree io.ReaderAt, size, start, end int64) 
 	defer encoders.Put(e)
 	e.tree.reset(tree, size)
 	defer e.tree.reset(nil, 0)
+	e.output = append(e.output[:0], prefix...)
 	for offset := start; offset < end; offset = e.inputRange.end {
-		batch := byteRange{offset, min(end, offset&^(batchSize-1)+batchSize)}
-		if err := e.encodeBatch(object, byteRange{start, end}, batch); err != nil {
+		batch := byteRange{offset, min(end, offset&^(GroupSize-1)+batchSize)}
+		if err := e.appendBatch(object, byteRange{start, end}, batch); err != nil {
 			return err
 		}
-		if _, err := output.Write(e.output); err != nil {
+		if err := e.flushOutput(output); err != nil {
 			return err
 		}
 	}
-	return nil
+	return e.flushOutput(output)
 }
 
-// encodeBatch sets e.output to the frames that hold batch, a part of requested.
-func (e *encoder) encodeBatch(object io.ReaderAt, requested, batch byteRange) error {
-	e.inputRange, e.output = alignRange(batch, GroupSize, e.tree.size), e.output[:0]
+func (e *encoder) flushOutput(output io.Writer) (err error) {
+	if len(e.output) > 0 {
+		_, err = output.Write(e.output)
+	}
+	e.output = e.output[:0]
+	return err
+}
+
+// appendBatch appends the frames that hold batch, a part of requested.
+func (e *encoder) appendBatch(object io.ReaderAt, requested, batch byteRange) error {
+	e.inputRange = alignRange(batch, GroupSize, e.tree.size)
 	input := e.getInput(e.inputRange)
 	count, err := object.ReadAt(input, e.inputRange.start)
 	if count < len(input) {

@@ -30,6 +30,8 @@ const (
 	// GroupSize is the size of the smallest subtree whose hash is stored, and the
 	// most data in one frame.
 	GroupSize = guts.MaxSIMD * LeafSize
+	// RangeSize is what EncodeWithRange adds to GetEncodedSize.
+	RangeSize = 16
 
 	hashSize = 32
 	// maxTreeHeight is that of an object of 2^63 bytes.

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,19 @@ import (
 
 // ErrInvalid means that the sender's bytes are not those of the object.
 var ErrInvalid = errors.New("invalid proof")
+
+// ReadRange reads the range that starts the output of EncodeWithRange. It fails like a Verifier.
+func ReadRange(source io.Reader, size int64) (start, end int64, err error) {
+	var prefix [RangeSize]byte
+	if err := readFull(source, prefix[:]); err != nil {
+		return 0, 0, err
+	}
+	start, end = int64(binary.BigEndian.Uint64(prefix[:])), int64(binary.BigEndian.Uint64(prefix[RangeSize/2:]))
+	if err := checkRange(size, start, end); err != nil {
+		return 0, 0, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return start, end, nil
+}
 
 // Verifier is an io.Reader that decodes the encoding of a range, and returns only
 // bytes that it has verified. It fails with ErrInvalid, with io.ErrUnexpectedEOF if
@@ -77,10 +91,10 @@ func (v *Verifier) readFrame(buffer []byte) ([]byte, error) {
 	hashCount := len(appendSiblings(v.siblings[:0], next.anchor, next.leaves))
 	v.unusedHashes = v.hashes[:hashCount*hashSize]
 	data := buffer[:next.leaves.getSize()]
-	if err := v.readFull(v.unusedHashes); err != nil {
+	if err := readFull(v.source, v.unusedHashes); err != nil {
 		return nil, err
 	}
-	if err := v.readFull(data); err != nil {
+	if err := readFull(v.source, data); err != nil {
 		return nil, err
 	}
 	if !v.verifyFrame(next, data) {
@@ -91,8 +105,8 @@ func (v *Verifier) readFrame(buffer []byte) ([]byte, error) {
 	return data[start-next.leaves.start : end-next.leaves.start], nil
 }
 
-func (v *Verifier) readFull(buffer []byte) error {
-	_, err := io.ReadFull(v.source, buffer)
+func readFull(source io.Reader, buffer []byte) error {
+	_, err := io.ReadFull(source, buffer)
 	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF
 	}

@@ -25,21 +25,21 @@ func (x *Index) findEntry(key int64) int {
 
 // TrimWindow returns the rows with keys in [from, to), from whole rows of a normalized file.
 func (x *Index) TrimWindow(window []byte, from, to int64) ([]byte, error) {
-	start, err := x.bisectRows(window, from)
+	start, err := bisectRows(window, x.KeyField, from)
 	if err != nil {
 		return nil, err
 	}
-	size, err := x.bisectRows(window[start:], to)
+	size, err := bisectRows(window[start:], x.KeyField, to)
 	return window[start : start+size], err
 }
 
 // bisectRows returns the offset of the first row whose key is at least key.
-func (x *Index) bisectRows(window []byte, key int64) (int, error) {
+func bisectRows(window []byte, keyField string, key int64) (int, error) {
 	low, high := 0, len(window)
 	for low < high {
 		start := low + bytes.LastIndexByte(window[low:(low+high)/2], '\n') + 1
 		row, _, _ := bytes.Cut(window[start:high], []byte{'\n'})
-		rowKey, err := parseKey(row, x.KeyField, false)
+		rowKey, err := parseKey(row, keyField, false)
 		if err != nil {
 			return 0, err
 		}

@@ -1,15 +1,18 @@
 // Package workerapi defines the HTTP interface of a worker's query server, which
 // gateways, schedulers and other workers call over mutual TLS.
 //
-//	GET  /v1/versions/{id}                  the version's bytes; supports HEAD and one Range
-//	GET  /v1/versions/{id}/rows?from=&to=   its rows with keys in [from, to), without the first skip bytes
-//	POST /v1/versions/{id}/query?from=&to=  the answer of the worker's engine to the request body
-//	GET  /healthz                           200; the reachability probe
+//	GET  /v1/versions/{id}/proof?start=&end=     proof.Encode of the bytes [start, end)
+//	GET  /v1/versions/{id}/rows-proof?from=&to=  the input of a rows.Verifier; start is its ResumeOffset
+//	GET  /v1/versions/{id}                       the version's bytes; supports HEAD and one Range
+//	GET  /v1/versions/{id}/rows?from=&to=        its rows with keys in [from, to), without the first skip bytes
+//	POST /v1/versions/{id}/query?from=&to=       the answer of the worker's engine to the request body
+//	GET  /healthz                                200, with ContactAgeHeader; the reachability probe
 //
-// The first two have a Content-Length, and give identical bytes on every replica,
-// so a broken read resumes elsewhere at the same offset. Every row ends with a
-// line feed. A failure after the first byte aborts the response. An error has one
-// of the statuses below and a plain-text body.
+// The unproven reads serve versions without a root, and callers of feature level 0.
+// Each GET has a Content-Length, and gives identical bytes on every replica, so a
+// broken read resumes elsewhere. Every row ends with a line feed. A failure after the
+// first byte aborts the response. An error has one of the statuses below and a
+// plain-text body.
 package workerapi
 
 import (
@@ -32,6 +35,10 @@ const (
 	ToParameter   = "to"
 	SkipParameter = "skip"
 )
+
+// ContactAgeHeader is the time since the worker's last heartbeat from a scheduler, in
+// the syntax of time.ParseDuration.
+const ContactAgeHeader = "Chunksched-Contact-Age"
 
 // RefuseReplacedHeader carries the StaleQuery of a stale gateway's read.
 const RefuseReplacedHeader = "Chunksched-Refuse-Replaced"
@@ -65,8 +72,7 @@ func ParseStaleQuery(value string) (StaleQuery, error) {
 	return query, nil
 }
 
-// Error statuses. The caller tries another replica after any status but
-// StatusReplaced, StatusNotRows and 400.
+// Error statuses. The caller tries another replica after each.
 const (
 	StatusNotHeld    = http.StatusNotFound
 	StatusReplaced   = http.StatusGone
@@ -79,4 +85,9 @@ const (
 // GetVersionPath returns the path of a version's bytes.
 func GetVersionPath(version uint64) string {
 	return VersionPrefix + strconv.FormatUint(version, 10)
+}
+
+// GetKeyRangePath returns the path and query of an endpoint that takes the keys [from, to).
+func GetKeyRangePath(version uint64, suffix string, from, to int64) string {
+	return GetVersionPath(version) + suffix + "?" + FromParameter + "=" + strconv.FormatInt(from, 10) + "&" + ToParameter + "=" + strconv.FormatInt(to, 10)
 }

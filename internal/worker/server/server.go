@@ -33,6 +33,8 @@ type Config struct {
 	WaitPeerBudget func(ctx context.Context, maxByteCount int) (int, error)
 	// GetMaxQueryDuration bounds how long a response can pin its copy.
 	GetMaxQueryDuration func() time.Duration
+	// GetContactAge returns the time since the last heartbeat from a scheduler.
+	GetContactAge func() time.Duration
 	// UploadLimit limits all response bodies, in bytes per second. Zero is unlimited.
 	UploadLimit float64
 	// QueryCapacity limits reads per second. Zero is unlimited.
@@ -88,6 +90,9 @@ func New(config Config) (*Server, error) {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == workerapi.ProbePath {
+		if s.config.GetContactAge != nil {
+			writer.Header().Set(workerapi.ContactAgeHeader, s.config.GetContactAge().Round(time.Millisecond).String())
+		}
 		return
 	}
 	response := &response{server: s, writer: writer, request: request, status: http.StatusOK}
