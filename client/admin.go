@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"iter"
+	"time"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -29,7 +31,8 @@ func (c *Client) UndrainNode(ctx context.Context, name string) error {
 }
 
 // MarkNodesDead starts the repair of silent workers without waiting for
-// repair_delay. No names select every suspect worker.
+// repair_delay. No names select every suspect worker. The name of a silent gateway
+// removes it from the status.
 func (c *Client) MarkNodesDead(ctx context.Context, names ...string) error {
 	_, err := callScheduler(ctx, c, schedulerService.MarkNodesDead, &pb.MarkNodesDeadRequest{Names: names})
 	return err
@@ -59,4 +62,22 @@ func (c *Client) UpdateSettings(ctx context.Context, values map[string]string) (
 	request := &pb.UpdateSettingsRequest{Settings: &pb.Settings{Values: values}}
 	response, err := callScheduler(ctx, c, schedulerService.UpdateSettings, request)
 	return response.GetSettings().GetValues(), err
+}
+
+// CollectOrigin deletes the objects and patches that the cluster's uploads created, and
+// that nothing has referenced for minAge, and yields each. A dry run only yields them.
+// An error ends the sequence, and another call continues the work.
+func (c *Client) CollectOrigin(ctx context.Context, minAge time.Duration, isDryRun bool) iter.Seq2[*pb.OriginObject, error] {
+	// One call deletes a page of objects, in several rounds of requests to the origin.
+	const timeoutFactor = 100
+	return func(yield func(*pb.OriginObject, error) bool) {
+		request := &pb.CollectOriginRequest{OlderThanMilliseconds: new(minAge.Milliseconds()), DryRun: isDryRun}
+		for {
+			page, err := callSchedulerWithTimeoutFactor(ctx, c, timeoutFactor, schedulerService.CollectOrigin, request)
+			if !yieldPage(yield, page.GetObjects(), err) || page.NextCursor == "" {
+				return
+			}
+			request.Cursor = page.NextCursor
+		}
+	}
 }

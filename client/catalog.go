@@ -17,10 +17,24 @@ func (c *Client) CreateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Da
 	return response.GetDataset(), err
 }
 
-// UpdateDataset changes the replica floor of a dataset.
+// UpdateDataset changes the replica floor or the format of a dataset. Zero fields change nothing.
 func (c *Client) UpdateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Dataset, error) {
 	response, err := callScheduler(ctx, c, schedulerService.UpdateDataset, &pb.UpdateDatasetRequest{Dataset: dataset})
 	return response.GetDataset(), err
+}
+
+// DeleteDataset cancels a dataset's pending changes and removes it. It returns the
+// change that removed its chunks, for Wait.
+func (c *Client) DeleteDataset(ctx context.Context, name string) (*pb.Change, error) {
+	response, err := callScheduler(ctx, c, schedulerService.DeleteDataset, &pb.DeleteDatasetRequest{Name: name})
+	return response.GetChange(), err
+}
+
+// ListChunksBelowFloor returns one page of the visible chunks that lack replicas,
+// unavailable ones first. An empty dataset selects every dataset.
+func (c *Client) ListChunksBelowFloor(ctx context.Context, dataset string) ([]*pb.ChunkInfo, error) {
+	response, err := callScheduler(ctx, c, schedulerService.ListChunks, &pb.ListChunksRequest{Dataset: dataset, BelowFloor: true})
+	return response.GetChunks(), err
 }
 
 // ListDatasets returns the datasets that the client's credentials cover.

@@ -4,32 +4,44 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/base/enumname"
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func newChangeCommand() *cobra.Command {
-	return newParentCommand("change", "List, inspect and cancel changes",
-		newChangeListCommand(), newChangeStatusCommand(), newChangeCancelCommand())
+	return newParentCommand("change", "List, inspect, cancel and revert changes",
+		newChangeListCommand(), newChangeStatusCommand(), newChangeCancelCommand(), newChangeRevertCommand())
 }
 
 func newChangeListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "list [DATASET]",
 		Short:   "List changes, newest first",
-		Example: "  chunksched change list blocks --pending",
+		Example: "  chunksched change list blocks --since 24h",
 		Args:    cobra.MaximumNArgs(1),
 	}
 	pendingOnly := command.Flags().Bool("pending", false, "list only pending changes")
 	limit := command.Flags().Uint("limit", 100, "list at most `N` changes; 0 for all")
+	var period time.Duration
+	addParsedFlag(command.Flags(), &period, parsePeriod, "since", "", "list the changes that are pending or ended within this `DURATION`; all of them, unless --limit is given")
 	return bindClientCommand(command, func(call invocation) error {
+		dataset := cmp.Or(call.arguments...)
+		listing := call.client.ListChanges(call.Context(), dataset, *pendingOnly)
+		if call.Flags().Changed("since") && !*pendingOnly {
+			listing = call.client.ListChangesSince(call.Context(), dataset, period)
+			if !call.Flags().Changed("limit") {
+				*limit = 0
+			}
+		}
 		var changes []*pb.Change
-		for change, err := range call.client.ListChanges(call.Context(), cmp.Or(call.arguments...), *pendingOnly) {
+		for change, err := range listing {
 			if err != nil {
 				return err
 			}
@@ -40,10 +52,11 @@ func newChangeListCommand() *cobra.Command {
 			changes = append(changes, change)
 		}
 		return call.print(map[string]any{"changes": convertMessages(changes)}, func(output table) {
-			output.addRow("ID", "DATASET", "STATE", "ADDED", "REMOVED", "SIZE", "DETAIL")
+			output.addRow("ID", "DATASET", "STATE", "ADDED", "REMOVED", "SIZE", "SUBMITTED", "DURATION", "AUTHOR", "KEYS", "DETAIL")
 			for _, change := range changes {
 				output.addRow(change.Id, change.Dataset, enumname.Format(change.State), change.AddedCount, change.RemovedCount,
-					units.FormatSize(change.AddedBytes), describeChangeState(change))
+					units.FormatSize(change.AddedBytes), describe.FormatSubmissionTime(change), describe.FormatChangeDuration(change),
+					change.Author, describe.FormatRanges(change, 1), describeChangeState(change))
 			}
 		})
 	})
@@ -78,7 +91,7 @@ func newChangeCancelCommand() *cobra.Command {
 	return bindClientCommand(&cobra.Command{
 		Use:     "cancel ID",
 		Short:   "Cancel a pending change",
-		Long:    "Cancel a pending change. The visible data stays as it is, and changes that depend on this one fail.",
+		Long:    "Cancel a pending change. The visible data stays as it is, and a change that depends on this one fails, unless it replaces all its chunks.",
 		Example: "  chunksched change cancel 42",
 		Args:    requireArguments("ID"),
 	}, func(call invocation) error {
@@ -94,6 +107,38 @@ func newChangeCancelCommand() *cobra.Command {
 	})
 }
 
+func newChangeRevertCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revert ID",
+		Short: "Restore what a visible change removed",
+		Long: `Submit one atomic change that restores what change ID removed, and removes what it added.
+It moves no bytes while workers retain the former copies. It is refused if later changes overlap.`,
+		Example: "  chunksched change revert 42 --wait",
+		Args:    requireArguments("ID"),
+	}
+	var flags waitFlags
+	var options client.RevertOptions
+	flags.bind(command)
+	command.Flags().BoolVar(&options.SkipChanged, "skip-changed", false, "leave out the chunks that later changes overlap")
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "describe the revert without submitting it")
+	command.Flags().StringVar(&options.IdempotencyKey, "idempotency-key", "", "a repeated revert with this `KEY` returns the first")
+	return bindClientCommand(command, func(call invocation) error {
+		id, err := parseID(call.arguments[0])
+		if err != nil {
+			return err
+		}
+		flags.wait = flags.wait && !options.DryRun
+		changes, err := flags.produceChanges(call, func(ctx context.Context, _ *progressLine) ([]*pb.Change, error) {
+			change, err := call.client.Revert(ctx, id, options)
+			return []*pb.Change{change}, err
+		})
+		if err != nil {
+			return err
+		}
+		return printChange(call, changes[0])
+	})
+}
+
 func printChange(call invocation, change *pb.Change) error {
 	return call.print(convertMessage(change), func(output table) {
 		effect := describeEffect(change)
@@ -102,16 +147,37 @@ func printChange(call invocation, change *pb.Change) error {
 		}
 		if change.Id == 0 {
 			output.addLine("dry run: the change %s", effect)
+			writeSkipped(output, change)
 			return
 		}
 		output.addLine("change %d is %s: %s", change.Id, enumname.Format(change.State), describeChangeState(change))
 		output.addLine("  it %s", effect)
 		writeSkipped(output, change)
+		writeHistory(output, change)
 	})
 }
 
+func writeHistory(output table, change *pb.Change) {
+	if change.Reverts != 0 {
+		output.addLine("  it reverts change %d", change.Reverts)
+	}
+	if len(change.Ranges) > 0 {
+		output.addLine("  keys %s", describe.FormatRanges(change, len(change.Ranges)))
+	}
+	if change.Author == "" {
+		return
+	}
+	text := fmt.Sprintf("  submitted by %s at %s", change.Author, describe.FormatSubmissionTime(change))
+	if duration := describe.FormatChangeDuration(change); duration != "" {
+		text += "; ended after " + duration
+	}
+	output.addLine("%s", text)
+}
+
 func writeSkipped(output table, change *pb.Change) {
-	if change.SkippedCount > 0 {
+	if change.SkippedCount > 0 && change.Reverts != 0 {
+		output.addLine("  it skips %s: %s", formatCount(int(change.SkippedCount), "chunk"), change.SkipReason)
+	} else if change.SkippedCount > 0 {
 		output.addLine("  it skips %s, to keep later changes; --force reverts those", formatCount(int(change.SkippedCount), "outdated chunk"))
 		output.addLine("  first skipped: %s", change.SkipReason)
 	}
@@ -129,13 +195,8 @@ func describeEffect(change *pb.Change) string {
 }
 
 func describeChangeState(change *pb.Change) string {
-	switch change.State {
-	case pb.ChangeState_CHANGE_STATE_VISIBLE:
-		return fmt.Sprintf("snapshot %d", change.Snapshot)
-	case pb.ChangeState_CHANGE_STATE_SUPERSEDED:
-		return fmt.Sprintf("see change %d", change.SupersededBy)
-	case pb.ChangeState_CHANGE_STATE_PENDING:
+	if change.State == pb.ChangeState_CHANGE_STATE_PENDING {
 		return client.DescribeProgress(change)
 	}
-	return change.Error
+	return describe.FormatOutcome(change)
 }

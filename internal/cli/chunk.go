@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -9,12 +10,13 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/enumname"
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func newChunkCommand() *cobra.Command {
 	return newParentCommand("chunk", "Publish, correct, delete and inspect chunks",
-		newChunkPutCommand(), newChunkImportCommand(), newChunkDeleteCommand(), newChunkListCommand(), newChunkExplainCommand())
+		newChunkPutCommand(), newChunkImportCommand(), newChunkDeleteCommand(), newChunkListCommand(), newChunkBelowFloorCommand(), newChunkExplainCommand())
 }
 
 func newChunkListCommand() *cobra.Command {
@@ -52,6 +54,28 @@ func newChunkListCommand() *cobra.Command {
 			output.addRow(formatRange(chunk.Chunk), chunk.Version, units.FormatSize(chunk.Chunk.GetSize()), strings.Join(workers, ","))
 		}
 		return output.flush()
+	})
+}
+
+func newChunkBelowFloorCommand() *cobra.Command {
+	return bindClientCommand(&cobra.Command{
+		Use:     "below-floor [DATASET]",
+		Short:   "List the chunks that lack replicas, unavailable ones first, and their repairs",
+		Long:    "List one page of the chunks that lack replicas, unavailable ones first, and their repairs. 'status' counts all of them.",
+		Example: "  chunksched chunk below-floor",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(call invocation) error {
+		chunks, err := call.client.ListChunksBelowFloor(call.Context(), cmp.Or(call.arguments...))
+		if err != nil {
+			return err
+		}
+		return call.print(map[string]any{"chunks": convertMessages(chunks)}, func(output table) {
+			output.addRow("DATASET", "RANGE", "VERSION", "AVAILABLE", "REPAIR", "WAITING")
+			for _, chunk := range chunks {
+				output.addRow(chunk.Dataset, formatRange(chunk.Chunk), chunk.Version, fmt.Sprintf("%d of %d", chunk.AvailableReplicas, chunk.Floor),
+					describe.FormatRepair(chunk.RemainingBytes, chunk.RepairStartsInSeconds), chunk.WaitingReason)
+			}
+		})
 	})
 }
 
@@ -96,6 +120,9 @@ func writeVersion(output table, version *pb.ChunkInfo) {
 	output.addLine("")
 	output.addLine("version %d is %s: range %s, %s", version.Version, version.Phase, formatRange(version.Chunk), units.FormatSize(version.Chunk.GetSize()))
 	output.addLine("  url %s", version.Chunk.GetUrl())
+	if patch := version.Chunk.GetPatch(); patch != nil {
+		output.addLine("  patch of %s at %s", units.FormatSize(patch.Size), patch.Url)
+	}
 	if version.TargetReplicas > 0 {
 		output.addLine("  target of %s", formatCount(int(version.TargetReplicas), "replica"))
 	}
@@ -106,10 +133,10 @@ func writeVersion(output table, version *pb.ChunkInfo) {
 		output.addLine("  waiting: %s", version.WaitingReason)
 	}
 	if len(version.Replicas) > 0 {
-		output.addRow("  WORKER", "OPERATOR", "LIVENESS", "STATE", "REASON", "SINCE", "WAITING")
+		output.addRow("  WORKER", "OPERATOR", "SITE", "LIVENESS", "STATE", "REASON", "SINCE", "WAITING")
 	}
 	for _, replica := range version.Replicas {
-		output.addRow("  "+replica.Worker, replica.Operator, enumname.Format(replica.Liveness), enumname.Format(replica.State),
+		output.addRow("  "+replica.Worker, replica.Operator, replica.Site, enumname.Format(replica.Liveness), enumname.Format(replica.State),
 			enumname.Format(replica.Reason), replica.Since, replica.WaitingReason)
 	}
 }

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	"github.com/fathom-archive/chunksched/internal/cli/manifest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -14,8 +16,8 @@ import (
 var errZeroReplicas = errors.New("--replicas is 0: expected at least 1")
 
 func newDatasetCommand() *cobra.Command {
-	return newParentCommand("dataset", "Create, list and change datasets",
-		newDatasetCreateCommand(), newDatasetListCommand(), newDatasetSetCommand())
+	return newParentCommand("dataset", "Create, list, change and delete datasets",
+		newDatasetCreateCommand(), newDatasetListCommand(), newDatasetSetCommand(), newDatasetDeleteCommand())
 }
 
 func newDatasetCreateCommand() *cobra.Command {
@@ -28,11 +30,12 @@ func newDatasetCreateCommand() *cobra.Command {
 	}
 	replicas := command.Flags().Uint32("replicas", 3, "replica floor: `N` confirmed copies before a chunk becomes visible")
 	keyField := command.Flags().String("key-field", rows.DefaultKeyField, "JSON `FIELD` by which rows are sorted")
+	format := addDatasetFormatFlag(command)
 	return bindClientCommand(command, func(call invocation) error {
 		if *replicas == 0 {
 			return errZeroReplicas
 		}
-		dataset, err := call.client.CreateDataset(call.Context(), &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, KeyField: *keyField})
+		dataset, err := call.client.CreateDataset(call.Context(), &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, KeyField: *keyField, Format: *format})
 		if err != nil {
 			return err
 		}
@@ -42,22 +45,55 @@ func newDatasetCreateCommand() *cobra.Command {
 
 func newDatasetSetCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "set NAME --replicas N",
-		Short:   "Change the replica floor of a dataset",
+		Use:     "set NAME [--replicas N] [--format FORMAT]",
+		Short:   "Change the replica floor or the format of a dataset",
 		Example: "  chunksched dataset set blocks --replicas 4",
 		Args:    requireArguments("NAME"),
 	}
 	replicas := command.Flags().Uint32("replicas", 0, "new replica floor `N`")
-	markRequired(command, "replicas")
+	format := addDatasetFormatFlag(command)
+	command.MarkFlagsOneRequired("replicas", "format")
 	return bindClientCommand(command, func(call invocation) error {
-		if *replicas == 0 {
+		if call.Flags().Changed("replicas") && *replicas == 0 {
 			return errZeroReplicas
 		}
-		dataset, err := call.client.UpdateDataset(call.Context(), &pb.Dataset{Name: call.arguments[0], Replicas: *replicas})
+		dataset, err := call.client.UpdateDataset(call.Context(), &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, Format: *format})
 		if err != nil {
 			return err
 		}
 		return printDataset(call, dataset)
+	})
+}
+
+func addDatasetFormatFlag(command *cobra.Command) *pb.ChunkFormat {
+	format := new(pb.ChunkFormat)
+	addParsedFlag(command.Flags(), format, manifest.ParseFormat, "format", "", "`FORMAT` of new chunks: jsonl, parquet or opaque (default: that of the first chunk)")
+	return format
+}
+
+func newDatasetDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "delete NAME",
+		Short: "Delete a dataset with all its chunks",
+		Long: `Delete a dataset with all its chunks, and cancel its pending changes. This cannot be reverted.
+Workers free the space after the retention. The objects stay in the origin until 'origin gc' deletes them.`,
+		Example: "  chunksched dataset delete blocks --wait",
+		Args:    requireArguments("NAME"),
+	}
+	var flags waitFlags
+	flags.bind(command)
+	return bindClientCommand(command, func(call invocation) error {
+		changes, err := flags.produceChanges(call, func(ctx context.Context, _ *progressLine) ([]*pb.Change, error) {
+			change, err := call.client.DeleteDataset(ctx, call.arguments[0])
+			return []*pb.Change{change}, err
+		})
+		if err != nil {
+			return err
+		}
+		change := changes[0]
+		return call.print(convertMessage(change), func(output table) {
+			output.addLine("dataset %s is deleted, with %s: snapshot %d", change.Dataset, formatCount(int(change.RemovedCount), "chunk"), change.Snapshot)
+		})
 	})
 }
 
@@ -79,9 +115,10 @@ func newDatasetListCommand() *cobra.Command {
 			return err
 		}
 		return call.print(map[string]any{"datasets": convertMessages(datasets)}, func(output table) {
-			output.addRow("NAME", "REPLICAS", "KEY FIELD", "CHUNKS", "SIZE")
+			output.addRow("NAME", "REPLICAS", "KEY FIELD", "CHUNKS", "SIZE", "FORMAT")
 			for _, info := range datasets {
-				output.addRow(info.Dataset.GetName(), info.Dataset.GetReplicas(), info.Dataset.GetKeyField(), info.VisibleChunks, units.FormatSize(info.VisibleBytes))
+				output.addRow(info.Dataset.GetName(), info.Dataset.GetReplicas(), info.Dataset.GetKeyField(), info.VisibleChunks, units.FormatSize(info.VisibleBytes),
+					formatEnumNumber(info.Dataset.GetFormat().Descriptor(), info.Dataset.GetFormat().Number()))
 			}
 		})
 	})

@@ -39,18 +39,28 @@ func newNodeListCommand() *cobra.Command {
 		return call.print(convertMessage(nodes), func(output table) {
 			writeSchedulers(output, nodes.Schedulers)
 			output.addLine("")
-			output.addRow("WORKER", "OPERATOR", "ADDRESS", "REPLICAS", "DOWNLOADS", "USED", "CAPACITY", "STATE")
+			output.addRow("WORKER", "OPERATOR", "SITE", "ADDRESS", "REPLICAS", "DOWNLOADS", "USED", "CAPACITY", "STATE")
 			for _, worker := range nodes.Workers {
-				output.addRow(worker.Name, worker.Operator, worker.Spec.GetAddress(), worker.ReplicaCount, worker.DownloadCount,
+				output.addRow(worker.Name, worker.Operator, worker.Spec.GetSite(), worker.Spec.GetAddress(), worker.ReplicaCount, worker.DownloadCount,
 					units.FormatSize(worker.UsedBytes), units.FormatSize(worker.Spec.GetCapacity()), describeWorkerState(worker))
 			}
 			output.addLine("")
-			output.addRow("GATEWAY", "SNAPSHOT", "LAGGING")
+			output.addRow("GATEWAY", "SITE", "SNAPSHOT", "STATE")
 			for _, gateway := range nodes.Gateways {
-				output.addRow(gateway.Name, gateway.Applied, formatBoolean(gateway.Lagging))
+				output.addRow(gateway.Name, gateway.Site, gateway.Applied, describeGatewayState(gateway))
 			}
 		})
 	})
+}
+
+func describeGatewayState(gateway *pb.GatewayInfo) string {
+	switch {
+	case gateway.Silent:
+		return "silent"
+	case gateway.Lagging:
+		return "lagging"
+	}
+	return "in contact"
 }
 
 func describeWorkerState(worker *pb.WorkerInfo) string {
@@ -68,6 +78,9 @@ func describeWorkerState(worker *pb.WorkerInfo) string {
 		states = append(states, "unreachable: "+status.GetProbeError())
 	} else if status.GetLiveness() == pb.Liveness_LIVENESS_ALIVE && (!status.GetReconciled() || !status.GetReachable()) {
 		states = append(states, "starting")
+	}
+	if worker.Problem != "" {
+		states = append(states, "faulty: "+worker.Problem)
 	}
 	return strings.Join(states, ", ")
 }
@@ -92,7 +105,7 @@ func newNodeActionCommand(name, summary string, action func(*client.Client, cont
 func newNodeMarkDeadCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "mark-dead NAME... | --all-suspect",
-		Short: "Repair the replicas of silent workers without waiting for repair_delay",
+		Short: "Repair the replicas of silent workers without waiting for repair_delay, or forget silent gateways",
 		Example: `  chunksched node mark-dead worker-7 worker-9
   chunksched node mark-dead --all-suspect`,
 	}

@@ -57,6 +57,11 @@ func convertMessage(message proto.Message) map[string]any {
 				items[itemIndex] = convertValue(field, value.List().Get(itemIndex))
 			}
 			object[string(field.Name())] = items
+		case field.Message() == (*pb.Patch)(nil).ProtoReflect().Descriptor():
+			// Its url and size would replace those of the chunk.
+			if reflected.Has(field) {
+				object[string(field.Name())] = convertValue(field, value)
+			}
 		case field.Kind() == protoreflect.MessageKind:
 			maps.Copy(object, convertMessage(value.Message().Interface()))
 		default:

@@ -22,8 +22,9 @@ func newOriginCommand() *cobra.Command {
 	addJoinFlags(flags, &config.JoinToken, &config.Schedulers)
 	addListenFlags(flags, &config.ListenAddress, &config.MetricsAddress, ":7402")
 	addProfilingFlag(flags, &config.Profiling)
-	flags.BoolVar(&config.PlainHTTP, "plain-http", false, "serve without TLS or joining, so that anyone who reaches the port can read and add objects")
+	flags.BoolVar(&config.PlainHTTP, "plain-http", false, "serve without TLS or joining, so that anyone who reaches the port can read, add and delete objects")
 	markRequired(command, "data-dir")
+	command.AddCommand(newOriginGCCommand())
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger
 		return origin.Run(ctx, config)

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -35,13 +37,17 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	output.addField("cluster", "%s", status.ClusterId)
 	output.addField("leader", "%s", status.Leader)
 	output.addField("snapshot", "%d", status.Snapshot)
-	output.addField("watermark", "%d, %s behind", status.Watermark, formatSeconds(status.WatermarkAgeSeconds))
+	output.addField("watermark", "%d, %s behind", status.Watermark, describe.FormatSeconds(status.WatermarkAgeSeconds))
 	output.addField("workers", "%d alive, %d suspect, %d dead; %d lagging, %d draining",
 		status.AliveWorkers, status.SuspectWorkers, status.DeadWorkers, status.LaggingWorkers, status.DrainingWorkers)
-	output.addField("gateways", "%d; %d lagging", status.Gateways, status.LaggingGateways)
+	output.addField("gateways", "%d; %d lagging, %d silent", status.Gateways, status.LaggingGateways, len(status.SilentGateways))
 	output.addField("chunks", "%d visible; %d below their floor, %d unavailable", status.VisibleChunks, status.ChunksBelowFloor, status.UnavailableChunks)
+	if status.ChunksBelowFloor > 0 {
+		output.addField("repair", "%s; see 'chunk below-floor'", describe.FormatRepair(status.RepairRemainingBytes, status.NextRepairSeconds))
+	}
+	output.addField("proofs", "%s", describeProofs(status))
 	if status.PendingChanges > 0 {
-		output.addField("changes", "%d pending, the oldest for %s", status.PendingChanges, formatSeconds(status.OldestChangeSeconds))
+		output.addField("changes", "%d pending, the oldest for %s", status.PendingChanges, describe.FormatSeconds(status.OldestChangeSeconds))
 	} else {
 		output.addField("changes", "0 pending")
 	}
@@ -52,14 +58,31 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	if status.Migration != nil {
 		output.addField("migration", "%s", describeMigration(status.Migration))
 	}
-	if status.MassFailure {
-		output.addField("warning", "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")
-	}
-	if status.Restoring {
-		output.addField("warning", "a restore is waiting for the workers' inventories")
+	for _, warning := range describe.ListWarnings(status) {
+		output.addField("warning", "%s", warning)
 	}
 	output.addLine("")
 	writeSchedulers(output, status.Schedulers)
+	writeSites(output, status.Sites)
+}
+
+func describeProofs(status *pb.GetStatusResponse) string {
+	mode := "required"
+	if !status.ProofsRequired {
+		mode = "optional until the schedulers and workers are upgraded"
+	}
+	return mode + "; " + formatCount(int(status.VersionsWithoutRoot), "version") + " without a root"
+}
+
+func writeSites(output table, sites []*pb.SiteInfo) {
+	if len(sites) == 0 {
+		return
+	}
+	output.addLine("")
+	output.addRow("SITE", "WORKERS", "ALIVE", "GATEWAYS", "LISTED", "CAPACITY")
+	for _, site := range sites {
+		output.addRow(cmp.Or(site.Name, "(none)"), site.Workers, site.AliveWorkers, site.Gateways, units.FormatSize(site.ListedBytes), units.FormatSize(site.CapacityBytes))
+	}
 }
 
 func writeSchedulers(output table, schedulers []*pb.SchedulerInfo) {

@@ -22,6 +22,7 @@ import (
 //	GET, HEAD /{path}            a file, with Range
 //	PUT /{dataset}/{sha256}      201 if stored, 200 if it was stored before
 //	PUT /{dataset}/{sha256}-{n}  the same, for generation n
+//	PUT, DELETE {either}.{token} the same, for an upload that can be collected; from version 2 on
 const fileOriginHeader = "Chunksched-Origin"
 
 type objectHandler struct {
@@ -40,7 +41,7 @@ func countRequests(registry prometheus.Registerer, next http.Handler) http.Handl
 	}, []string{"method", "code"})
 	registry.MustRegister(counter)
 	return promhttp.InstrumentHandlerCounter(counter, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set(fileOriginHeader, "1")
+		writer.Header().Set(fileOriginHeader, "2")
 		next.ServeHTTP(writer, request)
 	}))
 }
@@ -51,11 +52,13 @@ func (h *objectHandler) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		http.Error(writer, fmt.Sprintf("invalid path %.200q: %v", request.URL.Path, err), http.StatusBadRequest)
 		return
 	}
-	switch request.Method {
-	case http.MethodGet, http.MethodHead:
+	switch method := request.Method; {
+	case method == http.MethodGet, method == http.MethodHead:
 		h.serveGet(writer, request, key)
-	case http.MethodPut:
+	case method == http.MethodPut:
 		h.servePut(writer, request, key)
+	case method == http.MethodDelete && isCollectableKey(key):
+		h.serveDelete(writer, request, key)
 	default:
 		writer.Header().Set("Allow", "GET, HEAD, PUT")
 		http.Error(writer, "objects are immutable: expected GET, HEAD or PUT", http.StatusMethodNotAllowed)
@@ -107,6 +110,24 @@ func (h *objectHandler) servePut(writer http.ResponseWriter, request *http.Reque
 	if created {
 		writer.WriteHeader(http.StatusCreated)
 	}
+}
+
+func isCollectableKey(key string) bool {
+	_, _, isUpload := parseUploadKey(key)
+	return isUpload && tokenPattern.MatchString(key)
+}
+
+// serveDelete admits only a scheduler, which knows what is referenced.
+func (h *objectHandler) serveDelete(writer http.ResponseWriter, request *http.Request, key string) {
+	if identity, _ := pki.GetIdentity(request.Context()); h.credentials != nil && identity.Role != pki.RoleScheduler {
+		http.Error(writer, fmt.Sprintf("%s may not delete objects: use `chunksched origin gc`", identity), http.StatusForbidden)
+		return
+	}
+	if err := h.store.delete(key); err != nil {
+		h.writeStoreError(writer, key, err)
+		return
+	}
+	writer.WriteHeader(http.StatusNoContent)
 }
 
 // authorizeWrite asks a scheduler about revocation each time: an upload is

@@ -75,3 +75,9 @@ func readRange(t *testing.T, client *origin.Client, url string, selected origin.
 func newRange(offset, length, objectSize int64) origin.Range {
 	return origin.Range{Offset: offset, Length: length, ObjectSize: objectSize}
 }
+
+// keepContentURL and findNoUpload stand for a cluster that registers no uploads.
+
+func keepContentURL(contentURL string) (string, bool, error) { return contentURL, true, nil }
+
+func findNoUpload(string) string { return "" }

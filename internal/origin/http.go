@@ -19,21 +19,36 @@ func (httpBackend) resolve(_ context.Context, object location) (string, error) {
 	return object.String(), nil
 }
 
-func (b httpBackend) createUpload(ctx context.Context, object location, size int64) (*pb.CreateUploadResponse, error) {
+func (b httpBackend) inspectTarget(ctx context.Context, object location) (uploadTarget, error) {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	response, err := b.client.send(ctx, http.MethodHead, object.String(), "")
 	if err != nil {
-		return nil, err
+		return uploadTarget{}, err
 	}
 	defer response.Body.Close()
+	interfaceVersion, status := response.Header.Get(fileOriginHeader), response.StatusCode
 	switch {
-	case response.Header.Get(fileOriginHeader) == "" && !isTransientStatus(response.StatusCode):
-		return nil, errReadOnly
-	case response.StatusCode == http.StatusOK:
-		return &pb.CreateUploadResponse{}, checkExistingSize(response.ContentLength, size)
-	case response.StatusCode == http.StatusNotFound:
-		return &pb.CreateUploadResponse{Parts: []*pb.UploadPart{{PutUrl: object.String(), Size: size}}}, nil
+	case interfaceVersion == "" && !isTransientStatus(status):
+		return uploadTarget{}, errReadOnly
+	case status != http.StatusOK && status != http.StatusNotFound:
+		return uploadTarget{}, classifyResponse(response)
 	}
-	return nil, classifyResponse(response)
+	return uploadTarget{exists: status == http.StatusOK, size: response.ContentLength, acceptsTokens: interfaceVersion != "1"}, nil
+}
+
+func (httpBackend) createUpload(_ context.Context, object location, size int64) (*pb.CreateUploadResponse, error) {
+	return &pb.CreateUploadResponse{Parts: []*pb.UploadPart{{PutUrl: object.String(), Size: size}}}, nil
+}
+
+func (b httpBackend) deleteObject(ctx context.Context, object location) error {
+	response, err := b.client.send(ctx, http.MethodDelete, object.String(), "")
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusNoContent {
+		return classifyResponse(response)
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -118,8 +119,12 @@ func getUploadKey(dataset, digest string, generation uint32) (string, error) {
 	return key, nil
 }
 
-// parseUploadKey accepts exactly the results of getUploadKey.
+// tokenPattern matches the suffix that makes an upload's key one cluster's own.
+var tokenPattern = regexp.MustCompile(`\.[a-z0-9]{16,64}$`)
+
+// parseUploadKey accepts exactly the results of getUploadKey, with or without a token.
 func parseUploadKey(key string) (dataset, digest string, ok bool) {
+	key = tokenPattern.ReplaceAllString(key, "")
 	dataset, name, _ := strings.Cut(key, "/")
 	digest, generationText, _ := strings.Cut(name, "-")
 	generation, _ := strconv.ParseUint(generationText, 10, 32) // The comparison refuses an invalid one.

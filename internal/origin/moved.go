@@ -27,9 +27,20 @@ func newMovedOrigin(formerText, currentText string, config SetConfig) (configure
 	return configuredOrigin{former, movedBackend{former, current}}, err
 }
 
+func (b movedBackend) relocate(object location) location {
+	return b.current.prefix.join(strings.TrimPrefix(strings.TrimPrefix(object.key, b.former.key), "/"))
+}
+
 func (b movedBackend) resolve(ctx context.Context, object location) (string, error) {
-	key := strings.TrimPrefix(strings.TrimPrefix(object.key, b.former.key), "/")
-	return b.current.backend.resolve(ctx, b.current.prefix.join(key))
+	return b.current.backend.resolve(ctx, b.relocate(object))
+}
+
+func (b movedBackend) deleteObject(ctx context.Context, object location) error {
+	return b.current.backend.deleteObject(ctx, b.relocate(object))
+}
+
+func (movedBackend) inspectTarget(context.Context, location) (uploadTarget, error) {
+	return uploadTarget{}, errReadOnly
 }
 
 func (movedBackend) createUpload(context.Context, location, int64) (*pb.CreateUploadResponse, error) {

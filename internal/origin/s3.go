@@ -126,14 +126,17 @@ func (b *s3Backend) getSize(ctx context.Context, object location) (size int64, e
 	return info.Size, err == nil, classifyS3Error(err)
 }
 
+func (b *s3Backend) inspectTarget(ctx context.Context, object location) (uploadTarget, error) {
+	size, exists, err := b.getSize(ctx, object)
+	return uploadTarget{exists: exists, size: size, acceptsTokens: true}, err
+}
+
+func (b *s3Backend) deleteObject(ctx context.Context, object location) error {
+	return classifyS3Error(b.core.RemoveObject(ctx, object.host, object.key, minio.RemoveObjectOptions{}))
+}
+
 func (b *s3Backend) createUpload(ctx context.Context, object location, size int64) (*pb.CreateUploadResponse, error) {
-	existingSize, exists, err := b.getSize(ctx, object)
-	switch {
-	case err != nil:
-		return nil, err
-	case exists:
-		return &pb.CreateUploadResponse{}, checkExistingSize(existingSize, size)
-	case size > b.partSize:
+	if size > b.partSize {
 		return b.createMultipartUpload(ctx, object, size)
 	}
 	// The signature covers the condition, so the URL cannot replace the object, and the

@@ -59,7 +59,7 @@ func TestRotatedCredentialsFileNeedsNoRestart(t *testing.T) {
 	assert.Equal(t, "first", getSigningToken(t, set))
 
 	writeProfile("")
-	_, err := set.CreateUpload(t.Context(), &pb.CreateUploadRequest{Dataset: "blocks", Sha256: getDigest(nil)})
+	_, err := set.CreateUpload(t.Context(), &pb.CreateUploadRequest{Dataset: "blocks", Sha256: getDigest(nil)}, keepContentURL)
 	assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "a file that is being rewritten is a transient failure: %v", err)
 	writeProfile(keys + "second")
 	assert.Equal(t, "second", getSigningToken(t, set))

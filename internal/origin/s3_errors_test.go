@@ -39,7 +39,7 @@ func TestCompleteUploadAfterConcurrentCompletion(t *testing.T) {
 				writer.WriteHeader(http.StatusNotFound)
 			}
 		})
-		_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest(nil), UploadId: "1", Etags: []string{"a"}})
+		_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest(nil), UploadId: "1", Etags: []string{"a"}}, findNoUpload)
 		if isCompleted {
 			assert.NoError(t, err)
 		} else {
@@ -65,7 +65,7 @@ func TestS3ErrorsThatARetryResolves(t *testing.T) {
 			writer.WriteHeader(testCase.status)
 			_, _ = io.WriteString(writer, formatS3Error(code, "message"))
 		})
-		_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest(nil), UploadId: "1", Etags: []string{"a"}})
+		_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest(nil), UploadId: "1", Etags: []string{"a"}}, findNoUpload)
 		assert.Equal(t, testCase.expected, connect.CodeOf(err), "%s: %v", code, err)
 	}
 }
@@ -84,6 +84,6 @@ func TestCompleteUploadDoesNotReplaceAConcurrentUpload(t *testing.T) {
 			writer.WriteHeader(http.StatusNotFound)
 		}
 	})
-	_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest(nil), UploadId: "1", Etags: []string{"a"}})
+	_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest(nil), UploadId: "1", Etags: []string{"a"}}, findNoUpload)
 	assert.NoError(t, err)
 }

@@ -39,7 +39,7 @@ func TestS3(t *testing.T) {
 	for size, partCount := range map[int64]int{0: 1, 1000: 1, 5 << 20: 1, 11 << 20: 3} {
 		t.Run("upload of "+strconv.FormatInt(size, 10)+" bytes", func(t *testing.T) {
 			content := generateContent(size)
-			upload, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", content))
+			upload, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", content), keepContentURL)
 			require.NoError(t, err)
 			require.Len(t, upload.Parts, partCount)
 			assert.Equal(t, "s3://archive/chunks/blocks/"+getDigest(content), upload.Url)
@@ -51,7 +51,7 @@ func TestS3(t *testing.T) {
 			}
 			require.Equal(t, partCount > 1, upload.UploadId != "")
 			for attempt := 0; attempt < 2 && partCount > 1; attempt++ {
-				_, err := set.CompleteUpload(t.Context(), completion)
+				_, err := set.CompleteUpload(t.Context(), completion, findNoUpload)
 				require.NoError(t, err, "attempt %d", attempt)
 			}
 			for _, selected := range []origin.Range{newRange(0, size, size), newRange(size/3, size/2, size)} {
@@ -59,7 +59,7 @@ func TestS3(t *testing.T) {
 				require.NoError(t, err)
 				assert.Equal(t, getDigest(content[selected.Offset:][:selected.Length]), getDigest(received))
 			}
-			repeated, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", content))
+			repeated, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", content), keepContentURL)
 			require.NoError(t, err)
 			assert.Empty(t, repeated.Parts)
 			assert.Equal(t, upload.Url, repeated.Url)
@@ -68,7 +68,7 @@ func TestS3(t *testing.T) {
 
 	// SeaweedFS does not compare the checksum with the body, but it checks the signature.
 	t.Run("upload is bound to its checksum", func(t *testing.T) {
-		upload, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", []byte("declared")))
+		upload, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", []byte("declared")), keepContentURL)
 		require.NoError(t, err)
 		part, declared, modified := upload.Parts[0], sha256.Sum256([]byte("declared")), sha256.Sum256([]byte("modified"))
 		require.Equal(t, map[string]string{"X-Amz-Checksum-Sha256": base64.StdEncoding.EncodeToString(declared[:]), "If-None-Match": "*"}, part.Headers)
@@ -89,12 +89,12 @@ func TestS3(t *testing.T) {
 				_, err := s3.PutObject(t.Context(), "archive", name, bytes.NewReader(object), int64(len(object)), minio.PutObjectOptions{})
 				require.NoError(t, err)
 			}
-			first, err := set.CreateUpload(t.Context(), request)
+			first, err := set.CreateUpload(t.Context(), request, keepContentURL)
 			require.NoError(t, err)
 			require.Empty(t, first.Parts, "an existing object must not be replaced")
 
 			request.Generation = 1
-			upload, err := set.CreateUpload(t.Context(), request)
+			upload, err := set.CreateUpload(t.Context(), request, keepContentURL)
 			require.NoError(t, err)
 			require.EqualValues(t, 2, upload.Generation, "generation 1 has the wrong size")
 			completion := &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: request.Sha256, UploadId: upload.UploadId, Generation: upload.Generation}
@@ -102,7 +102,7 @@ func TestS3(t *testing.T) {
 				completion.Etags = append(completion.Etags, uploadPart(t, client.HTTP, part, content).header.Get("ETag"))
 			}
 			if upload.UploadId != "" {
-				_, err = set.CompleteUpload(t.Context(), completion)
+				_, err = set.CompleteUpload(t.Context(), completion, findNoUpload)
 				require.NoError(t, err)
 			}
 			received, err := readObject(t, set, upload.Url, newRange(0, size, size))
@@ -116,9 +116,9 @@ func TestS3(t *testing.T) {
 		t.Run("stored object of "+strconv.FormatInt(size, 10)+" bytes is never replaced", func(t *testing.T) {
 			content := generateContent(size)
 			request := newUploadRequest("blocks", content)
-			first, err := set.CreateUpload(t.Context(), request)
+			first, err := set.CreateUpload(t.Context(), request, keepContentURL)
 			require.NoError(t, err)
-			concurrent, err := set.CreateUpload(t.Context(), request)
+			concurrent, err := set.CreateUpload(t.Context(), request, keepContentURL)
 			require.NoError(t, err)
 			sendUpload := func(upload *pb.CreateUploadResponse, content []byte) {
 				completion := &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: request.Sha256, UploadId: upload.UploadId}
@@ -126,7 +126,7 @@ func TestS3(t *testing.T) {
 					completion.Etags = append(completion.Etags, uploadPart(t, client.HTTP, part, content).header.Get("ETag"))
 				}
 				if upload.UploadId != "" {
-					_, err := set.CompleteUpload(t.Context(), completion)
+					_, err := set.CompleteUpload(t.Context(), completion, findNoUpload)
 					require.NoError(t, err)
 				}
 			}
@@ -142,7 +142,7 @@ func TestS3(t *testing.T) {
 	}
 
 	t.Run("unknown upload", func(t *testing.T) {
-		_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest([]byte("x")), UploadId: "none", Etags: []string{"a"}})
+		_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest([]byte("x")), UploadId: "none", Etags: []string{"a"}}, findNoUpload)
 		assert.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err), err)
 	})
 
@@ -181,7 +181,7 @@ func TestS3(t *testing.T) {
 		wrong.SecretAccessKey = "other"
 		_, err := readObject(t, newSet(t, wrong), importedURL, newRange(0, 10, 10))
 		assert.Equal(t, origin.KindExpired, origin.GetKind(err), "a scheduler's configuration must not fail a change: %v", err)
-		_, err = newSet(t, wrong).CreateUpload(t.Context(), newUploadRequest("blocks", []byte("x")))
+		_, err = newSet(t, wrong).CreateUpload(t.Context(), newUploadRequest("blocks", []byte("x")), keepContentURL)
 		assert.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err), err)
 	})
 }

@@ -43,7 +43,7 @@ type Config struct {
 	// Schedulers, if not empty, replaces the token's addresses.
 	Schedulers []string
 	// PlainHTTP serves without TLS and without joining: everyone who reaches the
-	// port can read and add objects. It is off by default; turn it on only on a
+	// port can read, add and delete objects. It is off by default; turn it on only on a
 	// trusted network, for clients that have no cluster certificate.
 	PlainHTTP bool
 	// Logger may be nil, for slog.Default.

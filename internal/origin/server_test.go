@@ -52,7 +52,7 @@ func TestFileOriginInCluster(t *testing.T) {
 	worker := origin.NewClient(cluster.Issue(pki.RoleWorker, "w1"), "test")
 	content := generateContent(100_000)
 
-	upload, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", content))
+	upload, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", content), keepContentURL)
 	require.NoError(t, err)
 	require.Len(t, upload.Parts, 1)
 	require.Equal(t, http.StatusCreated, sendRequest(t, publisher, http.MethodPut, upload.Parts[0].PutUrl, content).status)
@@ -62,16 +62,16 @@ func TestFileOriginInCluster(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, content[500:70_500], received)
 
-	repeated, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", content))
+	repeated, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", content), keepContentURL)
 	require.NoError(t, err)
 	assert.Empty(t, repeated.Parts)
 	wrongSize := newUploadRequest("blocks", content)
 	wrongSize.Size++
-	next, err := set.CreateUpload(t.Context(), wrongSize)
+	next, err := set.CreateUpload(t.Context(), wrongSize, keepContentURL)
 	require.NoError(t, err)
 	assert.Equal(t, upload.Url+"-1", next.Parts[0].PutUrl, "an object of another size is neither reused nor replaced")
 	wrongSize.Generation = 16
-	_, err = set.CreateUpload(t.Context(), wrongSize)
+	_, err = set.CreateUpload(t.Context(), wrongSize, keepContentURL)
 	assert.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 
 	smallURL := "https://" + address + "/blocks/" + getDigest([]byte("x"))

@@ -2,7 +2,6 @@ package origin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -12,18 +11,13 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// MaxObjectSize limits an upload, in bytes.
-const MaxObjectSize int64 = 1 << 40
-
-// errReadOnly is the result of an upload to a plain HTTP origin.
-var errReadOnly = errors.New("the origin is read-only")
-
-// errWrongSize means that the object of an upload exists with another size.
-var errWrongSize = errors.New("the object exists with another size")
-
 // backend is one kind of origin. Every location is inside its prefix.
 type backend interface {
 	resolve(ctx context.Context, object location) (string, error)
+	// inspectTarget describes the destination of an upload, or returns errReadOnly.
+	inspectTarget(ctx context.Context, object location) (uploadTarget, error)
+	// deleteObject succeeds if the object does not exist.
+	deleteObject(ctx context.Context, object location) error
 	// createUpload leaves the response's URL to the caller.
 	createUpload(ctx context.Context, object location, size int64) (*pb.CreateUploadResponse, error)
 }
@@ -126,69 +120,6 @@ func (s *Set) ResolveURL(ctx context.Context, chunkURL string) (string, error) {
 	return resolved, nil
 }
 
-// CreateUpload implements the RPC. The caller checks that the dataset exists and
-// that the client may change it.
-func (s *Set) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
-	for generation := request.Generation; ; generation++ {
-		response, err := s.createGeneration(ctx, request, generation)
-		if !errors.Is(err, errWrongSize) {
-			return response, err
-		}
-	}
-}
-
-func (s *Set) createGeneration(ctx context.Context, request *pb.CreateUploadRequest, generation uint32) (*pb.CreateUploadResponse, error) {
-	key, err := getUploadKey(request.Dataset, request.Sha256, generation)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
-	}
-	if request.Size < 0 || request.Size > MaxObjectSize {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid size %d: expected 0 to %d bytes", request.Size, MaxObjectSize)
-	}
-	for _, origin := range s.origins {
-		object := origin.prefix.join(key)
-		response, err := origin.backend.createUpload(ctx, object, request.Size)
-		if err == nil && len(response.Parts) == 0 {
-			response.ExistingUrl, err = origin.backend.resolve(ctx, object)
-		}
-		switch {
-		case errors.Is(err, errReadOnly):
-			continue
-		case errors.Is(err, errWrongSize):
-			return nil, err
-		case err != nil:
-			return nil, convertError(object, err)
-		}
-		response.Url, response.Generation = object.String(), generation
-		return response, nil
-	}
-	return nil, connect.Errorf(connect.CodeFailedPrecondition,
-		"none of the origins %q accepts uploads: store the object there yourself, and register it with `chunksched chunk import`", s.getPrefixes())
-}
-
-// CompleteUpload implements the RPC, and is idempotent. The caller checks that the
-// client may change the dataset.
-func (s *Set) CompleteUpload(ctx context.Context, request *pb.CompleteUploadRequest) (*pb.CompleteUploadResponse, error) {
-	key, err := getUploadKey(request.Dataset, request.Sha256, request.Generation)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
-	}
-	if request.UploadId == "" || len(request.Etags) == 0 || len(request.Etags) > maxPartCount {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "expected an upload_id and 1 to %d etags, got %d etags", maxPartCount, len(request.Etags))
-	}
-	// Only S3 has multipart uploads, and it is never read-only, so the first one has this upload.
-	for _, origin := range s.origins {
-		if s3, ok := origin.backend.(*s3Backend); ok {
-			object := origin.prefix.join(key)
-			if err := s3.completeUpload(ctx, object, request.UploadId, request.Etags); err != nil {
-				return nil, convertError(object, err)
-			}
-			return &pb.CompleteUploadResponse{}, nil
-		}
-	}
-	return nil, connect.Errorf(connect.CodeNotFound, "unknown upload_id %.80q: no origin has multipart uploads", request.UploadId)
-}
-
 // convertError gives a failure that a retry can resolve the code Unavailable.
 func convertError(object location, err error) error {
 	code := connect.CodeUnavailable
@@ -196,13 +127,4 @@ func convertError(object location, err error) error {
 		code = connect.CodeFailedPrecondition
 	}
 	return connect.Errorf(code, "origin object %s: %v", object, err)
-}
-
-// checkExistingSize fails if a content-addressed object has another size than a
-// new upload of it.
-func checkExistingSize(existingSize, size int64) error {
-	if existingSize != size {
-		return errWrongSize
-	}
-	return nil
 }

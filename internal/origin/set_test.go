@@ -102,20 +102,20 @@ func TestUploadSkipsReadOnlyOrigins(t *testing.T) {
 	defer readOnly.Close()
 	set, err := origin.NewSet(origin.SetConfig{URLs: []string{readOnly.URL}})
 	require.NoError(t, err)
-	_, err = set.CreateUpload(t.Context(), newUploadRequest("blocks", []byte("x")))
+	_, err = set.CreateUpload(t.Context(), newUploadRequest("blocks", []byte("x")), keepContentURL)
 	assert.ErrorContains(t, err, "accepts uploads")
 
 	address, _ := startOrigin(t, origin.Config{DataDirectory: t.TempDir(), PlainHTTP: true})
 	set, err = origin.NewSet(origin.SetConfig{URLs: []string{readOnly.URL, "http://" + address}})
 	require.NoError(t, err)
-	upload, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", []byte("x")))
+	upload, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", []byte("x")), keepContentURL)
 	require.NoError(t, err)
 	assert.Equal(t, "http://"+address+"/blocks/"+getDigest([]byte("x")), upload.Url)
 
 	for _, request := range []*pb.CreateUploadRequest{
 		newUploadRequest("../blocks", nil), {Dataset: "blocks", Sha256: "../a"}, {Dataset: "blocks", Sha256: getDigest(nil), Size: -1},
 	} {
-		_, err := set.CreateUpload(t.Context(), request)
+		_, err := set.CreateUpload(t.Context(), request, keepContentURL)
 		assert.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 	}
 }

@@ -91,6 +91,16 @@ func (s *objectStore) put(key, digest string, content io.Reader) (created bool, 
 	return created, errors.Join(syncDirectory(s.objects, dataset), syncDirectory(s.objects, "."))
 }
 
+// delete removes key durably. It succeeds if there is no such file.
+func (s *objectStore) delete(key string) error {
+	if err := s.objects.Remove(key); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return syncDirectory(s.objects, filepath.Dir(key))
+}
+
 func (s *objectStore) writeUpload(path, digest string, content io.Reader) error {
 	file, err := s.data.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o444)
 	if err != nil {

@@ -18,6 +18,12 @@ type apiService struct{ *server }
 
 // commitCommand proposes a command and waits for its result. A refusal is an error.
 func (s *server) commitCommand(ctx context.Context, command *pb.Command) (*state.Result, error) {
+	if err := state.CheckKnownFields(command); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	s.stampCommand(command)
+	s.mutex.Unlock()
 	data, err := proto.Marshal(command)
 	if err != nil {
 		return nil, err
@@ -28,6 +34,20 @@ func (s *server) commitCommand(ctx context.Context, command *pb.Command) (*state
 	}
 	result := value.(*state.Result)
 	return result, result.Err
+}
+
+// stampCommand adds the time that a change's status shows. It requires the mutex.
+func (d *driver) stampCommand(command *pb.Command) {
+	// The field would stop a scheduler that a rolling upgrade has not reached.
+	if d.machine.State().CommandVersion() >= 2 {
+		command.UnixMilliseconds = time.Now().UnixMilli()
+	}
+}
+
+// requireCurrentVersion must precede the proposal of a kind of command that an older scheduler would stop at.
+func (s *server) requireCurrentVersion(action string) error {
+	_, err := readAsLeader(s, func(time.Duration) (any, error) { return nil, s.machine.State().RequireCurrentVersion(action) })
+	return err
 }
 
 // readLocal reads this scheduler's state, which may be stale, under the mutex.
@@ -90,29 +110,16 @@ func (s apiService) ListDatasets(ctx context.Context, _ *pb.ListDatasetsRequest)
 	})
 }
 
-func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
-	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
+func (s apiService) DeleteDataset(ctx context.Context, request *pb.DeleteDatasetRequest) (*pb.DeleteDatasetResponse, error) {
+	if err := s.requireCurrentVersion("deleting a dataset"); err != nil {
 		return nil, err
 	}
-	return s.origins.CreateUpload(ctx, request)
-}
-
-func (s apiService) CompleteUpload(ctx context.Context, request *pb.CompleteUploadRequest) (*pb.CompleteUploadResponse, error) {
-	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
+	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: getCaller(ctx).Name}
+	result, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_DeleteDataset{DeleteDataset: deletion}})
+	if err != nil {
 		return nil, err
 	}
-	return s.origins.CompleteUpload(ctx, request)
-}
-
-func (s apiService) checkUpload(ctx context.Context, dataset string) error {
-	if err := authorizeDataset(ctx, dataset); err != nil {
-		return err
-	}
-	if err := s.node.Barrier(ctx); err != nil {
-		return err
-	}
-	_, err := s.getDataset(dataset)
-	return err
+	return &pb.DeleteDatasetResponse{Change: result.Submissions[0].Change}, nil
 }
 
 func (s apiService) ListChunks(ctx context.Context, request *pb.ListChunksRequest) (*pb.ListChunksResponse, error) {

@@ -86,8 +86,15 @@ func (s apiService) admitChange(ctx context.Context, request *pb.ChangeRequest) 
 	if err := authorizeDataset(ctx, request.GetDataset()); err != nil {
 		return err
 	}
+	if request.GetRevertChange() != 0 {
+		return s.requireCurrentVersion("a revert")
+	}
 	for _, chunk := range request.GetAdd() {
-		if err := s.origins.CheckURL(chunk.GetUrl()); err != nil {
+		err := s.origins.CheckURL(chunk.GetUrl())
+		if err == nil && chunk.GetPatch() != nil {
+			err = s.origins.CheckURL(chunk.GetPatch().GetUrl())
+		}
+		if err != nil {
 			return state.Errorf(state.Invalid, "chunk %d:%d: %v", chunk.GetStart(), chunk.GetEnd(), err)
 		}
 	}
@@ -100,6 +107,9 @@ func (s apiService) commitChanges(ctx context.Context, requests []*pb.ChangeRequ
 	ctx = context.WithoutCancel(ctx)
 	var submissions []state.Submission
 	for _, command := range state.BuildSubmitCommands(requests, newRandomID()) {
+		if submit := command.GetSubmitChanges(); submit != nil {
+			submit.Author = getCaller(ctx).Name
+		}
 		result, err := s.commitCommand(ctx, command)
 		if errors.Is(err, consensus.ErrNotLeader) && len(submissions) > 0 {
 			return nil, consensus.ErrLeadershipLost

@@ -40,6 +40,7 @@ var apiRules = map[string]apiRule{
 	api.SchedulerServiceCancelChangeProcedure:   {allowsPublisher: true},
 	api.SchedulerServiceListChunksProcedure:     {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceExplainChunkProcedure:   {allowsPublisher: true, isReadOnly: true},
+	api.SchedulerServiceGetChunkURLProcedure:    {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceGetStatusProcedure:      {isReadOnly: true},
 	api.SchedulerServiceListNodesProcedure:      {isReadOnly: true},
 	api.SchedulerServiceGetSettingsProcedure:    {isReadOnly: true},

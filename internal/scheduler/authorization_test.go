@@ -74,7 +74,7 @@ func TestEveryMethodChecksRole(t *testing.T) {
 		pki.RoleOrigin:    {},
 		pki.RolePublisher: {
 			"ListDatasets", "CreateUpload", "CompleteUpload", "SubmitChange", "SubmitChanges",
-			"GetChange", "ListChanges", "CancelChange", "ListChunks", "ExplainChunk",
+			"GetChange", "ListChanges", "CancelChange", "ListChunks", "ExplainChunk", "GetChunkURL",
 		},
 	}
 	for _, method := range listMethods(pb.File_chunksched_v1_api_proto) {

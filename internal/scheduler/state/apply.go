@@ -11,8 +11,10 @@ import (
 type Result struct {
 	// Err is the refusal of the whole command.
 	Err error
-	// Submissions answers the requests of a SubmitChanges command.
+	// Submissions answers the requests of a SubmitChanges command, and DeleteDataset.
 	Submissions []Submission
+	// Objects answers RegisterUpload and CollectUploads.
+	Objects []*pb.OriginObject
 	// Skipped holds the operations of a Cycle whose preconditions did not hold.
 	Skipped []*pb.Operation
 
@@ -46,7 +48,9 @@ func (s *State) Apply(term uint64, command *pb.Command) *Result {
 	}
 	result := s.beginTransaction()
 	s.raiseCommandVersion(command.GetCommandVersion())
-	result.Err = s.dispatchCommand(restrictToVersion(command, s.commandVersion))
+	command = restrictToVersion(command, s.commandVersion)
+	s.transaction.unixMilliseconds = command.GetUnixMilliseconds()
+	result.Err = s.dispatchCommand(command)
 	s.commitTransaction()
 	return result
 }
@@ -84,6 +88,16 @@ func (s *State) dispatchCommand(command *pb.Command) error {
 		return s.applyMarkDead(command.MarkDead)
 	case *pb.Command_RevokeNode:
 		return s.applyRevokeNode(command.RevokeNode)
+	case *pb.Command_DeleteDataset:
+		return s.applyDeleteDataset(command.DeleteDataset)
+	case *pb.Command_RegisterUpload:
+		s.applyRegisterUpload(command.RegisterUpload)
+		return nil
+	case *pb.Command_CollectUploads:
+		return s.applyCollectUploads(command.CollectUploads)
+	case *pb.Command_ForgetUploads:
+		s.applyForgetUploads(command.ForgetUploads.GetNames())
+		return nil
 	default:
 		return Errorf(Invalid, "unknown command type %T", command)
 	}

@@ -2,8 +2,6 @@ package state
 
 import (
 	"cmp"
-	"fmt"
-	"maps"
 	"slices"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -23,7 +21,7 @@ type Change struct {
 	// they are nil once the change has ended.
 	Adds, Removes []*Version
 	AddedBytes    int64
-	// Dependents are the later changes that wait for this one. Some may have ended.
+	// Dependents are the later changes that wait for this one. Some may have ended, or be repeated.
 	Dependents []*Change
 
 	// dependencies are the earlier changes that overlap this one. Some may have ended.
@@ -31,6 +29,11 @@ type Change struct {
 	// skippedCount additions of the request were outdated, the first for skipReason.
 	skippedCount uint32
 	skipReason   string
+	// For display only. submittedAt is in Unix milliseconds.
+	author      string
+	submittedAt int64
+	reverts     uint64
+	ranges      []keyRange
 	// replacementKey and replacedRanges are set during the submission of a request with ranges to replace.
 	replacementKey *contentKey
 	replacedRanges []*pb.KeyRange
@@ -60,9 +63,13 @@ func (c *Change) toProto() *pb.Change {
 		Id: c.ID, Dataset: c.Dataset.Name, State: c.State, Priority: c.Priority,
 		AddedCount: uint32(len(c.Adds)), RemovedCount: uint32(len(c.Removes)), AddedBytes: c.AddedBytes,
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason,
+		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts,
 	}
 	if len(c.Adds) > 0 {
 		status.FirstVersion = c.Adds[0].ID
+	}
+	for _, keys := range c.ranges {
+		status.Ranges = append(status.Ranges, &pb.KeyRange{Start: keys.start, End: keys.end})
 	}
 	return status
 }
@@ -70,6 +77,7 @@ func (c *Change) toProto() *pb.Change {
 // linkChange enters a pending change into every index but the dataset's head.
 func (s *State) linkChange(change *Change) {
 	s.pendingChanges.Set(change.ID, change)
+	change.ranges = summarizeRanges(change)
 	for _, version := range change.Adds {
 		version.Change = change
 	}
@@ -87,7 +95,9 @@ func (s *State) endChange(change *Change, outcome *pb.Change) {
 	change.State = outcome.GetState()
 	status := change.toProto()
 	status.Snapshot, status.SupersededBy, status.Error = outcome.GetSnapshot(), outcome.GetSupersededBy(), outcome.GetError()
-	s.history.recordEnd(change.Dataset, status)
+	status.EndedAtUnixMilliseconds = s.transaction.unixMilliseconds
+	s.history.recordOutcome(change.Dataset, status)
+	s.recordDetails(change, status)
 	s.pendingChanges.Delete(change.ID)
 	change.Dataset.vacating.Delete(change.ID)
 	change.Adds, change.Removes, change.dependencies = nil, nil, nil
@@ -113,38 +123,6 @@ func (s *State) publishChange(change *Change) {
 		}
 	}
 	s.endChange(change, &pb.Change{State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: number})
-}
-
-// abortChange ends the change without effect, and fails every change that depends on it.
-func (s *State) abortChange(root *Change, ending pb.ChangeState, message string) {
-	aborted := map[uint64]*Change{root.ID: root}
-	for queue := []*Change{root}; len(queue) > 0; queue = queue[1:] {
-		for _, dependent := range queue[0].Dependents {
-			if dependent.IsPending() && aborted[dependent.ID] == nil {
-				aborted[dependent.ID] = dependent
-				queue = append(queue, dependent)
-			}
-		}
-	}
-	// The head is rolled back newest change first.
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(aborted))) {
-		change := aborted[id]
-		for _, version := range change.Adds {
-			s.leaveHead(version)
-			s.addTombstone(tombstone{getChunkKey(version, nil), id, version.ID})
-			s.endVersion(version, Expired)
-		}
-		for _, version := range change.Removes {
-			s.enterHead(version)
-		}
-		s.abortDeletion(id)
-		outcome := &pb.Change{State: ending, Error: message}
-		if change != root {
-			outcome.State = pb.ChangeState_CHANGE_STATE_FAILED
-			outcome.Error = fmt.Sprintf("it depends on change %d, which did not become visible: %s", root.ID, message)
-		}
-		s.endChange(change, outcome)
-	}
 }
 
 func (s *State) applyCancelChange(id uint64) error {

@@ -37,6 +37,7 @@ type Checkpoint struct {
 	preserved map[*Version]*Version
 	changes   []Change
 	history   changeHistory
+	uploads   *btree.Map[string, upload]
 	staged    *btree.Map[uint64, []*pb.ChangeRequest]
 }
 
@@ -56,9 +57,11 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 		versions:  s.versions.ordered.Copy(),
 		preserved: map[*Version]*Version{},
 		history:   s.history.clone(),
+		uploads:   s.uploads.Copy(),
 		staged:    s.staged.Copy(),
 	}
-	for dataset := range s.Datasets() {
+	for dataset := range iterateValues(s.datasets.Scan) {
+		checkpoint.header.DatasetDeletions = append(checkpoint.header.DatasetDeletions, dataset.deletedBy)
 		checkpoint.header.Datasets = append(checkpoint.header.Datasets, dataset.ToProto())
 	}
 	for worker := range s.Workers() {
@@ -140,8 +143,9 @@ func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*p
 		for i := range c.changes {
 			emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_PendingChange{PendingChange: c.changes[i].toRecord()}})
 		}
-		c.history.recent.Scan(func(_ uint64, status *pb.Change) bool {
-			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_RecentChange{RecentChange: status}})
+		c.history.recent.Scan(func(_ uint64, details changeDetails) bool { return emit(details.toRecord(c.commandVersion)) })
+		c.uploads.Scan(func(_ string, entry upload) bool {
+			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Upload{Upload: entry.toRecord()}})
 		})
 		c.history.outcomes.Scan(func(id uint64, ending outcome) bool {
 			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Outcome{Outcome: ending.toProto(id)}})
@@ -171,6 +175,7 @@ func (c *Change) toRecord() *pb.PendingChangeRecord {
 	record := &pb.PendingChangeRecord{
 		Id: c.ID, Dataset: c.Dataset.Name, Priority: c.Priority, Started: c.Started,
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason, NewObjects: c.NewObjects,
+		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts,
 	}
 	for _, version := range c.Adds {
 		record.Adds = append(record.Adds, version.ID)

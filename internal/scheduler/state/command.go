@@ -5,6 +5,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -120,4 +122,20 @@ func (s *State) encodeSettings() *pb.Settings {
 		delete(encoded.Values, "prefer_origin")
 	}
 	return encoded
+}
+
+// CheckKnownFields refuses a message with a field or an enum value of a newer release.
+// Ignoring one could turn a client's request into something that it did not ask for.
+func CheckKnownFields(message proto.Message) error {
+	return protorange.Range(message.ProtoReflect(), func(path protopath.Values) error {
+		last := path.Index(-1)
+		isUnknown := last.Step.Kind() == protopath.UnknownAccessStep
+		if field := last.Step.FieldDescriptor(); field != nil && field.Enum() != nil && !field.IsList() {
+			isUnknown = field.Enum().Values().ByNumber(last.Value.Enum()) == nil
+		}
+		if isUnknown {
+			return Errorf(Invalid, "the request has a field or value of a newer release, at %s: upgrade the schedulers first", path.Path[1:])
+		}
+		return nil
+	})
 }

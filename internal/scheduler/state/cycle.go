@@ -115,6 +115,7 @@ func (s *State) applyVersionOperation(operation *pb.Operation, version *Version,
 	case kind == OpExpireVersion && version.Phase == Replaced && version.ReplacedAt <= expiredNumber:
 		s.touchVersion(version)
 		version.Phase = Expired
+		s.addUploadReferences(version, -1)
 		s.replaced.Delete(version.ID)
 		s.historyStart = max(s.historyStart, version.ReplacedAt)
 	case kind == OpSetExtraReplicas && version.IsLive() && amount >= 0 && amount <= math.MaxUint16:

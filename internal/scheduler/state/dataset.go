@@ -3,6 +3,8 @@ package state
 import (
 	"cmp"
 	"iter"
+	"math"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -29,6 +31,11 @@ type Dataset struct {
 	// Format is that of an addition that names none. It is unspecified until a chunk sets it.
 	Format pb.ChunkFormat
 
+	// The record of a deleted dataset stays, because the history refers to it.
+	isDeleted bool
+	// deletedBy is the change of its latest deletion, or zero. It stays if the dataset is created again.
+	deletedBy uint64
+
 	// head is the catalog with all pending changes applied, by start key.
 	head btree.Map[int64, *Version]
 	// vacating holds the pending changes that leave part of a removed range empty.
@@ -37,7 +44,7 @@ type Dataset struct {
 
 // ToProto returns the dataset's definition.
 func (d *Dataset) ToProto() *pb.Dataset {
-	return &pb.Dataset{Name: d.Name, Replicas: uint32(d.Replicas), KeyField: d.KeyField, Format: d.Format}
+	return &pb.Dataset{Name: d.Name, Replicas: uint32(d.Replicas), KeyField: d.KeyField, Format: d.Format, Deleted: d.isDeleted}
 }
 
 // iterateHead yields the head versions that overlap [start, end), in key order.
@@ -102,6 +109,10 @@ func (s *State) applyCreateDataset(definition *pb.Dataset) error {
 		}
 		return nil
 	}
+	if deleted, found := s.datasets.Get(dataset.Name); found {
+		deleted.KeyField, deleted.Replicas, deleted.Format, deleted.isDeleted = dataset.KeyField, dataset.Replicas, dataset.Format, false
+		dataset = deleted
+	}
 	s.datasets.Set(dataset.Name, dataset)
 	s.touchDataset(dataset)
 	return nil
@@ -125,4 +136,50 @@ func (s *State) applyUpdateDataset(definition *pb.Dataset) error {
 		s.touchDataset(dataset)
 	}
 	return nil
+}
+
+// requireDatasetRecord also finds a deleted dataset.
+func (s *State) requireDatasetRecord(name string) (*Dataset, error) {
+	if dataset, found := s.datasets.Get(name); found {
+		return dataset, nil
+	}
+	return s.RequireDataset(name)
+}
+
+// applyDeleteDataset removes the chunks by an ordinary change, so that queries in
+// progress keep their retention. A repetition returns the same change.
+func (s *State) applyDeleteDataset(command *pb.DeleteDataset) error {
+	dataset, err := s.requireDatasetRecord(command.GetName())
+	if err != nil {
+		return err
+	}
+	if s.restoring {
+		return Errorf(Unavailable, "a restore is in progress")
+	}
+	if !dataset.isDeleted {
+		s.deleteDataset(dataset, command.GetAuthor())
+	}
+	status, err := s.GetChange(dataset.deletedBy)
+	s.transaction.result.Submissions = []Submission{{Change: status}}
+	return err
+}
+
+func (s *State) deleteDataset(dataset *Dataset, author string) {
+	// Newest first, so that each ends as cancelled and not as a failed dependent.
+	for _, pending := range slices.Backward(s.pendingChanges.Values()) {
+		if pending.Dataset == dataset {
+			s.abortChange(pending, pb.ChangeState_CHANGE_STATE_CANCELLED, "the dataset was deleted")
+		}
+	}
+	s.lastChange++
+	change := &Change{
+		ID: s.lastChange, Dataset: dataset, author: author, submittedAt: s.transaction.unixMilliseconds,
+		Removes: slices.Collect(dataset.iterateHead(math.MinInt64, math.MaxInt64)),
+	}
+	for _, version := range change.Removes {
+		s.leaveHead(version)
+	}
+	s.publishChange(change)
+	dataset.isDeleted, dataset.deletedBy = true, change.ID
+	s.touchDataset(dataset)
 }

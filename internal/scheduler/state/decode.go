@@ -43,6 +43,7 @@ func DecodeBackup(reader io.Reader, current *State) (*State, error) {
 	// Both are one-way, and nodes may have seen the current values.
 	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired
 	s.staged.Clear()
+	s.restartUploadAges(current)
 	s.revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.revoked, current.revoked))))
 	// Gateways may still route by the settings of the state that is replaced.
 	if retention := max(s.Retention(), current.Retention()); retention > s.settings.Retention() && current.clusterID == s.clusterID {
@@ -71,6 +72,7 @@ func decodeFormat(reader io.Reader, expectedFormat string) (*State, error) {
 		return nil, Errorf(Invalid, "the %s is damaged: %v", format, err)
 	}
 	s.rebuildHeads()
+	s.countUploadReferences()
 	s.indexIrregular(s.Versions())
 	return s, nil
 }
@@ -108,9 +110,13 @@ func (s *State) loadRecord(record *pb.CheckpointRecord) error {
 	case *pb.CheckpointRecord_PendingChange:
 		return s.loadPendingChange(record.PendingChange)
 	case *pb.CheckpointRecord_RecentChange:
-		s.history.recent.Set(record.RecentChange.GetId(), record.RecentChange)
+		s.history.addDetails(&pb.ChangeDetails{Status: record.RecentChange})
+	case *pb.CheckpointRecord_ChangeDetails:
+		return s.history.loadDetails(record.ChangeDetails)
+	case *pb.CheckpointRecord_Upload:
+		s.loadUpload(record.Upload)
 	case *pb.CheckpointRecord_Outcome:
-		dataset, err := s.RequireDataset(record.Outcome.GetDataset())
+		dataset, err := s.requireDatasetRecord(record.Outcome.GetDataset())
 		if err != nil {
 			return err
 		}
@@ -142,11 +148,18 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.historyStart, s.restoring = header.GetHistoryStart(), header.GetRestoring()
 	s.revoked, s.gateways, s.silentGateways = header.GetRevokedNodes(), header.GetGateways(), header.GetSilentGateways()
 	s.proofsRequired, s.elapsed, s.commitTimes = header.GetProofsRequired(), time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
-	for _, dataset := range header.GetDatasets() {
+	for index, dataset := range header.GetDatasets() {
 		if err := validateReplicas(dataset.GetReplicas()); err != nil {
 			return err
 		}
-		s.datasets.Set(dataset.GetName(), &Dataset{Name: dataset.GetName(), KeyField: dataset.GetKeyField(), Replicas: int(dataset.GetReplicas()), Format: dataset.GetFormat()})
+		loaded := &Dataset{
+			Name: dataset.GetName(), KeyField: dataset.GetKeyField(), Replicas: int(dataset.GetReplicas()),
+			Format: dataset.GetFormat(), isDeleted: dataset.GetDeleted(),
+		}
+		if index < len(header.GetDatasetDeletions()) {
+			loaded.deletedBy = header.GetDatasetDeletions()[index]
+		}
+		s.datasets.Set(loaded.Name, loaded)
 	}
 	s.settings, err = settings.FromProto(header.GetSettings())
 	return err
@@ -170,8 +183,9 @@ func (s *State) loadWorker(record *pb.WorkerRecord) error {
 }
 
 func (s *State) loadVersion(record *pb.VersionRecord) (err error) {
+	dataset, _ := s.datasets.Get(record.GetDataset())
 	version := &Version{
-		ID: record.GetId(), Dataset: s.Dataset(record.GetDataset()), Start: record.GetStart(), End: record.GetEnd(),
+		ID: record.GetId(), Dataset: dataset, Start: record.GetStart(), End: record.GetEnd(),
 		Size: record.GetSize(), URL: record.GetUrl(), Phase: Phase(record.GetPhase()), Object: record.GetObjectState(),
 		declaredFormat: record.GetFormat(), Format: cmp.Or(record.GetResolvedFormat(), record.GetFormat()),
 		VisibleFrom: record.GetVisibleFrom(), ReplacedAt: record.GetReplacedAt(), ExtraReplicas: uint16(record.GetExtraReplicas()),
@@ -205,6 +219,7 @@ func (s *State) loadPendingChange(record *pb.PendingChangeRecord) (err error) {
 	change := &Change{
 		ID: record.GetId(), Priority: record.GetPriority(), Started: record.GetStarted(), State: pb.ChangeState_CHANGE_STATE_PENDING,
 		skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(), NewObjects: record.GetNewObjects(),
+		author: record.GetAuthor(), submittedAt: record.GetSubmittedAtUnixMilliseconds(), reverts: record.GetReverts(),
 	}
 	if change.Dataset, err = s.RequireDataset(record.GetDataset()); err != nil {
 		return err

@@ -92,11 +92,13 @@ func (s *State) findLaterDeletion(version *Version, earlierID uint64) uint64 {
 }
 
 func (d *deletion) overlapsVersion(version *Version) bool {
-	if d.dataset != version.Dataset {
-		return false
-	}
-	index := sort.Search(len(d.ranges), func(i int) bool { return d.ranges[i].end > version.Start })
-	return index < len(d.ranges) && d.ranges[index].start < version.End
+	return d.dataset == version.Dataset && keyRange{version.Start, version.End}.overlapsAny(d.ranges)
+}
+
+// overlapsAny requires ranges to be disjoint and in key order.
+func (k keyRange) overlapsAny(ranges []keyRange) bool {
+	index := sort.Search(len(ranges), func(i int) bool { return ranges[i].end > k.start })
+	return index < len(ranges) && ranges[index].start < k.end
 }
 
 // followsAbortedRun reports whether versionID was issued while an aborted run of the
@@ -117,7 +119,7 @@ func (d *deletion) toRecord(changeID uint64) *pb.DeletionRecord {
 }
 
 func (s *State) loadDeletion(record *pb.DeletionRecord) error {
-	dataset, err := s.RequireDataset(record.GetDataset())
+	dataset, err := s.requireDatasetRecord(record.GetDataset())
 	if err != nil {
 		return err
 	}

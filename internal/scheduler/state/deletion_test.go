@@ -128,7 +128,7 @@ func TestCheckpointAndBackupKeepDeletedRanges(t *testing.T) {
 	// The request is large enough to be staged.
 	request := newReplacement(0, 5010)
 	for key := range int64(5000) {
-		request.Add = append(request.Add, f.NewChunk(key+10, key+11, 0))
+		request.Add = append(request.Add, f.NewChunk(key+10, key+11, 1))
 	}
 	f.submitPending(request)
 	f.reloadCheckpoint()

@@ -9,13 +9,9 @@ import (
 	"math"
 
 	"github.com/tidwall/btree"
-	"google.golang.org/protobuf/proto"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// maxRecentChanges is the number of ended changes whose full status is kept.
-const maxRecentChanges = 10_000
 
 // changeHistory remembers ended changes. Receipts, outcomes, tombstones and deletions are never
 // removed, because a retry may come at any time. The first two take about 100 bytes
@@ -23,10 +19,12 @@ const maxRecentChanges = 10_000
 type changeHistory struct {
 	receipts   *btree.BTreeG[receipt]
 	outcomes   *btree.Map[uint64, outcome]
-	recent     *btree.Map[uint64, *pb.Change]
+	recent     *btree.Map[uint64, changeDetails]
 	tombstones *btree.BTreeG[tombstone]
 	// deletions is by change ID.
 	deletions *btree.Map[uint64, deletion]
+	// recentBytes is the encoded size of recent.
+	recentBytes int
 }
 
 // receipt maps a hash of the dataset and the idempotency key to a change.
@@ -50,27 +48,19 @@ func newChangeHistory() changeHistory {
 	return changeHistory{
 		receipts:   btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
 		outcomes:   &btree.Map[uint64, outcome]{},
-		recent:     &btree.Map[uint64, *pb.Change]{},
+		recent:     &btree.Map[uint64, changeDetails]{},
 		deletions:  &btree.Map[uint64, deletion]{},
 		tombstones: btree.NewBTreeGOptions(func(a, b tombstone) bool { return bytes.Compare(a.key[:], b.key[:]) < 0 }, btree.Options{NoLocks: true}),
 	}
 }
 
 // clone is copy-on-write, and takes constant time.
-func (h changeHistory) clone() changeHistory {
-	return changeHistory{h.receipts.Copy(), h.outcomes.Copy(), h.recent.Copy(), h.tombstones.Copy(), h.deletions.Copy()}
+func (h *changeHistory) clone() changeHistory {
+	return changeHistory{h.receipts.Copy(), h.outcomes.Copy(), h.recent.Copy(), h.tombstones.Copy(), h.deletions.Copy(), h.recentBytes}
 }
 
-func (h changeHistory) recordOutcome(dataset *Dataset, status *pb.Change) {
+func (h *changeHistory) recordOutcome(dataset *Dataset, status *pb.Change) {
 	h.outcomes.Set(status.GetId(), outcome{dataset, status.GetState(), max(status.GetSnapshot(), status.GetSupersededBy())})
-}
-
-func (h changeHistory) recordEnd(dataset *Dataset, status *pb.Change) {
-	h.recordOutcome(dataset, status)
-	if h.recent.Len() == maxRecentChanges {
-		h.recent.PopMin()
-	}
-	h.recent.Set(status.GetId(), status)
 }
 
 func (o outcome) toProto(id uint64) *pb.Change {
@@ -84,7 +74,8 @@ func (o outcome) toProto(id uint64) *pb.Change {
 }
 
 // newReceipt hashes a request. The hashes are stored, so their inputs never change.
-func newReceipt(request *pb.ChangeRequest) receipt {
+// Command version 2 leaves out the URLs, because a rerun uploads a collected object to a new one.
+func newReceipt(request *pb.ChangeRequest, includesURLs bool) receipt {
 	key := sha256.Sum256([]byte(request.GetDataset() + "\x00" + request.GetIdempotencyKey()))
 	contents := fnv.New64a()
 	var buffer []byte
@@ -96,10 +87,16 @@ func newReceipt(request *pb.ChangeRequest) receipt {
 		_, _ = contents.Write(buffer) // A hash never fails.
 	}
 	for _, chunk := range request.GetAdd() {
-		write(chunk.GetUrl()+chunk.GetSha256(), chunk.GetStart(), chunk.GetEnd(), chunk.GetSize())
+		if includesURLs {
+			write(chunk.GetUrl())
+		}
+		write(chunk.GetSha256(), chunk.GetStart(), chunk.GetEnd(), chunk.GetSize())
 	}
 	for _, keys := range request.GetReplace() {
 		write("replace", keys.GetStart(), keys.GetEnd())
+	}
+	if id := request.GetRevertChange(); id != 0 {
+		write("revert", int64(id))
 	}
 	return receipt{keyHigh: binary.BigEndian.Uint64(key[:]), keyLow: binary.BigEndian.Uint64(key[8:]), requestHash: contents.Sum64()}
 }
@@ -110,8 +107,8 @@ func (s *State) GetChange(id uint64) (*pb.Change, error) {
 	if change := s.PendingChange(id); change != nil {
 		return change.toProto(), nil
 	}
-	if status, found := s.history.recent.Get(id); found {
-		return proto.CloneOf(status), nil
+	if details, found := s.history.recent.Get(id); found {
+		return details.decode().GetStatus(), nil
 	}
 	if ending, found := s.history.outcomes.Get(id); found {
 		return ending.toProto(id), nil
@@ -127,7 +124,7 @@ func (s *State) RecentChangeIDs(before uint64, pendingOnly bool) iter.Seq[uint64
 			var id uint64
 			s.pendingChanges.Descend(limit, func(key uint64, _ *Change) bool { id = key; return false })
 			if !pendingOnly {
-				s.history.recent.Descend(limit, func(key uint64, _ *pb.Change) bool { id = max(id, key); return false })
+				s.history.recent.Descend(limit, func(key uint64, _ changeDetails) bool { id = max(id, key); return false })
 			}
 			if id == 0 || !yield(id) {
 				return

@@ -9,7 +9,7 @@ import (
 // CheckInvariants recomputes everything that Apply maintains incrementally, and
 // returns the first inconsistency. It scans the whole state.
 func (s *State) CheckInvariants() error {
-	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkIrregular(), s.checkCatalog())
+	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkIrregular(), s.checkCatalog(), s.checkUploads())
 }
 
 func (s *State) checkWorkers() error {
@@ -102,6 +102,23 @@ func (s *State) checkCatalog() error {
 		if !slices.Equal(dataset.head.Values(), expected.head.Values()) || dataset.VisibleChunks != expected.VisibleChunks || dataset.VisibleBytes != expected.VisibleBytes ||
 			dataset.ChunksWithoutRoot != expected.ChunksWithoutRoot {
 			return fmt.Errorf("dataset %s differs from its visible versions with the pending changes applied", dataset.Name)
+		}
+	}
+	return nil
+}
+
+func (s *State) checkUploads() error {
+	expected := map[string]int{}
+	for version := range s.Versions() {
+		for _, objectURL := range version.listURLs() {
+			if version.Phase != Expired {
+				expected[getObjectName(objectURL)]++
+			}
+		}
+	}
+	for name, entry := range s.uploads.Scan {
+		if entry.referenceCount != expected[name] {
+			return fmt.Errorf("upload %s has %d references, expected %d", entry.url, entry.referenceCount, expected[name])
 		}
 	}
 	return nil

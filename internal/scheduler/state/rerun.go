@@ -28,6 +28,10 @@ type tombstone struct {
 }
 
 func hashContents(kind string, dataset *Dataset, data []byte) contentKey {
+	if dataset.deletedBy != 0 {
+		// A dataset that was created again has none of the former tombstones.
+		kind += fmt.Sprintf(" after %d", dataset.deletedBy)
+	}
 	digest := sha256.Sum256(slices.Concat([]byte(kind+"\x00"+dataset.Name+"\x00"), data))
 	return contentKey(digest[:])
 }
@@ -88,6 +92,8 @@ func (s *State) recordRemovals(change *Change) {
 	}
 	if change.replacementKey != nil {
 		s.addTombstone(tombstone{*change.replacementKey, change.ID, s.lastVersion})
+		// A checkpoint does not have these, so nothing may read them after the submission.
+		change.replacementKey, change.replacedRanges = nil, nil
 	}
 }
 

@@ -170,10 +170,10 @@ func TestStagedChangeKeepsForce(t *testing.T) {
 	f := newRerunFixture(t)
 	request := &pb.ChangeRequest{}
 	for key := range int64(5000) {
-		request.Add = append(request.Add, f.NewChunk(key, key+1, 0))
+		request.Add = append(request.Add, f.NewChunk(key, key+1, 1))
 	}
 	f.Put(request.Add...)
-	f.Put(f.NewChunk(0, 1, 0))
+	f.Put(f.NewChunk(0, 1, 1))
 	f.requireRefusal(request, "outdated")
 	request.Force = true
 	status, err := f.Submit(request)

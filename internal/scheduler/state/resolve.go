@@ -31,6 +31,8 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 		return nil, Errorf(Unavailable, "a restore is in progress")
 	case s.pendingChanges.Len() >= maxPendingChanges:
 		return nil, Errorf(Unavailable, "%d changes are pending, which is the limit", maxPendingChanges)
+	case request.GetRevertChange() != 0:
+		return s.resolveRevert(dataset, request)
 	case len(request.GetAdd()) == 0 && len(request.GetReplace()) == 0:
 		return nil, Errorf(Invalid, "the change has no chunk to add and no range to replace")
 	case request.GetSkipOutdated() && len(request.GetReplace()) > 0:
@@ -79,17 +81,29 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 	}
 	for _, version := range change.Adds {
 		change.AddedBytes += version.Size
-		version.Format = version.declaredFormat
-		if !s.hasVersion2() {
-			continue
-		}
-		version.Format = version.resolveFormat()
-		if version.Size == 0 && !request.GetAllowEmpty() {
-			return nil, Errorf(Invalid, "chunk %d:%d is empty. Nothing was changed; to publish an empty chunk, set allow_empty (--allow-empty)", version.Start, version.End)
+		if err := s.prepareAddition(version, request.GetAllowEmpty()); err != nil {
+			return nil, err
 		}
 	}
 	change.dependencies = findDependencies(change, matched, request.GetReplace())
 	return change, nil
+}
+
+// prepareAddition sets the format of a version that the change really adds, and makes
+// the checks from which the rerun of a finished job is exempt.
+func (s *State) prepareAddition(version *Version, allowsEmpty bool) error {
+	version.Format = version.declaredFormat
+	if !s.hasVersion2() {
+		return nil
+	}
+	version.Format = version.resolveFormat()
+	if version.Size == 0 && !allowsEmpty {
+		return Errorf(Invalid, "chunk %d:%d is empty. Nothing was changed; to publish an empty chunk, set allow_empty (--allow-empty)", version.Start, version.End)
+	}
+	if s.isCollected(version.URL) {
+		return Errorf(Conflict, "chunk %d:%d: `origin gc` has deleted the object %s. Nothing was changed; upload it again", version.Start, version.End, version.URL)
+	}
+	return nil
 }
 
 // ValidateRange refuses an empty or inverted key range.

@@ -63,6 +63,9 @@ type State struct {
 	lastChange     uint64
 	staged         btree.Map[uint64, []*pb.ChangeRequest]
 
+	// uploads is by the last segment of the URL; see uploads.go.
+	uploads btree.Map[string, upload]
+
 	workers       idMap[uint32, *Worker]
 	workersByName map[string]*Worker
 	lastWorker    uint32
@@ -133,8 +136,10 @@ func (s *State) Totals() *Usage { return &s.totals }
 
 // Dataset returns the named dataset, or nil.
 func (s *State) Dataset(name string) *Dataset {
-	dataset, _ := s.datasets.Get(name)
-	return dataset
+	if dataset, found := s.datasets.Get(name); found && !dataset.isDeleted {
+		return dataset
+	}
+	return nil
 }
 
 // Version returns the version with this ID, or nil.
@@ -161,8 +166,12 @@ func (s *State) PendingChange(id uint64) *Change {
 // PendingChangeCount returns the number of pending changes.
 func (s *State) PendingChangeCount() int { return s.pendingChanges.Len() }
 
-// Datasets iterates in name order.
-func (s *State) Datasets() iter.Seq[*Dataset] { return iterateValues(s.datasets.Scan) }
+// Datasets iterates in name order over those that are not deleted.
+func (s *State) Datasets() iter.Seq[*Dataset] {
+	return func(yield func(*Dataset) bool) {
+		s.datasets.Scan(func(_ string, dataset *Dataset) bool { return dataset.isDeleted || yield(dataset) })
+	}
+}
 
 // Versions iterates in ID order.
 func (s *State) Versions() iter.Seq[*Version] { return iterateValues(s.versions.ordered.Scan) }

@@ -95,6 +95,7 @@ func (s *State) applySubmitChanges(command *pb.SubmitChanges, recordsDeletions b
 		requests = []*pb.ChangeRequest{whole}
 	}
 	s.transaction.result.Submissions = s.processRequests(requests, func(change *Change, requestReceipt *receipt) (*pb.Change, error) {
+		change.author = command.GetAuthor()
 		return s.acceptChange(change, requestReceipt, recordsDeletions)
 	})
 	return nil
@@ -122,12 +123,9 @@ func (s *State) processRequest(request *pb.ChangeRequest, accept acceptFunc) (*p
 	if key := request.GetIdempotencyKey(); len(key) > maxIdempotencyKeyLength {
 		return nil, Errorf(Invalid, "the idempotency key has %d bytes, expected at most %d", len(key), maxIdempotencyKeyLength)
 	} else if key != "" {
-		requestReceipt = new(newReceipt(request))
+		requestReceipt = new(newReceipt(request, !s.hasVersion2()))
 		if earlier, found := s.history.receipts.Get(*requestReceipt); found {
-			if earlier.requestHash != requestReceipt.requestHash {
-				return nil, Errorf(AlreadyExists, "idempotency key %q was used for change %d, which has other contents", key, earlier.change)
-			}
-			return s.GetChange(earlier.change)
+			return s.answerRepetition(request, earlier)
 		}
 	}
 	change, err := s.resolveChange(request)
@@ -137,9 +135,21 @@ func (s *State) processRequest(request *pb.ChangeRequest, accept acceptFunc) (*p
 	return accept(change, requestReceipt)
 }
 
+// answerRepetition answers a request whose idempotency key has the receipt earlier.
+func (s *State) answerRepetition(request *pb.ChangeRequest, earlier receipt) (*pb.Change, error) {
+	key := request.GetIdempotencyKey()
+	if earlier.requestHash != newReceipt(request, false).requestHash && earlier.requestHash != newReceipt(request, true).requestHash {
+		return nil, Errorf(AlreadyExists, "idempotency key %q was used for change %d, which has other contents", key, earlier.change)
+	}
+	if dataset := s.Dataset(request.GetDataset()); dataset == nil || earlier.change <= dataset.deletedBy {
+		return nil, Errorf(AlreadyExists, "idempotency key %q was used for change %d, before dataset %q was deleted", key, earlier.change, request.GetDataset())
+	}
+	return s.GetChange(earlier.change)
+}
+
 func (s *State) acceptChange(change *Change, requestReceipt *receipt, recordsDeletion bool) (*pb.Change, error) {
 	s.lastChange++
-	change.ID = s.lastChange
+	change.ID, change.submittedAt = s.lastChange, s.transaction.unixMilliseconds
 	if requestReceipt != nil {
 		requestReceipt.change = change.ID
 		s.history.receipts.Set(*requestReceipt)
@@ -152,6 +162,7 @@ func (s *State) acceptChange(change *Change, requestReceipt *receipt, recordsDel
 		version.ID = s.lastVersion
 		s.versions.Set(version.ID, version)
 		s.enterHead(version)
+		s.addUploadReferences(version, +1)
 	}
 	if recordsDeletion {
 		s.recordDeletion(change)

@@ -13,8 +13,10 @@ type transaction struct {
 	// any change that a worker or gateway can see causes.
 	number   uint64
 	numbered bool
-	result   *Result
-	workers  []*Worker
+	// unixMilliseconds is the command's time, for display only.
+	unixMilliseconds int64
+	result           *Result
+	workers          []*Worker
 	// routed holds the routing entry of each of result.Versions before the command.
 	routed []routingDigest
 }

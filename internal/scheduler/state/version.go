@@ -221,4 +221,7 @@ func (s *State) endVersion(version *Version, phase Phase) {
 		replica.Worker.checksum += nodeprotocol.HashEntry(version.ID, replica.State, true) - version.hashEntry(replica.State)
 	}
 	version.Phase, version.Change = phase, nil
+	if phase == Expired {
+		s.addUploadReferences(version, -1)
+	}
 }

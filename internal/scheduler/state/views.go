@@ -90,7 +90,7 @@ func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
 		}
 		page := newPage()
 		page.Settings, page.RevokedNodes = s.encodeSettings(), s.revoked
-		for dataset := range s.Datasets() {
+		for dataset := range iterateValues(s.datasets.Scan) {
 			page.Datasets = append(page.Datasets, dataset.ToProto())
 		}
 		for worker := range s.Workers() {

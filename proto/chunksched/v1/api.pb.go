@@ -337,6 +337,352 @@ func (x *DatasetInfo) GetVisibleBytes() int64 {
 	return 0
 }
 
+type DeleteDatasetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteDatasetRequest) Reset() {
+	*x = DeleteDatasetRequest{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteDatasetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteDatasetRequest) ProtoMessage() {}
+
+func (x *DeleteDatasetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteDatasetRequest.ProtoReflect.Descriptor instead.
+func (*DeleteDatasetRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeleteDatasetRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DeleteDatasetResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The change that removed the chunks.
+	Change        *Change `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteDatasetResponse) Reset() {
+	*x = DeleteDatasetResponse{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteDatasetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteDatasetResponse) ProtoMessage() {}
+
+func (x *DeleteDatasetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteDatasetResponse.ProtoReflect.Descriptor instead.
+func (*DeleteDatasetResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeleteDatasetResponse) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+type GetChunkURLRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChunkURLRequest) Reset() {
+	*x = GetChunkURLRequest{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChunkURLRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChunkURLRequest) ProtoMessage() {}
+
+func (x *GetChunkURLRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChunkURLRequest.ProtoReflect.Descriptor instead.
+func (*GetChunkURLRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetChunkURLRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type GetChunkURLResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An HTTP or HTTPS URL, presigned if the origin needs credentials.
+	Url           string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChunkURLResponse) Reset() {
+	*x = GetChunkURLResponse{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChunkURLResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChunkURLResponse) ProtoMessage() {}
+
+func (x *GetChunkURLResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChunkURLResponse.ProtoReflect.Descriptor instead.
+func (*GetChunkURLResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetChunkURLResponse) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+type CollectOriginRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects the uploads that nothing has referenced for this long. Not set selects 30 days.
+	OlderThanMilliseconds *int64 `protobuf:"varint,1,opt,name=older_than_milliseconds,json=olderThanMilliseconds,proto3,oneof" json:"older_than_milliseconds,omitempty"`
+	// Lists the objects without deleting them.
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The next_cursor of the previous page.
+	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectOriginRequest) Reset() {
+	*x = CollectOriginRequest{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectOriginRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectOriginRequest) ProtoMessage() {}
+
+func (x *CollectOriginRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectOriginRequest.ProtoReflect.Descriptor instead.
+func (*CollectOriginRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CollectOriginRequest) GetOlderThanMilliseconds() int64 {
+	if x != nil && x.OlderThanMilliseconds != nil {
+		return *x.OlderThanMilliseconds
+	}
+	return 0
+}
+
+func (x *CollectOriginRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *CollectOriginRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type CollectOriginResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Objects []*OriginObject        `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	// Empty on the last page. An earlier page can have no objects.
+	NextCursor    string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectOriginResponse) Reset() {
+	*x = CollectOriginResponse{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectOriginResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectOriginResponse) ProtoMessage() {}
+
+func (x *CollectOriginResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectOriginResponse.ProtoReflect.Descriptor instead.
+func (*CollectOriginResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CollectOriginResponse) GetObjects() []*OriginObject {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *CollectOriginResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+type OriginObject struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OriginObject) Reset() {
+	*x = OriginObject{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OriginObject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OriginObject) ProtoMessage() {}
+
+func (x *OriginObject) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OriginObject.ProtoReflect.Descriptor instead.
+func (*OriginObject) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OriginObject) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *OriginObject) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 type CreateUploadRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -353,7 +699,7 @@ type CreateUploadRequest struct {
 
 func (x *CreateUploadRequest) Reset() {
 	*x = CreateUploadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[7]
+	mi := &file_chunksched_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +711,7 @@ func (x *CreateUploadRequest) String() string {
 func (*CreateUploadRequest) ProtoMessage() {}
 
 func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[7]
+	mi := &file_chunksched_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +724,7 @@ func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadRequest.ProtoReflect.Descriptor instead.
 func (*CreateUploadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateUploadRequest) GetDataset() string {
@@ -418,7 +764,7 @@ func (x *CreateUploadRequest) GetPatch() bool {
 
 type CreateUploadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The value for ChunkSpec.url. It depends only on the dataset, the hash and the generation.
+	// The value for ChunkSpec.url. A repeated request gets the same one, until the object is collected.
 	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// Byte ranges to PUT. Empty if the origin already has the object.
 	Parts []*UploadPart `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
@@ -435,7 +781,7 @@ type CreateUploadResponse struct {
 
 func (x *CreateUploadResponse) Reset() {
 	*x = CreateUploadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[8]
+	mi := &file_chunksched_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +793,7 @@ func (x *CreateUploadResponse) String() string {
 func (*CreateUploadResponse) ProtoMessage() {}
 
 func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[8]
+	mi := &file_chunksched_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +806,7 @@ func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadResponse.ProtoReflect.Descriptor instead.
 func (*CreateUploadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateUploadResponse) GetUrl() string {
@@ -511,7 +857,7 @@ type UploadPart struct {
 
 func (x *UploadPart) Reset() {
 	*x = UploadPart{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[9]
+	mi := &file_chunksched_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +869,7 @@ func (x *UploadPart) String() string {
 func (*UploadPart) ProtoMessage() {}
 
 func (x *UploadPart) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[9]
+	mi := &file_chunksched_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +882,7 @@ func (x *UploadPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadPart.ProtoReflect.Descriptor instead.
 func (*UploadPart) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UploadPart) GetPutUrl() string {
@@ -582,7 +928,7 @@ type CompleteUploadRequest struct {
 
 func (x *CompleteUploadRequest) Reset() {
 	*x = CompleteUploadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[10]
+	mi := &file_chunksched_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +940,7 @@ func (x *CompleteUploadRequest) String() string {
 func (*CompleteUploadRequest) ProtoMessage() {}
 
 func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[10]
+	mi := &file_chunksched_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +953,7 @@ func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadRequest.ProtoReflect.Descriptor instead.
 func (*CompleteUploadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CompleteUploadRequest) GetDataset() string {
@@ -653,7 +999,7 @@ type CompleteUploadResponse struct {
 
 func (x *CompleteUploadResponse) Reset() {
 	*x = CompleteUploadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[11]
+	mi := &file_chunksched_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +1011,7 @@ func (x *CompleteUploadResponse) String() string {
 func (*CompleteUploadResponse) ProtoMessage() {}
 
 func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[11]
+	mi := &file_chunksched_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +1024,7 @@ func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadResponse.ProtoReflect.Descriptor instead.
 func (*CompleteUploadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 type SubmitChangeRequest struct {
@@ -692,7 +1038,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[12]
+	mi := &file_chunksched_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +1050,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[12]
+	mi := &file_chunksched_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +1063,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SubmitChangeRequest) GetChange() *ChangeRequest {
@@ -743,7 +1089,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[13]
+	mi := &file_chunksched_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +1101,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[13]
+	mi := &file_chunksched_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +1114,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SubmitChangeResponse) GetChange() *Change {
@@ -788,7 +1134,7 @@ type SubmitChangesRequest struct {
 
 func (x *SubmitChangesRequest) Reset() {
 	*x = SubmitChangesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[14]
+	mi := &file_chunksched_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1146,7 @@ func (x *SubmitChangesRequest) String() string {
 func (*SubmitChangesRequest) ProtoMessage() {}
 
 func (x *SubmitChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[14]
+	mi := &file_chunksched_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1159,7 @@ func (x *SubmitChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangesRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubmitChangesRequest) GetChanges() []*ChangeRequest {
@@ -840,7 +1186,7 @@ type SubmitChangesResponse struct {
 
 func (x *SubmitChangesResponse) Reset() {
 	*x = SubmitChangesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[15]
+	mi := &file_chunksched_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1198,7 @@ func (x *SubmitChangesResponse) String() string {
 func (*SubmitChangesResponse) ProtoMessage() {}
 
 func (x *SubmitChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[15]
+	mi := &file_chunksched_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1211,7 @@ func (x *SubmitChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangesResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubmitChangesResponse) GetResults() []*SubmitResult {
@@ -886,7 +1232,7 @@ type SubmitResult struct {
 
 func (x *SubmitResult) Reset() {
 	*x = SubmitResult{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[16]
+	mi := &file_chunksched_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1244,7 @@ func (x *SubmitResult) String() string {
 func (*SubmitResult) ProtoMessage() {}
 
 func (x *SubmitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[16]
+	mi := &file_chunksched_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1257,7 @@ func (x *SubmitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResult.ProtoReflect.Descriptor instead.
 func (*SubmitResult) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmitResult) GetChange() *Change {
@@ -939,7 +1285,7 @@ type GetChangeRequest struct {
 
 func (x *GetChangeRequest) Reset() {
 	*x = GetChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[17]
+	mi := &file_chunksched_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1297,7 @@ func (x *GetChangeRequest) String() string {
 func (*GetChangeRequest) ProtoMessage() {}
 
 func (x *GetChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[17]
+	mi := &file_chunksched_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1310,7 @@ func (x *GetChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeRequest.ProtoReflect.Descriptor instead.
 func (*GetChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetChangeRequest) GetId() uint64 {
@@ -990,7 +1336,7 @@ type GetChangeResponse struct {
 
 func (x *GetChangeResponse) Reset() {
 	*x = GetChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[18]
+	mi := &file_chunksched_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1348,7 @@ func (x *GetChangeResponse) String() string {
 func (*GetChangeResponse) ProtoMessage() {}
 
 func (x *GetChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[18]
+	mi := &file_chunksched_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1361,7 @@ func (x *GetChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeResponse.ProtoReflect.Descriptor instead.
 func (*GetChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetChangeResponse) GetChange() *Change {
@@ -1043,7 +1389,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	mi := &file_chunksched_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1401,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	mi := &file_chunksched_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1414,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListChangesRequest) GetDataset() string {
@@ -1124,7 +1470,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[20]
+	mi := &file_chunksched_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1482,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[20]
+	mi := &file_chunksched_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1495,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Change {
@@ -1175,7 +1521,7 @@ type CancelChangeRequest struct {
 
 func (x *CancelChangeRequest) Reset() {
 	*x = CancelChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[21]
+	mi := &file_chunksched_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1533,7 @@ func (x *CancelChangeRequest) String() string {
 func (*CancelChangeRequest) ProtoMessage() {}
 
 func (x *CancelChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[21]
+	mi := &file_chunksched_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1546,7 @@ func (x *CancelChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChangeRequest.ProtoReflect.Descriptor instead.
 func (*CancelChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CancelChangeRequest) GetId() uint64 {
@@ -1219,7 +1565,7 @@ type CancelChangeResponse struct {
 
 func (x *CancelChangeResponse) Reset() {
 	*x = CancelChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[22]
+	mi := &file_chunksched_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1577,7 @@ func (x *CancelChangeResponse) String() string {
 func (*CancelChangeResponse) ProtoMessage() {}
 
 func (x *CancelChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[22]
+	mi := &file_chunksched_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1590,7 @@ func (x *CancelChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChangeResponse.ProtoReflect.Descriptor instead.
 func (*CancelChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CancelChangeResponse) GetChange() *Change {
@@ -1269,7 +1615,7 @@ type ListChunksRequest struct {
 
 func (x *ListChunksRequest) Reset() {
 	*x = ListChunksRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[23]
+	mi := &file_chunksched_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1627,7 @@ func (x *ListChunksRequest) String() string {
 func (*ListChunksRequest) ProtoMessage() {}
 
 func (x *ListChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[23]
+	mi := &file_chunksched_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1640,7 @@ func (x *ListChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChunksRequest.ProtoReflect.Descriptor instead.
 func (*ListChunksRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListChunksRequest) GetDataset() string {
@@ -1338,7 +1684,7 @@ type ListChunksResponse struct {
 
 func (x *ListChunksResponse) Reset() {
 	*x = ListChunksResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[24]
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1696,7 @@ func (x *ListChunksResponse) String() string {
 func (*ListChunksResponse) ProtoMessage() {}
 
 func (x *ListChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[24]
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1709,7 @@ func (x *ListChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChunksResponse.ProtoReflect.Descriptor instead.
 func (*ListChunksResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListChunksResponse) GetSnapshot() uint64 {
@@ -1412,7 +1758,7 @@ type ChunkInfo struct {
 
 func (x *ChunkInfo) Reset() {
 	*x = ChunkInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[25]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1770,7 @@ func (x *ChunkInfo) String() string {
 func (*ChunkInfo) ProtoMessage() {}
 
 func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[25]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1783,7 @@ func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkInfo.ProtoReflect.Descriptor instead.
 func (*ChunkInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChunkInfo) GetVersion() uint64 {
@@ -1541,7 +1887,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[26]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1899,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[26]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1912,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplicaInfo) GetWorker() string {
@@ -1635,7 +1981,7 @@ type ExplainChunkRequest struct {
 
 func (x *ExplainChunkRequest) Reset() {
 	*x = ExplainChunkRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[27]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1993,7 @@ func (x *ExplainChunkRequest) String() string {
 func (*ExplainChunkRequest) ProtoMessage() {}
 
 func (x *ExplainChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[27]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +2006,7 @@ func (x *ExplainChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainChunkRequest.ProtoReflect.Descriptor instead.
 func (*ExplainChunkRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExplainChunkRequest) GetDataset() string {
@@ -1687,7 +2033,7 @@ type ExplainChunkResponse struct {
 
 func (x *ExplainChunkResponse) Reset() {
 	*x = ExplainChunkResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[28]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +2045,7 @@ func (x *ExplainChunkResponse) String() string {
 func (*ExplainChunkResponse) ProtoMessage() {}
 
 func (x *ExplainChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[28]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +2058,7 @@ func (x *ExplainChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainChunkResponse.ProtoReflect.Descriptor instead.
 func (*ExplainChunkResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExplainChunkResponse) GetSnapshot() uint64 {
@@ -1737,7 +2083,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[29]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +2095,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[29]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +2108,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 type GetStatusResponse struct {
@@ -1823,7 +2169,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[30]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +2181,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[30]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +2194,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2113,7 +2459,7 @@ type WorkerProblem struct {
 
 func (x *WorkerProblem) Reset() {
 	*x = WorkerProblem{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2471,7 @@ func (x *WorkerProblem) String() string {
 func (*WorkerProblem) ProtoMessage() {}
 
 func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2484,7 @@ func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerProblem.ProtoReflect.Descriptor instead.
 func (*WorkerProblem) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WorkerProblem) GetName() string {
@@ -2169,7 +2515,7 @@ type SiteInfo struct {
 
 func (x *SiteInfo) Reset() {
 	*x = SiteInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2527,7 @@ func (x *SiteInfo) String() string {
 func (*SiteInfo) ProtoMessage() {}
 
 func (x *SiteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2540,7 @@ func (x *SiteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteInfo.ProtoReflect.Descriptor instead.
 func (*SiteInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SiteInfo) GetName() string {
@@ -2259,7 +2605,7 @@ type MigrationStatus struct {
 
 func (x *MigrationStatus) Reset() {
 	*x = MigrationStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2617,7 @@ func (x *MigrationStatus) String() string {
 func (*MigrationStatus) ProtoMessage() {}
 
 func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2630,7 @@ func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationStatus.ProtoReflect.Descriptor instead.
 func (*MigrationStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MigrationStatus) GetAdoptingWorkers() uint32 {
@@ -2343,7 +2689,7 @@ type SchedulerInfo struct {
 
 func (x *SchedulerInfo) Reset() {
 	*x = SchedulerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2701,7 @@ func (x *SchedulerInfo) String() string {
 func (*SchedulerInfo) ProtoMessage() {}
 
 func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2714,7 @@ func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerInfo.ProtoReflect.Descriptor instead.
 func (*SchedulerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SchedulerInfo) GetName() string {
@@ -2407,7 +2753,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2765,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2778,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 type ListNodesResponse struct {
@@ -2446,7 +2792,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2804,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2817,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListNodesResponse) GetSchedulers() []*SchedulerInfo {
@@ -2519,7 +2865,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2877,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2890,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WorkerInfo) GetName() string {
@@ -2652,7 +2998,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +3010,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +3023,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -2726,7 +3072,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +3084,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +3097,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2776,7 +3122,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +3134,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +3147,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 type MarkNodesDeadRequest struct {
@@ -2814,7 +3160,7 @@ type MarkNodesDeadRequest struct {
 
 func (x *MarkNodesDeadRequest) Reset() {
 	*x = MarkNodesDeadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +3172,7 @@ func (x *MarkNodesDeadRequest) String() string {
 func (*MarkNodesDeadRequest) ProtoMessage() {}
 
 func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +3185,7 @@ func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MarkNodesDeadRequest) GetNames() []string {
@@ -2857,7 +3203,7 @@ type MarkNodesDeadResponse struct {
 
 func (x *MarkNodesDeadResponse) Reset() {
 	*x = MarkNodesDeadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +3215,7 @@ func (x *MarkNodesDeadResponse) String() string {
 func (*MarkNodesDeadResponse) ProtoMessage() {}
 
 func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3228,7 @@ func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 type RevokeNodeRequest struct {
@@ -2894,7 +3240,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3252,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3265,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RevokeNodeRequest) GetName() string {
@@ -2937,7 +3283,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3295,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3308,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 type TransferLeaderRequest struct {
@@ -2975,7 +3321,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3333,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3346,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TransferLeaderRequest) GetName() string {
@@ -3019,7 +3365,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3377,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3390,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -3062,7 +3408,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3420,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3433,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 type GetSettingsResponse struct {
@@ -3099,7 +3445,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3457,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3470,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -3143,7 +3489,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3501,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3514,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -3187,7 +3533,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3545,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3558,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -3233,7 +3579,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3591,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3604,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BackupRequest) GetCheckpoint() bool {
@@ -3277,7 +3623,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3635,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3648,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -3322,7 +3668,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3680,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3693,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RestoreRequest) GetData() []byte {
@@ -3366,7 +3712,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3724,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3737,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RestoreResponse) GetSnapshot() uint64 {
@@ -3420,7 +3766,27 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\vDatasetInfo\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
-	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\"\x91\x01\n" +
+	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\"*\n" +
+	"\x14DeleteDatasetRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"F\n" +
+	"\x15DeleteDatasetResponse\x12-\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\".\n" +
+	"\x12GetChunkURLRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"'\n" +
+	"\x13GetChunkURLResponse\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"\xa0\x01\n" +
+	"\x14CollectOriginRequest\x12;\n" +
+	"\x17older_than_milliseconds\x18\x01 \x01(\x03H\x00R\x15olderThanMilliseconds\x88\x01\x01\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursorB\x1a\n" +
+	"\x18_older_than_milliseconds\"o\n" +
+	"\x15CollectOriginResponse\x125\n" +
+	"\aobjects\x18\x01 \x03(\v2\x1b.chunksched.v1.OriginObjectR\aobjects\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\tR\n" +
+	"nextCursor\"4\n" +
+	"\fOriginObject\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\x91\x01\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -3652,13 +4018,16 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"-\n" +
 	"\x0fRestoreResponse\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot2\x83\x0f\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot2\x91\x11\n" +
 	"\x10SchedulerService\x12Z\n" +
 	"\rCreateDataset\x12#.chunksched.v1.CreateDatasetRequest\x1a$.chunksched.v1.CreateDatasetResponse\x12Z\n" +
 	"\rUpdateDataset\x12#.chunksched.v1.UpdateDatasetRequest\x1a$.chunksched.v1.UpdateDatasetResponse\x12W\n" +
-	"\fListDatasets\x12\".chunksched.v1.ListDatasetsRequest\x1a#.chunksched.v1.ListDatasetsResponse\x12W\n" +
+	"\fListDatasets\x12\".chunksched.v1.ListDatasetsRequest\x1a#.chunksched.v1.ListDatasetsResponse\x12Z\n" +
+	"\rDeleteDataset\x12#.chunksched.v1.DeleteDatasetRequest\x1a$.chunksched.v1.DeleteDatasetResponse\x12W\n" +
 	"\fCreateUpload\x12\".chunksched.v1.CreateUploadRequest\x1a#.chunksched.v1.CreateUploadResponse\x12]\n" +
-	"\x0eCompleteUpload\x12$.chunksched.v1.CompleteUploadRequest\x1a%.chunksched.v1.CompleteUploadResponse\x12W\n" +
+	"\x0eCompleteUpload\x12$.chunksched.v1.CompleteUploadRequest\x1a%.chunksched.v1.CompleteUploadResponse\x12T\n" +
+	"\vGetChunkURL\x12!.chunksched.v1.GetChunkURLRequest\x1a\".chunksched.v1.GetChunkURLResponse\x12Z\n" +
+	"\rCollectOrigin\x12#.chunksched.v1.CollectOriginRequest\x1a$.chunksched.v1.CollectOriginResponse\x12W\n" +
 	"\fSubmitChange\x12\".chunksched.v1.SubmitChangeRequest\x1a#.chunksched.v1.SubmitChangeResponse\x12Z\n" +
 	"\rSubmitChanges\x12#.chunksched.v1.SubmitChangesRequest\x1a$.chunksched.v1.SubmitChangesResponse\x12N\n" +
 	"\tGetChange\x12\x1f.chunksched.v1.GetChangeRequest\x1a .chunksched.v1.GetChangeResponse\x12T\n" +
@@ -3691,7 +4060,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),   // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),  // 1: chunksched.v1.CreateDatasetResponse
@@ -3700,154 +4069,169 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*ListDatasetsRequest)(nil),    // 4: chunksched.v1.ListDatasetsRequest
 	(*ListDatasetsResponse)(nil),   // 5: chunksched.v1.ListDatasetsResponse
 	(*DatasetInfo)(nil),            // 6: chunksched.v1.DatasetInfo
-	(*CreateUploadRequest)(nil),    // 7: chunksched.v1.CreateUploadRequest
-	(*CreateUploadResponse)(nil),   // 8: chunksched.v1.CreateUploadResponse
-	(*UploadPart)(nil),             // 9: chunksched.v1.UploadPart
-	(*CompleteUploadRequest)(nil),  // 10: chunksched.v1.CompleteUploadRequest
-	(*CompleteUploadResponse)(nil), // 11: chunksched.v1.CompleteUploadResponse
-	(*SubmitChangeRequest)(nil),    // 12: chunksched.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),   // 13: chunksched.v1.SubmitChangeResponse
-	(*SubmitChangesRequest)(nil),   // 14: chunksched.v1.SubmitChangesRequest
-	(*SubmitChangesResponse)(nil),  // 15: chunksched.v1.SubmitChangesResponse
-	(*SubmitResult)(nil),           // 16: chunksched.v1.SubmitResult
-	(*GetChangeRequest)(nil),       // 17: chunksched.v1.GetChangeRequest
-	(*GetChangeResponse)(nil),      // 18: chunksched.v1.GetChangeResponse
-	(*ListChangesRequest)(nil),     // 19: chunksched.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),    // 20: chunksched.v1.ListChangesResponse
-	(*CancelChangeRequest)(nil),    // 21: chunksched.v1.CancelChangeRequest
-	(*CancelChangeResponse)(nil),   // 22: chunksched.v1.CancelChangeResponse
-	(*ListChunksRequest)(nil),      // 23: chunksched.v1.ListChunksRequest
-	(*ListChunksResponse)(nil),     // 24: chunksched.v1.ListChunksResponse
-	(*ChunkInfo)(nil),              // 25: chunksched.v1.ChunkInfo
-	(*ReplicaInfo)(nil),            // 26: chunksched.v1.ReplicaInfo
-	(*ExplainChunkRequest)(nil),    // 27: chunksched.v1.ExplainChunkRequest
-	(*ExplainChunkResponse)(nil),   // 28: chunksched.v1.ExplainChunkResponse
-	(*GetStatusRequest)(nil),       // 29: chunksched.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 30: chunksched.v1.GetStatusResponse
-	(*WorkerProblem)(nil),          // 31: chunksched.v1.WorkerProblem
-	(*SiteInfo)(nil),               // 32: chunksched.v1.SiteInfo
-	(*MigrationStatus)(nil),        // 33: chunksched.v1.MigrationStatus
-	(*SchedulerInfo)(nil),          // 34: chunksched.v1.SchedulerInfo
-	(*ListNodesRequest)(nil),       // 35: chunksched.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 36: chunksched.v1.ListNodesResponse
-	(*WorkerInfo)(nil),             // 37: chunksched.v1.WorkerInfo
-	(*GatewayInfo)(nil),            // 38: chunksched.v1.GatewayInfo
-	(*DrainNodeRequest)(nil),       // 39: chunksched.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 40: chunksched.v1.DrainNodeResponse
-	(*MarkNodesDeadRequest)(nil),   // 41: chunksched.v1.MarkNodesDeadRequest
-	(*MarkNodesDeadResponse)(nil),  // 42: chunksched.v1.MarkNodesDeadResponse
-	(*RevokeNodeRequest)(nil),      // 43: chunksched.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),     // 44: chunksched.v1.RevokeNodeResponse
-	(*TransferLeaderRequest)(nil),  // 45: chunksched.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 46: chunksched.v1.TransferLeaderResponse
-	(*GetSettingsRequest)(nil),     // 47: chunksched.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),    // 48: chunksched.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),  // 49: chunksched.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 50: chunksched.v1.UpdateSettingsResponse
-	(*BackupRequest)(nil),          // 51: chunksched.v1.BackupRequest
-	(*BackupResponse)(nil),         // 52: chunksched.v1.BackupResponse
-	(*RestoreRequest)(nil),         // 53: chunksched.v1.RestoreRequest
-	(*RestoreResponse)(nil),        // 54: chunksched.v1.RestoreResponse
-	nil,                            // 55: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                // 56: chunksched.v1.Dataset
-	(*ChangeRequest)(nil),          // 57: chunksched.v1.ChangeRequest
-	(*Change)(nil),                 // 58: chunksched.v1.Change
-	(*KeyRange)(nil),               // 59: chunksched.v1.KeyRange
-	(*ChunkSpec)(nil),              // 60: chunksched.v1.ChunkSpec
-	(Liveness)(0),                  // 61: chunksched.v1.Liveness
-	(ReplicaState)(0),              // 62: chunksched.v1.ReplicaState
-	(Reason)(0),                    // 63: chunksched.v1.Reason
-	(*WorkerSpec)(nil),             // 64: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),           // 65: chunksched.v1.WorkerStatus
-	(*Settings)(nil),               // 66: chunksched.v1.Settings
+	(*DeleteDatasetRequest)(nil),   // 7: chunksched.v1.DeleteDatasetRequest
+	(*DeleteDatasetResponse)(nil),  // 8: chunksched.v1.DeleteDatasetResponse
+	(*GetChunkURLRequest)(nil),     // 9: chunksched.v1.GetChunkURLRequest
+	(*GetChunkURLResponse)(nil),    // 10: chunksched.v1.GetChunkURLResponse
+	(*CollectOriginRequest)(nil),   // 11: chunksched.v1.CollectOriginRequest
+	(*CollectOriginResponse)(nil),  // 12: chunksched.v1.CollectOriginResponse
+	(*OriginObject)(nil),           // 13: chunksched.v1.OriginObject
+	(*CreateUploadRequest)(nil),    // 14: chunksched.v1.CreateUploadRequest
+	(*CreateUploadResponse)(nil),   // 15: chunksched.v1.CreateUploadResponse
+	(*UploadPart)(nil),             // 16: chunksched.v1.UploadPart
+	(*CompleteUploadRequest)(nil),  // 17: chunksched.v1.CompleteUploadRequest
+	(*CompleteUploadResponse)(nil), // 18: chunksched.v1.CompleteUploadResponse
+	(*SubmitChangeRequest)(nil),    // 19: chunksched.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),   // 20: chunksched.v1.SubmitChangeResponse
+	(*SubmitChangesRequest)(nil),   // 21: chunksched.v1.SubmitChangesRequest
+	(*SubmitChangesResponse)(nil),  // 22: chunksched.v1.SubmitChangesResponse
+	(*SubmitResult)(nil),           // 23: chunksched.v1.SubmitResult
+	(*GetChangeRequest)(nil),       // 24: chunksched.v1.GetChangeRequest
+	(*GetChangeResponse)(nil),      // 25: chunksched.v1.GetChangeResponse
+	(*ListChangesRequest)(nil),     // 26: chunksched.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),    // 27: chunksched.v1.ListChangesResponse
+	(*CancelChangeRequest)(nil),    // 28: chunksched.v1.CancelChangeRequest
+	(*CancelChangeResponse)(nil),   // 29: chunksched.v1.CancelChangeResponse
+	(*ListChunksRequest)(nil),      // 30: chunksched.v1.ListChunksRequest
+	(*ListChunksResponse)(nil),     // 31: chunksched.v1.ListChunksResponse
+	(*ChunkInfo)(nil),              // 32: chunksched.v1.ChunkInfo
+	(*ReplicaInfo)(nil),            // 33: chunksched.v1.ReplicaInfo
+	(*ExplainChunkRequest)(nil),    // 34: chunksched.v1.ExplainChunkRequest
+	(*ExplainChunkResponse)(nil),   // 35: chunksched.v1.ExplainChunkResponse
+	(*GetStatusRequest)(nil),       // 36: chunksched.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 37: chunksched.v1.GetStatusResponse
+	(*WorkerProblem)(nil),          // 38: chunksched.v1.WorkerProblem
+	(*SiteInfo)(nil),               // 39: chunksched.v1.SiteInfo
+	(*MigrationStatus)(nil),        // 40: chunksched.v1.MigrationStatus
+	(*SchedulerInfo)(nil),          // 41: chunksched.v1.SchedulerInfo
+	(*ListNodesRequest)(nil),       // 42: chunksched.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 43: chunksched.v1.ListNodesResponse
+	(*WorkerInfo)(nil),             // 44: chunksched.v1.WorkerInfo
+	(*GatewayInfo)(nil),            // 45: chunksched.v1.GatewayInfo
+	(*DrainNodeRequest)(nil),       // 46: chunksched.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 47: chunksched.v1.DrainNodeResponse
+	(*MarkNodesDeadRequest)(nil),   // 48: chunksched.v1.MarkNodesDeadRequest
+	(*MarkNodesDeadResponse)(nil),  // 49: chunksched.v1.MarkNodesDeadResponse
+	(*RevokeNodeRequest)(nil),      // 50: chunksched.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),     // 51: chunksched.v1.RevokeNodeResponse
+	(*TransferLeaderRequest)(nil),  // 52: chunksched.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 53: chunksched.v1.TransferLeaderResponse
+	(*GetSettingsRequest)(nil),     // 54: chunksched.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),    // 55: chunksched.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),  // 56: chunksched.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 57: chunksched.v1.UpdateSettingsResponse
+	(*BackupRequest)(nil),          // 58: chunksched.v1.BackupRequest
+	(*BackupResponse)(nil),         // 59: chunksched.v1.BackupResponse
+	(*RestoreRequest)(nil),         // 60: chunksched.v1.RestoreRequest
+	(*RestoreResponse)(nil),        // 61: chunksched.v1.RestoreResponse
+	nil,                            // 62: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                // 63: chunksched.v1.Dataset
+	(*Change)(nil),                 // 64: chunksched.v1.Change
+	(*ChangeRequest)(nil),          // 65: chunksched.v1.ChangeRequest
+	(*KeyRange)(nil),               // 66: chunksched.v1.KeyRange
+	(*ChunkSpec)(nil),              // 67: chunksched.v1.ChunkSpec
+	(Liveness)(0),                  // 68: chunksched.v1.Liveness
+	(ReplicaState)(0),              // 69: chunksched.v1.ReplicaState
+	(Reason)(0),                    // 70: chunksched.v1.Reason
+	(*WorkerSpec)(nil),             // 71: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),           // 72: chunksched.v1.WorkerStatus
+	(*Settings)(nil),               // 73: chunksched.v1.Settings
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	56, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	56, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	56, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	56, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	63, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	63, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	63, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	63, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,  // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	56, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
-	9,  // 6: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	55, // 7: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	57, // 8: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	58, // 9: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	57, // 10: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	16, // 11: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	58, // 12: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	58, // 13: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	58, // 14: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	58, // 15: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	59, // 16: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	25, // 17: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	59, // 18: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	60, // 19: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	26, // 20: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	61, // 21: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	62, // 22: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	63, // 23: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	25, // 24: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	34, // 25: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	33, // 26: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	31, // 27: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	32, // 28: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	34, // 29: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	37, // 30: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	38, // 31: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	64, // 32: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	65, // 33: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	66, // 34: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	66, // 35: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	66, // 36: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 37: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 38: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 39: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 40: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	10, // 41: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	12, // 42: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	14, // 43: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	17, // 44: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	19, // 45: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	21, // 46: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	23, // 47: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	27, // 48: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	29, // 49: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	35, // 50: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	39, // 51: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	41, // 52: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	43, // 53: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	45, // 54: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	47, // 55: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	49, // 56: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	51, // 57: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	53, // 58: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 59: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 60: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 61: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 62: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	11, // 63: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	13, // 64: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	15, // 65: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	18, // 66: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	20, // 67: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	22, // 68: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	24, // 69: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	28, // 70: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	30, // 71: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	36, // 72: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	40, // 73: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	42, // 74: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	44, // 75: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	46, // 76: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	48, // 77: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	50, // 78: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	52, // 79: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	54, // 80: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	59, // [59:81] is the sub-list for method output_type
-	37, // [37:59] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	63, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	64, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
+	13, // 7: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
+	16, // 8: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
+	62, // 9: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	65, // 10: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	64, // 11: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	65, // 12: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	23, // 13: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	64, // 14: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	64, // 15: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	64, // 16: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	64, // 17: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	66, // 18: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	32, // 19: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	66, // 20: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	67, // 21: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	33, // 22: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	68, // 23: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	69, // 24: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	70, // 25: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	32, // 26: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	41, // 27: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	40, // 28: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	38, // 29: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	39, // 30: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	41, // 31: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	44, // 32: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	45, // 33: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	71, // 34: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	72, // 35: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	73, // 36: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	73, // 37: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	73, // 38: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	0,  // 39: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 40: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 41: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 42: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	14, // 43: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	17, // 44: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	9,  // 45: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	11, // 46: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	19, // 47: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	21, // 48: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	24, // 49: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	26, // 50: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	28, // 51: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	30, // 52: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	34, // 53: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	36, // 54: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	42, // 55: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	46, // 56: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	48, // 57: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	50, // 58: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	52, // 59: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	54, // 60: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	56, // 61: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	58, // 62: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	60, // 63: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 64: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 65: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 66: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 67: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	15, // 68: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	18, // 69: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	10, // 70: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	12, // 71: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	20, // 72: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	22, // 73: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	25, // 74: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	27, // 75: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	29, // 76: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	31, // 77: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	35, // 78: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	37, // 79: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	43, // 80: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	47, // 81: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	49, // 82: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	51, // 83: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	53, // 84: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	55, // 85: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	57, // 86: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	59, // 87: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	61, // 88: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	64, // [64:89] is the sub-list for method output_type
+	39, // [39:64] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
@@ -3856,13 +4240,14 @@ func file_chunksched_v1_api_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
+	file_chunksched_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   56,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,6 +39,8 @@ type CheckpointRecord struct {
 	//	*CheckpointRecord_End
 	//	*CheckpointRecord_Tombstone
 	//	*CheckpointRecord_Deletion
+	//	*CheckpointRecord_ChangeDetails
+	//	*CheckpointRecord_Upload
 	Record        isCheckpointRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -180,6 +182,24 @@ func (x *CheckpointRecord) GetDeletion() *DeletionRecord {
 	return nil
 }
 
+func (x *CheckpointRecord) GetChangeDetails() []byte {
+	if x != nil {
+		if x, ok := x.Record.(*CheckpointRecord_ChangeDetails); ok {
+			return x.ChangeDetails
+		}
+	}
+	return nil
+}
+
+func (x *CheckpointRecord) GetUpload() *UploadRecord {
+	if x != nil {
+		if x, ok := x.Record.(*CheckpointRecord_Upload); ok {
+			return x.Upload
+		}
+	}
+	return nil
+}
+
 type isCheckpointRecord_Record interface {
 	isCheckpointRecord_Record()
 }
@@ -231,6 +251,15 @@ type CheckpointRecord_Deletion struct {
 	Deletion *DeletionRecord `protobuf:"bytes,11,opt,name=deletion,proto3,oneof"`
 }
 
+type CheckpointRecord_ChangeDetails struct {
+	// An encoded ChangeDetails. It replaces recent_change from format version 2 on.
+	ChangeDetails []byte `protobuf:"bytes,12,opt,name=change_details,json=changeDetails,proto3,oneof"`
+}
+
+type CheckpointRecord_Upload struct {
+	Upload *UploadRecord `protobuf:"bytes,13,opt,name=upload,proto3,oneof"`
+}
+
 func (*CheckpointRecord_Header) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Worker) isCheckpointRecord_Record() {}
@@ -252,6 +281,10 @@ func (*CheckpointRecord_End) isCheckpointRecord_Record() {}
 func (*CheckpointRecord_Tombstone) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Deletion) isCheckpointRecord_Record() {}
+
+func (*CheckpointRecord_ChangeDetails) isCheckpointRecord_Record() {}
+
+func (*CheckpointRecord_Upload) isCheckpointRecord_Record() {}
 
 type CheckpointHeader struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -275,8 +308,10 @@ type CheckpointHeader struct {
 	// The sum of Barrier.elapsed_nanoseconds.
 	ElapsedNanoseconds int64         `protobuf:"varint,18,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
 	CommitTimes        []*CommitTime `protobuf:"bytes,19,rep,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For each of datasets, the last change before its latest deletion, or zero.
+	DatasetDeletions []uint64 `protobuf:"varint,20,rep,packed,name=dataset_deletions,json=datasetDeletions,proto3" json:"dataset_deletions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -438,6 +473,13 @@ func (x *CheckpointHeader) GetElapsedNanoseconds() int64 {
 func (x *CheckpointHeader) GetCommitTimes() []*CommitTime {
 	if x != nil {
 		return x.CommitTimes
+	}
+	return nil
+}
+
+func (x *CheckpointHeader) GetDatasetDeletions() []uint64 {
+	if x != nil {
+		return x.DatasetDeletions
 	}
 	return nil
 }
@@ -839,19 +881,22 @@ func (x *ReplicaRecord) GetSourceWorker() uint32 {
 }
 
 type PendingChangeRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Dataset       string                 `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	Priority      ChangePriority         `protobuf:"varint,3,opt,name=priority,proto3,enum=chunksched.v1.ChangePriority" json:"priority,omitempty"`
-	Started       bool                   `protobuf:"varint,4,opt,name=started,proto3" json:"started,omitempty"`
-	Adds          []uint64               `protobuf:"varint,5,rep,packed,name=adds,proto3" json:"adds,omitempty"`
-	Removes       []uint64               `protobuf:"varint,6,rep,packed,name=removes,proto3" json:"removes,omitempty"`
-	Dependencies  []uint64               `protobuf:"varint,7,rep,packed,name=dependencies,proto3" json:"dependencies,omitempty"`
-	SkippedCount  uint32                 `protobuf:"varint,8,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
-	SkipReason    string                 `protobuf:"bytes,9,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
-	NewObjects    bool                   `protobuf:"varint,10,opt,name=new_objects,json=newObjects,proto3" json:"new_objects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                       protoimpl.MessageState `protogen:"open.v1"`
+	Id                          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Dataset                     string                 `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Priority                    ChangePriority         `protobuf:"varint,3,opt,name=priority,proto3,enum=chunksched.v1.ChangePriority" json:"priority,omitempty"`
+	Started                     bool                   `protobuf:"varint,4,opt,name=started,proto3" json:"started,omitempty"`
+	Adds                        []uint64               `protobuf:"varint,5,rep,packed,name=adds,proto3" json:"adds,omitempty"`
+	Removes                     []uint64               `protobuf:"varint,6,rep,packed,name=removes,proto3" json:"removes,omitempty"`
+	Dependencies                []uint64               `protobuf:"varint,7,rep,packed,name=dependencies,proto3" json:"dependencies,omitempty"`
+	SkippedCount                uint32                 `protobuf:"varint,8,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
+	SkipReason                  string                 `protobuf:"bytes,9,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
+	NewObjects                  bool                   `protobuf:"varint,10,opt,name=new_objects,json=newObjects,proto3" json:"new_objects,omitempty"`
+	Author                      string                 `protobuf:"bytes,11,opt,name=author,proto3" json:"author,omitempty"`
+	SubmittedAtUnixMilliseconds int64                  `protobuf:"varint,12,opt,name=submitted_at_unix_milliseconds,json=submittedAtUnixMilliseconds,proto3" json:"submitted_at_unix_milliseconds,omitempty"`
+	Reverts                     uint64                 `protobuf:"varint,13,opt,name=reverts,proto3" json:"reverts,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *PendingChangeRecord) Reset() {
@@ -952,6 +997,27 @@ func (x *PendingChangeRecord) GetNewObjects() bool {
 		return x.NewObjects
 	}
 	return false
+}
+
+func (x *PendingChangeRecord) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *PendingChangeRecord) GetSubmittedAtUnixMilliseconds() int64 {
+	if x != nil {
+		return x.SubmittedAtUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *PendingChangeRecord) GetReverts() uint64 {
+	if x != nil {
+		return x.Reverts
+	}
+	return 0
 }
 
 // TombstoneRecord lets the state recognize a request that repeats earlier contents.
@@ -1170,11 +1236,207 @@ func (x *ReceiptRecord) GetChange() uint64 {
 	return 0
 }
 
+// ChangeDetails describes an ended change.
+type ChangeDetails struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status *Change                `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// An encoded ChangeContents, if the change became visible. Only a revert decodes it.
+	Contents      []byte `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeDetails) Reset() {
+	*x = ChangeDetails{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeDetails) ProtoMessage() {}
+
+func (x *ChangeDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeDetails.ProtoReflect.Descriptor instead.
+func (*ChangeDetails) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ChangeDetails) GetStatus() *Change {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *ChangeDetails) GetContents() []byte {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
+// ChangeContents has what a revert needs. Both lists are in key order.
+type ChangeContents struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With start, end and sha256 only.
+	Added         []*VersionRecord `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
+	Removed       []*VersionRecord `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeContents) Reset() {
+	*x = ChangeContents{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeContents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeContents) ProtoMessage() {}
+
+func (x *ChangeContents) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeContents.ProtoReflect.Descriptor instead.
+func (*ChangeContents) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ChangeContents) GetAdded() []*VersionRecord {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *ChangeContents) GetRemoved() []*VersionRecord {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+// UploadRecord is an object in the origin that this cluster created.
+type UploadRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Size  int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// The restore epoch of its registration.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The elapsed time of its latest registration, or at which a reference ended.
+	UsedAtNanoseconds int64 `protobuf:"varint,4,opt,name=used_at_nanoseconds,json=usedAtNanoseconds,proto3" json:"used_at_nanoseconds,omitempty"`
+	// No change has named it since its latest registration.
+	AwaitsSubmission bool `protobuf:"varint,5,opt,name=awaits_submission,json=awaitsSubmission,proto3" json:"awaits_submission,omitempty"`
+	Collected        bool `protobuf:"varint,6,opt,name=collected,proto3" json:"collected,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *UploadRecord) Reset() {
+	*x = UploadRecord{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadRecord) ProtoMessage() {}
+
+func (x *UploadRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
+func (*UploadRecord) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UploadRecord) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *UploadRecord) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *UploadRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *UploadRecord) GetUsedAtNanoseconds() int64 {
+	if x != nil {
+		return x.UsedAtNanoseconds
+	}
+	return 0
+}
+
+func (x *UploadRecord) GetAwaitsSubmission() bool {
+	if x != nil {
+		return x.AwaitsSubmission
+	}
+	return false
+}
+
+func (x *UploadRecord) GetCollected() bool {
+	if x != nil {
+		return x.Collected
+	}
+	return false
+}
+
 var File_chunksched_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\x87\x05\n" +
+	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xe7\x05\n" +
 	"\x10CheckpointRecord\x129\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.chunksched.v1.CheckpointHeaderH\x00R\x06header\x125\n" +
 	"\x06worker\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerRecordH\x00R\x06worker\x128\n" +
@@ -1187,8 +1449,10 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x03end\x18\t \x01(\bH\x00R\x03end\x12>\n" +
 	"\ttombstone\x18\n" +
 	" \x01(\v2\x1e.chunksched.v1.TombstoneRecordH\x00R\ttombstone\x12;\n" +
-	"\bdeletion\x18\v \x01(\v2\x1d.chunksched.v1.DeletionRecordH\x00R\bdeletionB\b\n" +
-	"\x06record\"\xeb\x05\n" +
+	"\bdeletion\x18\v \x01(\v2\x1d.chunksched.v1.DeletionRecordH\x00R\bdeletion\x12'\n" +
+	"\x0echange_details\x18\f \x01(\fH\x00R\rchangeDetails\x125\n" +
+	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06uploadB\b\n" +
+	"\x06record\"\x98\x06\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1213,7 +1477,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0fsilent_gateways\x18\x10 \x03(\tR\x0esilentGateways\x12'\n" +
 	"\x0fproofs_required\x18\x11 \x01(\bR\x0eproofsRequired\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x12 \x01(\x03R\x12elapsedNanoseconds\x12<\n" +
-	"\fcommit_times\x18\x13 \x03(\v2\x19.chunksched.v1.CommitTimeR\vcommitTimes\"U\n" +
+	"\fcommit_times\x18\x13 \x03(\v2\x19.chunksched.v1.CommitTimeR\vcommitTimes\x12+\n" +
+	"\x11dataset_deletions\x18\x14 \x03(\x04R\x10datasetDeletions\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
@@ -1251,7 +1516,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12#\n" +
-	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\xcd\x02\n" +
+	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\xc4\x03\n" +
 	"\x13PendingChangeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
@@ -1265,7 +1530,10 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"skipReason\x12\x1f\n" +
 	"\vnew_objects\x18\n" +
 	" \x01(\bR\n" +
-	"newObjects\"U\n" +
+	"newObjects\x12\x16\n" +
+	"\x06author\x18\v \x01(\tR\x06author\x12C\n" +
+	"\x1esubmitted_at_unix_milliseconds\x18\f \x01(\x03R\x1bsubmittedAtUnixMilliseconds\x12\x18\n" +
+	"\areverts\x18\r \x01(\x04R\areverts\"U\n" +
 	"\x0fTombstoneRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
@@ -1282,7 +1550,20 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\bkey_high\x18\x01 \x01(\x06R\akeyHigh\x12\x17\n" +
 	"\akey_low\x18\x02 \x01(\x06R\x06keyLow\x12!\n" +
 	"\frequest_hash\x18\x03 \x01(\x06R\vrequestHash\x12\x16\n" +
-	"\x06change\x18\x04 \x01(\x04R\x06changeBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\x06change\x18\x04 \x01(\x04R\x06change\"Z\n" +
+	"\rChangeDetails\x12-\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06status\x12\x1a\n" +
+	"\bcontents\x18\x02 \x01(\fR\bcontents\"|\n" +
+	"\x0eChangeContents\x122\n" +
+	"\x05added\x18\x01 \x03(\v2\x1c.chunksched.v1.VersionRecordR\x05added\x126\n" +
+	"\aremoved\x18\x02 \x03(\v2\x1c.chunksched.v1.VersionRecordR\aremoved\"\xc5\x01\n" +
+	"\fUploadRecord\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12.\n" +
+	"\x13used_at_nanoseconds\x18\x04 \x01(\x03R\x11usedAtNanoseconds\x12+\n" +
+	"\x11awaits_submission\x18\x05 \x01(\bR\x10awaitsSubmission\x12\x1c\n" +
+	"\tcollected\x18\x06 \x01(\bR\tcollectedBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_checkpoint_proto_rawDescOnce sync.Once
@@ -1296,7 +1577,7 @@ func file_chunksched_v1_checkpoint_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_checkpoint_proto_rawDescData
 }
 
-var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*CheckpointRecord)(nil),    // 0: chunksched.v1.CheckpointRecord
 	(*CheckpointHeader)(nil),    // 1: chunksched.v1.CheckpointHeader
@@ -1308,50 +1589,57 @@ var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*TombstoneRecord)(nil),     // 7: chunksched.v1.TombstoneRecord
 	(*DeletionRecord)(nil),      // 8: chunksched.v1.DeletionRecord
 	(*ReceiptRecord)(nil),       // 9: chunksched.v1.ReceiptRecord
-	(*Change)(nil),              // 10: chunksched.v1.Change
-	(*StageChunks)(nil),         // 11: chunksched.v1.StageChunks
-	(*Settings)(nil),            // 12: chunksched.v1.Settings
-	(*Dataset)(nil),             // 13: chunksched.v1.Dataset
-	(*Registration)(nil),        // 14: chunksched.v1.Registration
-	(*WorkerStatus)(nil),        // 15: chunksched.v1.WorkerStatus
-	(ChunkFormat)(0),            // 16: chunksched.v1.ChunkFormat
-	(*Patch)(nil),               // 17: chunksched.v1.Patch
-	(ObjectState)(0),            // 18: chunksched.v1.ObjectState
-	(ReplicaState)(0),           // 19: chunksched.v1.ReplicaState
-	(Reason)(0),                 // 20: chunksched.v1.Reason
-	(ChangePriority)(0),         // 21: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),            // 22: chunksched.v1.KeyRange
+	(*ChangeDetails)(nil),       // 10: chunksched.v1.ChangeDetails
+	(*ChangeContents)(nil),      // 11: chunksched.v1.ChangeContents
+	(*UploadRecord)(nil),        // 12: chunksched.v1.UploadRecord
+	(*Change)(nil),              // 13: chunksched.v1.Change
+	(*StageChunks)(nil),         // 14: chunksched.v1.StageChunks
+	(*Settings)(nil),            // 15: chunksched.v1.Settings
+	(*Dataset)(nil),             // 16: chunksched.v1.Dataset
+	(*Registration)(nil),        // 17: chunksched.v1.Registration
+	(*WorkerStatus)(nil),        // 18: chunksched.v1.WorkerStatus
+	(ChunkFormat)(0),            // 19: chunksched.v1.ChunkFormat
+	(*Patch)(nil),               // 20: chunksched.v1.Patch
+	(ObjectState)(0),            // 21: chunksched.v1.ObjectState
+	(ReplicaState)(0),           // 22: chunksched.v1.ReplicaState
+	(Reason)(0),                 // 23: chunksched.v1.Reason
+	(ChangePriority)(0),         // 24: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),            // 25: chunksched.v1.KeyRange
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	1,  // 0: chunksched.v1.CheckpointRecord.header:type_name -> chunksched.v1.CheckpointHeader
 	3,  // 1: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
 	4,  // 2: chunksched.v1.CheckpointRecord.version:type_name -> chunksched.v1.VersionRecord
 	6,  // 3: chunksched.v1.CheckpointRecord.pending_change:type_name -> chunksched.v1.PendingChangeRecord
-	10, // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
-	10, // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
+	13, // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
+	13, // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
 	9,  // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
-	11, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
+	14, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
 	7,  // 8: chunksched.v1.CheckpointRecord.tombstone:type_name -> chunksched.v1.TombstoneRecord
 	8,  // 9: chunksched.v1.CheckpointRecord.deletion:type_name -> chunksched.v1.DeletionRecord
-	12, // 10: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
-	13, // 11: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
-	2,  // 12: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
-	14, // 13: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	15, // 14: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	16, // 15: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
-	5,  // 16: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	16, // 17: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	17, // 18: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
-	18, // 19: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
-	19, // 20: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	20, // 21: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	21, // 22: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
-	22, // 23: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	12, // 10: chunksched.v1.CheckpointRecord.upload:type_name -> chunksched.v1.UploadRecord
+	15, // 11: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
+	16, // 12: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
+	2,  // 13: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
+	17, // 14: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	18, // 15: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	19, // 16: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
+	5,  // 17: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	19, // 18: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	20, // 19: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
+	21, // 20: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
+	22, // 21: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	23, // 22: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	24, // 23: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
+	25, // 24: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
+	13, // 25: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
+	4,  // 26: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
+	4,  // 27: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }
@@ -1373,6 +1661,8 @@ func file_chunksched_v1_checkpoint_proto_init() {
 		(*CheckpointRecord_End)(nil),
 		(*CheckpointRecord_Tombstone)(nil),
 		(*CheckpointRecord_Deletion)(nil),
+		(*CheckpointRecord_ChangeDetails)(nil),
+		(*CheckpointRecord_Upload)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1380,7 +1670,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_checkpoint_proto_rawDesc), len(file_chunksched_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -200,6 +200,9 @@ type Command struct {
 	//	*Command_MarkDead
 	//	*Command_RevokeNode
 	//	*Command_DeleteDataset
+	//	*Command_RegisterUpload
+	//	*Command_CollectUploads
+	//	*Command_ForgetUploads
 	Command isCommand_Command `protobuf_oneof:"command"`
 	// The ranges that submit_changes empties are remembered. An entry without this
 	// field is replayed with its original results.
@@ -367,6 +370,33 @@ func (x *Command) GetDeleteDataset() *DeleteDataset {
 	return nil
 }
 
+func (x *Command) GetRegisterUpload() *RegisterUpload {
+	if x != nil {
+		if x, ok := x.Command.(*Command_RegisterUpload); ok {
+			return x.RegisterUpload
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCollectUploads() *CollectUploads {
+	if x != nil {
+		if x, ok := x.Command.(*Command_CollectUploads); ok {
+			return x.CollectUploads
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetForgetUploads() *NameList {
+	if x != nil {
+		if x, ok := x.Command.(*Command_ForgetUploads); ok {
+			return x.ForgetUploads
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRecordsDeletions() bool {
 	if x != nil {
 		return x.RecordsDeletions
@@ -446,6 +476,19 @@ type Command_DeleteDataset struct {
 	DeleteDataset *DeleteDataset `protobuf:"bytes,16,opt,name=delete_dataset,json=deleteDataset,proto3,oneof"`
 }
 
+type Command_RegisterUpload struct {
+	RegisterUpload *RegisterUpload `protobuf:"bytes,17,opt,name=register_upload,json=registerUpload,proto3,oneof"`
+}
+
+type Command_CollectUploads struct {
+	CollectUploads *CollectUploads `protobuf:"bytes,18,opt,name=collect_uploads,json=collectUploads,proto3,oneof"`
+}
+
+type Command_ForgetUploads struct {
+	// The URLs of collected uploads that the origin has deleted.
+	ForgetUploads *NameList `protobuf:"bytes,19,opt,name=forget_uploads,json=forgetUploads,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Command() {}
 
 func (*Command_Cycle) isCommand_Command() {}
@@ -471,6 +514,12 @@ func (*Command_MarkDead) isCommand_Command() {}
 func (*Command_RevokeNode) isCommand_Command() {}
 
 func (*Command_DeleteDataset) isCommand_Command() {}
+
+func (*Command_RegisterUpload) isCommand_Command() {}
+
+func (*Command_CollectUploads) isCommand_Command() {}
+
+func (*Command_ForgetUploads) isCommand_Command() {}
 
 // Initialize is the first command of a cluster. A repetition has no effect.
 type Initialize struct {
@@ -848,6 +897,122 @@ func (x *DeleteDataset) GetAuthor() string {
 	return ""
 }
 
+// RegisterUpload records that the cluster owns the object at content_url + "." + token,
+// unless it already has a reusable one for content_url.
+type RegisterUpload struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ContentUrl string                 `protobuf:"bytes,1,opt,name=content_url,json=contentUrl,proto3" json:"content_url,omitempty"`
+	// Random.
+	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Size          int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterUpload) Reset() {
+	*x = RegisterUpload{}
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterUpload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterUpload) ProtoMessage() {}
+
+func (x *RegisterUpload) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterUpload.ProtoReflect.Descriptor instead.
+func (*RegisterUpload) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RegisterUpload) GetContentUrl() string {
+	if x != nil {
+		return x.ContentUrl
+	}
+	return ""
+}
+
+func (x *RegisterUpload) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *RegisterUpload) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+// CollectUploads makes each of the uploads that is old enough unusable for ever.
+type CollectUploads struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Urls                 []string               `protobuf:"bytes,1,rep,name=urls,proto3" json:"urls,omitempty"`
+	OlderThanNanoseconds int64                  `protobuf:"varint,2,opt,name=older_than_nanoseconds,json=olderThanNanoseconds,proto3" json:"older_than_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *CollectUploads) Reset() {
+	*x = CollectUploads{}
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectUploads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectUploads) ProtoMessage() {}
+
+func (x *CollectUploads) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectUploads.ProtoReflect.Descriptor instead.
+func (*CollectUploads) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CollectUploads) GetUrls() []string {
+	if x != nil {
+		return x.Urls
+	}
+	return nil
+}
+
+func (x *CollectUploads) GetOlderThanNanoseconds() int64 {
+	if x != nil {
+		return x.OlderThanNanoseconds
+	}
+	return 0
+}
+
 type CancelChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -857,7 +1022,7 @@ type CancelChange struct {
 
 func (x *CancelChange) Reset() {
 	*x = CancelChange{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1034,7 @@ func (x *CancelChange) String() string {
 func (*CancelChange) ProtoMessage() {}
 
 func (x *CancelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1047,7 @@ func (x *CancelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChange.ProtoReflect.Descriptor instead.
 func (*CancelChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CancelChange) GetId() uint64 {
@@ -902,7 +1067,7 @@ type SetDraining struct {
 
 func (x *SetDraining) Reset() {
 	*x = SetDraining{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1079,7 @@ func (x *SetDraining) String() string {
 func (*SetDraining) ProtoMessage() {}
 
 func (x *SetDraining) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1092,7 @@ func (x *SetDraining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDraining.ProtoReflect.Descriptor instead.
 func (*SetDraining) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetDraining) GetName() string {
@@ -955,7 +1120,7 @@ type MarkDead struct {
 
 func (x *MarkDead) Reset() {
 	*x = MarkDead{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1132,7 @@ func (x *MarkDead) String() string {
 func (*MarkDead) ProtoMessage() {}
 
 func (x *MarkDead) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1145,7 @@ func (x *MarkDead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDead.ProtoReflect.Descriptor instead.
 func (*MarkDead) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MarkDead) GetNames() []string {
@@ -999,7 +1164,7 @@ type RevokeNode struct {
 
 func (x *RevokeNode) Reset() {
 	*x = RevokeNode{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	mi := &file_chunksched_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1176,7 @@ func (x *RevokeNode) String() string {
 func (*RevokeNode) ProtoMessage() {}
 
 func (x *RevokeNode) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	mi := &file_chunksched_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1189,7 @@ func (x *RevokeNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNode.ProtoReflect.Descriptor instead.
 func (*RevokeNode) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevokeNode) GetName() string {
@@ -1050,7 +1215,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
+	mi := &file_chunksched_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1227,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
+	mi := &file_chunksched_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1240,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cycle) GetTerm() uint64 {
@@ -1131,7 +1296,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
+	mi := &file_chunksched_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1308,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
+	mi := &file_chunksched_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1321,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Operation) GetKind() OperationKind {
@@ -1276,7 +1441,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[13]
+	mi := &file_chunksched_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1453,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[13]
+	mi := &file_chunksched_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1466,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Registration) GetName() string {
@@ -1336,7 +1501,7 @@ var File_chunksched_v1_log_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\xd2\a\n" +
+	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\xba\t\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -1354,7 +1519,10 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\tmark_dead\x18\v \x01(\v2\x17.chunksched.v1.MarkDeadH\x00R\bmarkDead\x12<\n" +
 	"\vrevoke_node\x18\f \x01(\v2\x19.chunksched.v1.RevokeNodeH\x00R\n" +
 	"revokeNode\x12K\n" +
-	"\x0edelete_dataset\x18\x10 \x01(\v2\x1c.chunksched.v1.DeleteDatasetB\x04\x88\xb5\x18\x02H\x00R\rdeleteDataset\x12+\n" +
+	"\x0edelete_dataset\x18\x10 \x01(\v2\x1c.chunksched.v1.DeleteDatasetB\x04\x88\xb5\x18\x02H\x00R\rdeleteDataset\x12N\n" +
+	"\x0fregister_upload\x18\x11 \x01(\v2\x1d.chunksched.v1.RegisterUploadB\x04\x88\xb5\x18\x02H\x00R\x0eregisterUpload\x12N\n" +
+	"\x0fcollect_uploads\x18\x12 \x01(\v2\x1d.chunksched.v1.CollectUploadsB\x04\x88\xb5\x18\x02H\x00R\x0ecollectUploads\x12F\n" +
+	"\x0eforget_uploads\x18\x13 \x01(\v2\x17.chunksched.v1.NameListB\x04\x88\xb5\x18\x02H\x00R\rforgetUploads\x12+\n" +
 	"\x11records_deletions\x18\r \x01(\bR\x10recordsDeletions\x12'\n" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x121\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03B\x04\x88\xb5\x18\x02R\x10unixMillisecondsB\t\n" +
@@ -1386,7 +1554,15 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x04part\";\n" +
 	"\rDeleteDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06author\x18\x02 \x01(\tR\x06author\"\x1e\n" +
+	"\x06author\x18\x02 \x01(\tR\x06author\"[\n" +
+	"\x0eRegisterUpload\x12\x1f\n" +
+	"\vcontent_url\x18\x01 \x01(\tR\n" +
+	"contentUrl\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"Z\n" +
+	"\x0eCollectUploads\x12\x12\n" +
+	"\x04urls\x18\x01 \x03(\tR\x04urls\x124\n" +
+	"\x16older_than_nanoseconds\x18\x02 \x01(\x03R\x14olderThanNanoseconds\"\x1e\n" +
 	"\fCancelChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"=\n" +
 	"\vSetDraining\x12\x12\n" +
@@ -1472,65 +1648,70 @@ func file_chunksched_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_chunksched_v1_log_proto_goTypes = []any{
-	(OperationKind)(0),    // 0: chunksched.v1.OperationKind
-	(*Command)(nil),       // 1: chunksched.v1.Command
-	(*Initialize)(nil),    // 2: chunksched.v1.Initialize
-	(*Barrier)(nil),       // 3: chunksched.v1.Barrier
-	(*NameList)(nil),      // 4: chunksched.v1.NameList
-	(*SubmitChanges)(nil), // 5: chunksched.v1.SubmitChanges
-	(*StageChunks)(nil),   // 6: chunksched.v1.StageChunks
-	(*DeleteDataset)(nil), // 7: chunksched.v1.DeleteDataset
-	(*CancelChange)(nil),  // 8: chunksched.v1.CancelChange
-	(*SetDraining)(nil),   // 9: chunksched.v1.SetDraining
-	(*MarkDead)(nil),      // 10: chunksched.v1.MarkDead
-	(*RevokeNode)(nil),    // 11: chunksched.v1.RevokeNode
-	(*Cycle)(nil),         // 12: chunksched.v1.Cycle
-	(*Operation)(nil),     // 13: chunksched.v1.Operation
-	(*Registration)(nil),  // 14: chunksched.v1.Registration
-	(*Dataset)(nil),       // 15: chunksched.v1.Dataset
-	(*Settings)(nil),      // 16: chunksched.v1.Settings
-	(*BatchID)(nil),       // 17: chunksched.v1.BatchID
-	(*ChangeRequest)(nil), // 18: chunksched.v1.ChangeRequest
-	(Reason)(0),           // 19: chunksched.v1.Reason
-	(Liveness)(0),         // 20: chunksched.v1.Liveness
-	(ChunkFormat)(0),      // 21: chunksched.v1.ChunkFormat
-	(ObjectState)(0),      // 22: chunksched.v1.ObjectState
-	(*WorkerSpec)(nil),    // 23: chunksched.v1.WorkerSpec
+	(OperationKind)(0),     // 0: chunksched.v1.OperationKind
+	(*Command)(nil),        // 1: chunksched.v1.Command
+	(*Initialize)(nil),     // 2: chunksched.v1.Initialize
+	(*Barrier)(nil),        // 3: chunksched.v1.Barrier
+	(*NameList)(nil),       // 4: chunksched.v1.NameList
+	(*SubmitChanges)(nil),  // 5: chunksched.v1.SubmitChanges
+	(*StageChunks)(nil),    // 6: chunksched.v1.StageChunks
+	(*DeleteDataset)(nil),  // 7: chunksched.v1.DeleteDataset
+	(*RegisterUpload)(nil), // 8: chunksched.v1.RegisterUpload
+	(*CollectUploads)(nil), // 9: chunksched.v1.CollectUploads
+	(*CancelChange)(nil),   // 10: chunksched.v1.CancelChange
+	(*SetDraining)(nil),    // 11: chunksched.v1.SetDraining
+	(*MarkDead)(nil),       // 12: chunksched.v1.MarkDead
+	(*RevokeNode)(nil),     // 13: chunksched.v1.RevokeNode
+	(*Cycle)(nil),          // 14: chunksched.v1.Cycle
+	(*Operation)(nil),      // 15: chunksched.v1.Operation
+	(*Registration)(nil),   // 16: chunksched.v1.Registration
+	(*Dataset)(nil),        // 17: chunksched.v1.Dataset
+	(*Settings)(nil),       // 18: chunksched.v1.Settings
+	(*BatchID)(nil),        // 19: chunksched.v1.BatchID
+	(*ChangeRequest)(nil),  // 20: chunksched.v1.ChangeRequest
+	(Reason)(0),            // 21: chunksched.v1.Reason
+	(Liveness)(0),          // 22: chunksched.v1.Liveness
+	(ChunkFormat)(0),       // 23: chunksched.v1.ChunkFormat
+	(ObjectState)(0),       // 24: chunksched.v1.ObjectState
+	(*WorkerSpec)(nil),     // 25: chunksched.v1.WorkerSpec
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
-	12, // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
+	14, // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
 	3,  // 2: chunksched.v1.Command.barrier:type_name -> chunksched.v1.Barrier
 	5,  // 3: chunksched.v1.Command.submit_changes:type_name -> chunksched.v1.SubmitChanges
 	6,  // 4: chunksched.v1.Command.stage_chunks:type_name -> chunksched.v1.StageChunks
-	8,  // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
-	15, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
-	15, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
-	16, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
-	9,  // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
-	10, // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
-	11, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
+	10, // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
+	17, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
+	17, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
+	18, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
+	11, // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
+	12, // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
+	13, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
 	7,  // 12: chunksched.v1.Command.delete_dataset:type_name -> chunksched.v1.DeleteDataset
-	16, // 13: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	17, // 14: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
-	4,  // 15: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
-	18, // 16: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
-	18, // 17: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
-	13, // 18: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 19: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	19, // 20: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	20, // 21: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	14, // 22: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	21, // 23: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	22, // 24: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	23, // 25: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	8,  // 13: chunksched.v1.Command.register_upload:type_name -> chunksched.v1.RegisterUpload
+	9,  // 14: chunksched.v1.Command.collect_uploads:type_name -> chunksched.v1.CollectUploads
+	4,  // 15: chunksched.v1.Command.forget_uploads:type_name -> chunksched.v1.NameList
+	18, // 16: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	19, // 17: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
+	4,  // 18: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
+	20, // 19: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
+	20, // 20: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
+	15, // 21: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 22: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	21, // 23: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	22, // 24: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	16, // 25: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	23, // 26: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	24, // 27: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	25, // 28: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }
@@ -1554,6 +1735,9 @@ func file_chunksched_v1_log_proto_init() {
 		(*Command_MarkDead)(nil),
 		(*Command_RevokeNode)(nil),
 		(*Command_DeleteDataset)(nil),
+		(*Command_RegisterUpload)(nil),
+		(*Command_CollectUploads)(nil),
+		(*Command_ForgetUploads)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1561,7 +1745,7 @@ func file_chunksched_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_log_proto_rawDesc), len(file_chunksched_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,12 +33,21 @@ const (
 	// SchedulerServiceListDatasetsProcedure is the procedure name of the SchedulerService's
 	// ListDatasets RPC.
 	SchedulerServiceListDatasetsProcedure = "/chunksched.v1.SchedulerService/ListDatasets"
+	// SchedulerServiceDeleteDatasetProcedure is the procedure name of the SchedulerService's
+	// DeleteDataset RPC.
+	SchedulerServiceDeleteDatasetProcedure = "/chunksched.v1.SchedulerService/DeleteDataset"
 	// SchedulerServiceCreateUploadProcedure is the procedure name of the SchedulerService's
 	// CreateUpload RPC.
 	SchedulerServiceCreateUploadProcedure = "/chunksched.v1.SchedulerService/CreateUpload"
 	// SchedulerServiceCompleteUploadProcedure is the procedure name of the SchedulerService's
 	// CompleteUpload RPC.
 	SchedulerServiceCompleteUploadProcedure = "/chunksched.v1.SchedulerService/CompleteUpload"
+	// SchedulerServiceGetChunkURLProcedure is the procedure name of the SchedulerService's GetChunkURL
+	// RPC.
+	SchedulerServiceGetChunkURLProcedure = "/chunksched.v1.SchedulerService/GetChunkURL"
+	// SchedulerServiceCollectOriginProcedure is the procedure name of the SchedulerService's
+	// CollectOrigin RPC.
+	SchedulerServiceCollectOriginProcedure = "/chunksched.v1.SchedulerService/CollectOrigin"
 	// SchedulerServiceSubmitChangeProcedure is the procedure name of the SchedulerService's
 	// SubmitChange RPC.
 	SchedulerServiceSubmitChangeProcedure = "/chunksched.v1.SchedulerService/SubmitChange"
@@ -108,6 +117,13 @@ var (
 			Procedure:  SchedulerServiceListDatasetsProcedure,
 		}
 	})
+	schedulerServiceDeleteDatasetSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("DeleteDataset"),
+			Procedure:  SchedulerServiceDeleteDatasetProcedure,
+		}
+	})
 	schedulerServiceCreateUploadSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -120,6 +136,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("CompleteUpload"),
 			Procedure:  SchedulerServiceCompleteUploadProcedure,
+		}
+	})
+	schedulerServiceGetChunkURLSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("GetChunkURL"),
+			Procedure:  SchedulerServiceGetChunkURLProcedure,
+		}
+	})
+	schedulerServiceCollectOriginSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("CollectOrigin"),
+			Procedure:  SchedulerServiceCollectOriginProcedure,
 		}
 	})
 	schedulerServiceSubmitChangeSpec = sync.OnceValue(func() connect.Spec {
@@ -248,9 +278,15 @@ type SchedulerServiceClient interface {
 	CreateDataset(context.Context, *v1.CreateDatasetRequest) (*v1.CreateDatasetResponse, error)
 	UpdateDataset(context.Context, *v1.UpdateDatasetRequest) (*v1.UpdateDatasetResponse, error)
 	ListDatasets(context.Context, *v1.ListDatasetsRequest) (*v1.ListDatasetsResponse, error)
+	// DeleteDataset cancels the dataset's pending changes, and removes all its chunks.
+	DeleteDataset(context.Context, *v1.DeleteDatasetRequest) (*v1.DeleteDatasetResponse, error)
 	// CreateUpload tells a publisher where to store an object in the origin.
 	CreateUpload(context.Context, *v1.CreateUploadRequest) (*v1.CreateUploadResponse, error)
 	CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error)
+	// GetChunkURL tells a publisher where to read a version's object, as the base of a patch.
+	GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error)
+	// CollectOrigin deletes one page of the cluster's unreferenced uploads.
+	CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error)
 	// SubmitChange returns once the change is committed to the log.
 	SubmitChange(context.Context, *v1.SubmitChangeRequest) (*v1.SubmitChangeResponse, error)
 	// SubmitChanges accepts or refuses each of many changes separately.
@@ -333,9 +369,15 @@ type SchedulerServiceHandler interface {
 	CreateDataset(context.Context, *v1.CreateDatasetRequest) (*v1.CreateDatasetResponse, error)
 	UpdateDataset(context.Context, *v1.UpdateDatasetRequest) (*v1.UpdateDatasetResponse, error)
 	ListDatasets(context.Context, *v1.ListDatasetsRequest) (*v1.ListDatasetsResponse, error)
+	// DeleteDataset cancels the dataset's pending changes, and removes all its chunks.
+	DeleteDataset(context.Context, *v1.DeleteDatasetRequest) (*v1.DeleteDatasetResponse, error)
 	// CreateUpload tells a publisher where to store an object in the origin.
 	CreateUpload(context.Context, *v1.CreateUploadRequest) (*v1.CreateUploadResponse, error)
 	CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error)
+	// GetChunkURL tells a publisher where to read a version's object, as the base of a patch.
+	GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error)
+	// CollectOrigin deletes one page of the cluster's unreferenced uploads.
+	CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error)
 	// SubmitChange returns once the change is committed to the log.
 	SubmitChange(context.Context, *v1.SubmitChangeRequest) (*v1.SubmitChangeResponse, error)
 	// SubmitChanges accepts or refuses each of many changes separately.
@@ -366,8 +408,11 @@ func RegisterSchedulerServiceHandler(server *connect.Server, svc SchedulerServic
 		connect.Method{Spec: schedulerServiceCreateDatasetSpec(), Handler: adapter.createDataset},
 		connect.Method{Spec: schedulerServiceUpdateDatasetSpec(), Handler: adapter.updateDataset},
 		connect.Method{Spec: schedulerServiceListDatasetsSpec(), Handler: adapter.listDatasets},
+		connect.Method{Spec: schedulerServiceDeleteDatasetSpec(), Handler: adapter.deleteDataset},
 		connect.Method{Spec: schedulerServiceCreateUploadSpec(), Handler: adapter.createUpload},
 		connect.Method{Spec: schedulerServiceCompleteUploadSpec(), Handler: adapter.completeUpload},
+		connect.Method{Spec: schedulerServiceGetChunkURLSpec(), Handler: adapter.getChunkURL},
+		connect.Method{Spec: schedulerServiceCollectOriginSpec(), Handler: adapter.collectOrigin},
 		connect.Method{Spec: schedulerServiceSubmitChangeSpec(), Handler: adapter.submitChange},
 		connect.Method{Spec: schedulerServiceSubmitChangesSpec(), Handler: adapter.submitChanges},
 		connect.Method{Spec: schedulerServiceGetChangeSpec(), Handler: adapter.getChange},
@@ -432,12 +477,24 @@ func (UnimplementedSchedulerServiceHandler) ListDatasets(context.Context, *v1.Li
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.ListDatasets is not implemented")
 }
 
+func (UnimplementedSchedulerServiceHandler) DeleteDataset(context.Context, *v1.DeleteDatasetRequest) (*v1.DeleteDatasetResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.DeleteDataset is not implemented")
+}
+
 func (UnimplementedSchedulerServiceHandler) CreateUpload(context.Context, *v1.CreateUploadRequest) (*v1.CreateUploadResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.CreateUpload is not implemented")
 }
 
 func (UnimplementedSchedulerServiceHandler) CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.CompleteUpload is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.GetChunkURL is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.CollectOrigin is not implemented")
 }
 
 func (UnimplementedSchedulerServiceHandler) SubmitChange(context.Context, *v1.SubmitChangeRequest) (*v1.SubmitChangeResponse, error) {
@@ -536,6 +593,14 @@ func (c *schedulerServiceClient) ListDatasets(ctx context.Context, req *v1.ListD
 	return &res, nil
 }
 
+func (c *schedulerServiceClient) DeleteDataset(ctx context.Context, req *v1.DeleteDatasetRequest) (*v1.DeleteDatasetResponse, error) {
+	var res v1.DeleteDatasetResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceDeleteDatasetSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *schedulerServiceClient) CreateUpload(ctx context.Context, req *v1.CreateUploadRequest) (*v1.CreateUploadResponse, error) {
 	var res v1.CreateUploadResponse
 	if err := c.client.CallUnary(ctx, schedulerServiceCreateUploadSpec(), req, &res); err != nil {
@@ -547,6 +612,22 @@ func (c *schedulerServiceClient) CreateUpload(ctx context.Context, req *v1.Creat
 func (c *schedulerServiceClient) CompleteUpload(ctx context.Context, req *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error) {
 	var res v1.CompleteUploadResponse
 	if err := c.client.CallUnary(ctx, schedulerServiceCompleteUploadSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) GetChunkURL(ctx context.Context, req *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error) {
+	var res v1.GetChunkURLResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceGetChunkURLSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) CollectOrigin(ctx context.Context, req *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error) {
+	var res v1.CollectOriginResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceCollectOriginSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -726,6 +807,18 @@ func (h schedulerServiceHandler) listDatasets(ctx context.Context, _ connect.Spe
 	return stream.Send(res)
 }
 
+func (h schedulerServiceHandler) deleteDataset(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.DeleteDatasetRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.DeleteDataset(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h schedulerServiceHandler) createUpload(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.CreateUploadRequest
 	if err := stream.Receive(&req); err != nil {
@@ -744,6 +837,30 @@ func (h schedulerServiceHandler) completeUpload(ctx context.Context, _ connect.S
 		return err
 	}
 	res, err := h.svc.CompleteUpload(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) getChunkURL(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetChunkURLRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetChunkURL(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) collectOrigin(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CollectOriginRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CollectOrigin(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,148 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"connectrpc.com/connect/v2"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// MaxObjectSize limits an upload, in bytes.
+const MaxObjectSize int64 = 1 << 40
+
+// errReadOnly is the result of an upload to a plain HTTP origin.
+var errReadOnly = errors.New("the origin is read-only")
+
+// errWrongSize means that the object of an upload exists with another size.
+var errWrongSize = errors.New("the object exists with another size")
+
+// uploadTarget is what an origin has at the destination of an upload.
+type uploadTarget struct {
+	exists bool
+	size   int64
+	// acceptsTokens is false for a file origin of interface version 1.
+	acceptsTokens bool
+}
+
+// RegisterFunc returns the URL at which the cluster keeps its own copy of the content
+// that contentURL names. isNew means that no upload to that URL can have begun.
+type RegisterFunc func(contentURL string) (objectURL string, isNew bool, err error)
+
+// CreateUpload implements the RPC. The caller checks that the dataset exists and
+// that the client may change it.
+func (s *Set) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest, register RegisterFunc) (*pb.CreateUploadResponse, error) {
+	if request.Size < 0 || request.Size > MaxObjectSize {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid size %d: expected 0 to %d bytes", request.Size, MaxObjectSize)
+	}
+	for generation := request.Generation; ; generation++ {
+		key, err := getUploadKey(request.Dataset, request.Sha256, generation)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+		}
+		response, err := s.createAtFirstWritable(ctx, key, request.Size, register)
+		if err == nil {
+			response.Generation = generation
+		}
+		if !errors.Is(err, errWrongSize) {
+			return response, err
+		}
+	}
+}
+
+func (s *Set) createAtFirstWritable(ctx context.Context, key string, size int64, register RegisterFunc) (*pb.CreateUploadResponse, error) {
+	for _, origin := range s.origins {
+		object, target, err := origin.selectTarget(ctx, origin.prefix.join(key), register)
+		if errors.Is(err, errReadOnly) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		response := &pb.CreateUploadResponse{}
+		switch {
+		case !target.exists:
+			response, err = origin.backend.createUpload(ctx, object, size)
+		case target.size != size:
+			return nil, errWrongSize
+		default:
+			response.ExistingUrl, err = origin.backend.resolve(ctx, object)
+		}
+		if err != nil {
+			return nil, convertError(object, err)
+		}
+		response.Url = object.String()
+		return response, nil
+	}
+	return nil, connect.Errorf(connect.CodeFailedPrecondition,
+		"none of the origins %q accepts uploads: store the object there yourself, and register it with `chunksched chunk import`", s.getPrefixes())
+}
+
+// selectTarget prefers an object at the content's own key. An earlier release uploaded
+// it, so no cluster ever deletes it, and a rerun of that upload must keep its URL.
+func (o configuredOrigin) selectTarget(ctx context.Context, content location, register RegisterFunc) (location, uploadTarget, error) {
+	target, err := o.inspectTarget(ctx, content)
+	if err != nil || target.exists || !target.acceptsTokens {
+		return content, target, err
+	}
+	objectURL, isNew, err := register(content.String())
+	if err != nil {
+		return content, target, err
+	}
+	object, err := parseLocation(objectURL)
+	if err == nil && !isNew {
+		target, err = o.inspectTarget(ctx, object)
+	}
+	return object, target, err
+}
+
+func (o configuredOrigin) inspectTarget(ctx context.Context, object location) (uploadTarget, error) {
+	target, err := o.backend.inspectTarget(ctx, object)
+	if err != nil && !errors.Is(err, errReadOnly) {
+		err = convertError(object, err)
+	}
+	return target, err
+}
+
+// CompleteUpload implements the RPC, and is idempotent. The caller checks that the
+// client may change the dataset. findUpload returns the URL that the RegisterFunc
+// returned, or "" if it registered none.
+func (s *Set) CompleteUpload(ctx context.Context, request *pb.CompleteUploadRequest, findUpload func(contentURL string) string) (*pb.CompleteUploadResponse, error) {
+	key, err := getUploadKey(request.Dataset, request.Sha256, request.Generation)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	if request.UploadId == "" || len(request.Etags) == 0 || len(request.Etags) > maxPartCount {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "expected an upload_id and 1 to %d etags, got %d etags", maxPartCount, len(request.Etags))
+	}
+	// Only S3 has multipart uploads, and it is never read-only, so the first one has this upload.
+	for _, origin := range s.origins {
+		if s3, ok := origin.backend.(*s3Backend); ok {
+			contentURL := origin.prefix.join(key).String()
+			object, err := parseLocation(cmp.Or(findUpload(contentURL), contentURL))
+			if err == nil {
+				err = s3.completeUpload(ctx, object, request.UploadId, request.Etags)
+			}
+			if err != nil {
+				return nil, convertError(object, err)
+			}
+			return &pb.CompleteUploadResponse{}, nil
+		}
+	}
+	return nil, connect.Errorf(connect.CodeNotFound, "unknown upload_id %.80q: no origin has multipart uploads", request.UploadId)
+}
+
+// DeleteObject deletes an upload whose collection is committed. It is idempotent.
+func (s *Set) DeleteObject(ctx context.Context, objectURL string) error {
+	backend, object, err := s.findOrigin(objectURL)
+	if err != nil {
+		return connect.NewError(connect.CodeFailedPrecondition, err.Error())
+	}
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	if err := backend.deleteObject(ctx, object); err != nil {
+		return convertError(object, err)
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+// Package describe puts API messages into words, for both the command line and the dashboard.
+package describe
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// FormatSeconds rounds a duration for display.
+func FormatSeconds(seconds float64) string {
+	duration := time.Duration(seconds * float64(time.Second))
+	if duration < time.Minute {
+		return duration.Round(100 * time.Millisecond).String()
+	}
+	return duration.Round(time.Second).String()
+}
+
+// FormatSubmissionTime returns the UTC time of a change's submission, or "" if it is unknown.
+func FormatSubmissionTime(change *pb.Change) string {
+	if change.GetSubmittedAtUnixMilliseconds() == 0 {
+		return ""
+	}
+	return time.UnixMilli(change.GetSubmittedAtUnixMilliseconds()).UTC().Format(time.RFC3339)
+}
+
+// FormatChangeDuration returns the time from a change's submission to its end, or "" if either is unknown.
+func FormatChangeDuration(change *pb.Change) string {
+	submittedAt, endedAt := change.GetSubmittedAtUnixMilliseconds(), change.GetEndedAtUnixMilliseconds()
+	if submittedAt == 0 || endedAt == 0 {
+		return ""
+	}
+	// The two times can come from the clocks of different leaders.
+	return FormatSeconds(float64(max(endedAt-submittedAt, 0)) / 1000)
+}
+
+// FormatRanges lists at most limit of a change's key ranges.
+func FormatRanges(change *pb.Change, limit int) string {
+	var texts []string
+	for _, keys := range change.GetRanges() {
+		texts = append(texts, fmt.Sprintf("%d:%d", keys.GetStart(), keys.GetEnd()))
+	}
+	if len(texts) > limit {
+		texts = append(texts[:limit], "...")
+	}
+	return strings.Join(texts, ", ")
+}
+
+// FormatOutcome says how a change ended, or returns "" for a pending one.
+func FormatOutcome(change *pb.Change) string {
+	switch change.GetState() {
+	case pb.ChangeState_CHANGE_STATE_VISIBLE:
+		return fmt.Sprintf("snapshot %d", change.GetSnapshot())
+	case pb.ChangeState_CHANGE_STATE_SUPERSEDED:
+		return fmt.Sprintf("see change %d", change.GetSupersededBy())
+	}
+	return change.GetError()
+}
+
+// FormatRepair says how much of a repair is left, and when the part that waits for repair_delay starts.
+func FormatRepair(remainingBytes int64, startsInSeconds float64) string {
+	text := units.FormatSize(remainingBytes) + " left"
+	if startsInSeconds > 0 {
+		text += "; a silent worker's replicas are replaced in " + FormatSeconds(startsInSeconds)
+	}
+	return text
+}
+
+// maxListedNodes limits the nodes that warnings of one kind name.
+const maxListedNodes = 20
+
+// ListWarnings returns what an operator has to act on, or to know of.
+func ListWarnings(status *pb.GetStatusResponse) []string {
+	var warnings []string
+	if status.GetMassFailure() {
+		warnings = append(warnings, "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")
+	}
+	if status.GetRestoring() {
+		warnings = append(warnings, "a restore is waiting for the workers' inventories")
+	}
+	if status.GetGateways() == 0 {
+		warnings = append(warnings, "no gateway is in contact")
+	}
+	if silent := status.GetSilentGateways(); len(silent) > 0 {
+		names := strings.Join(silent[:min(len(silent), maxListedNodes)], ", ")
+		warnings = append(warnings, fmt.Sprintf("silent gateways (%d): %s; 'node mark-dead NAME' forgets one that is gone for good", len(silent), names))
+	}
+	faulty := status.GetFaultyWorkers()
+	for _, worker := range faulty[:min(len(faulty), maxListedNodes)] {
+		warnings = append(warnings, fmt.Sprintf("worker %s is faulty: %s", worker.GetName(), worker.GetReason()))
+	}
+	if len(faulty) > maxListedNodes {
+		warnings = append(warnings, fmt.Sprintf("%d more workers are faulty; see 'node list'", len(faulty)-maxListedNodes))
+	}
+	if versions := status.GetWrongObjects(); len(versions) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the origin's object is missing or wrong for versions %v, so only workers hold their bytes; publish them again", versions))
+	}
+	return warnings
+}

@@ -1,0 +1,138 @@
+package scheduler
+
+import (
+	"context"
+	"crypto/rand"
+	"math"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// defaultCollectionAge keeps the objects that reverts and backups of the last 30 days need.
+	defaultCollectionAge = 30 * 24 * time.Hour
+	maxConcurrentDeletes = 32
+)
+
+func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
+	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
+		return nil, err
+	}
+	return s.origins.CreateUpload(ctx, request, func(contentURL string) (string, bool, error) {
+		return s.registerUpload(ctx, contentURL, request.GetSize())
+	})
+}
+
+// registerUpload implements origin.RegisterFunc.
+func (s apiService) registerUpload(ctx context.Context, contentURL string, size int64) (objectURL string, isNew bool, err error) {
+	version, err := readAsLeader(s.server, func(time.Duration) (uint32, error) { return s.machine.State().CommandVersion(), nil })
+	if err != nil || version < state.CommandVersion {
+		return contentURL, true, err
+	}
+	registration := &pb.RegisterUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: size}
+	result, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: registration}})
+	if err != nil {
+		return "", false, err
+	}
+	objectURL = result.Objects[0].GetUrl()
+	return objectURL, strings.HasSuffix(objectURL, registration.GetToken()), nil
+}
+
+func (s apiService) CompleteUpload(ctx context.Context, request *pb.CompleteUploadRequest) (*pb.CompleteUploadResponse, error) {
+	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
+		return nil, err
+	}
+	return s.origins.CompleteUpload(ctx, request, func(contentURL string) string {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.machine.State().FindUpload(contentURL)
+	})
+}
+
+// checkUpload waits for a barrier only before it denies that the dataset exists. A
+// stale approval is harmless, because the submission is checked again.
+func (s apiService) checkUpload(ctx context.Context, dataset string) error {
+	if err := authorizeDataset(ctx, dataset); err != nil {
+		return err
+	}
+	findDataset := func(time.Duration) (*state.Dataset, error) { return s.machine.State().RequireDataset(dataset) }
+	_, err := readAsLeader(s.server, findDataset)
+	if err != nil {
+		_, err = readLinearizable(ctx, s.server, findDataset)
+	}
+	return err
+}
+
+func (s apiService) GetChunkURL(ctx context.Context, request *pb.GetChunkURLRequest) (*pb.GetChunkURLResponse, error) {
+	objectURL, err := readAsLeader(s.server, func(time.Duration) (string, error) {
+		// A version that was never visible may name another publisher's object, whose hash its submitter does not know.
+		version := s.machine.State().Version(request.GetVersion())
+		if version == nil || version.VisibleFrom == 0 || !getCaller(ctx).CanPublish(version.Dataset.Name) {
+			return "", state.Errorf(state.NotFound, "version %d is not a published version of the caller's datasets", request.GetVersion())
+		}
+		return version.URL, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	resolved, err := s.origins.ResolveURL(ctx, objectURL)
+	return &pb.GetChunkURLResponse{Url: resolved}, err
+}
+
+// CollectOrigin commits the collection, then deletes, and then forgets the objects. So
+// a call that is interrupted anywhere leaves only work that the next one finds again.
+func (s apiService) CollectOrigin(ctx context.Context, request *pb.CollectOriginRequest) (*pb.CollectOriginResponse, error) {
+	minAge, err := getCollectionAge(request)
+	if err != nil {
+		return nil, err
+	}
+	response, err := readLinearizable(ctx, s.server, func(time.Duration) (*pb.CollectOriginResponse, error) {
+		objects, nextCursor := s.machine.State().ListCollectableUploads(minAge, request.GetCursor())
+		return &pb.CollectOriginResponse{Objects: objects, NextCursor: nextCursor}, s.machine.State().RequireCurrentVersion("origin gc")
+	})
+	if err != nil || request.GetDryRun() || len(response.GetObjects()) == 0 {
+		return response, err
+	}
+	collection := &pb.CollectUploads{Urls: listObjectURLs(response.GetObjects()), OlderThanNanoseconds: int64(minAge)}
+	result, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_CollectUploads{CollectUploads: collection}})
+	if err != nil {
+		return nil, err
+	}
+	response.Objects = result.Objects
+	urls := listObjectURLs(result.Objects)
+	var deletions errgroup.Group
+	deletions.SetLimit(maxConcurrentDeletes)
+	for _, objectURL := range urls {
+		deletions.Go(func() error { return s.origins.DeleteObject(ctx, objectURL) })
+	}
+	if err := deletions.Wait(); err != nil {
+		return nil, err
+	}
+	_, err = s.commitCommand(ctx, &pb.Command{Command: &pb.Command_ForgetUploads{ForgetUploads: &pb.NameList{Names: urls}}})
+	return response, err
+}
+
+func getCollectionAge(request *pb.CollectOriginRequest) (time.Duration, error) {
+	const maxMilliseconds = math.MaxInt64 / int64(time.Millisecond)
+	milliseconds := request.GetOlderThanMilliseconds()
+	switch {
+	case request.OlderThanMilliseconds == nil:
+		return defaultCollectionAge, nil
+	case milliseconds < 0 || milliseconds > maxMilliseconds:
+		return 0, state.Errorf(state.Invalid, "older_than_milliseconds is %d, expected 0 to %d", milliseconds, maxMilliseconds)
+	}
+	return time.Duration(milliseconds) * time.Millisecond, nil
+}
+
+func listObjectURLs(objects []*pb.OriginObject) []string {
+	urls := make([]string, len(objects))
+	for index, object := range objects {
+		urls[index] = object.GetUrl()
+	}
+	return urls
+}

@@ -1,0 +1,122 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file ends a change without effect. A change that depends on it fails too,
+// unless it replaces all its additions: it then inherits its removals and dependencies.
+
+// abortPlan holds the consequences of one abort.
+type abortPlan struct {
+	aborted map[*Change]bool
+	// isInherited holds the aborted changes whose removals a later change takes over.
+	isInherited map[*Change]bool
+	successors  []successorUpdate
+}
+
+// successorUpdate is the new form of a change that outlives its aborted dependencies.
+type successorUpdate struct {
+	change       *Change
+	removes      []*Version
+	dependencies []*Change
+}
+
+func (s *State) abortChange(root *Change, ending pb.ChangeState, message string) {
+	plan := s.planAbort(root)
+	// The head is rolled back newest change first.
+	for _, change := range slices.Backward(sortChanges(slices.Collect(maps.Keys(plan.aborted)))) {
+		if !plan.isInherited[change] {
+			s.rollBackHead(change)
+		}
+		for _, version := range change.Adds {
+			s.addTombstone(tombstone{getChunkKey(version, nil), change.ID, version.ID})
+			s.endVersion(version, Expired)
+		}
+		s.abortDeletion(change.ID)
+		outcome := &pb.Change{State: ending, Error: message}
+		if change != root {
+			outcome.State = pb.ChangeState_CHANGE_STATE_FAILED
+			outcome.Error = fmt.Sprintf("it depends on change %d, which did not become visible: %s", root.ID, message)
+		}
+		s.endChange(change, outcome)
+	}
+	for _, update := range plan.successors {
+		change := update.change
+		change.Removes, change.dependencies = update.removes, update.dependencies
+		s.recordRemovals(change)
+		s.linkChange(change)
+		s.touchChange(change)
+	}
+}
+
+func (s *State) rollBackHead(change *Change) {
+	for _, version := range change.Adds {
+		s.leaveHead(version)
+	}
+	for _, version := range change.Removes {
+		s.enterHead(version)
+	}
+}
+
+// planAbort decides in submission order, so the fate of each dependency is known first.
+func (s *State) planAbort(root *Change) *abortPlan {
+	plan := &abortPlan{aborted: map[*Change]bool{root: true}, isInherited: map[*Change]bool{}}
+	for _, change := range listTransitiveDependents(root) {
+		isAffected := slices.ContainsFunc(change.dependencies, func(other *Change) bool { return plan.aborted[other] })
+		if !isAffected {
+			continue
+		}
+		if isSaved := s.hasVersion2() && plan.tryInheritance(change); !isSaved {
+			plan.aborted[change] = true
+		}
+	}
+	return plan
+}
+
+// listTransitiveDependents returns the pending changes that wait for root, in submission order.
+func listTransitiveDependents(root *Change) []*Change {
+	changes, isVisited := []*Change{root}, map[*Change]bool{}
+	for index := 0; index < len(changes); index++ {
+		for _, dependent := range changes[index].Dependents {
+			if dependent.IsPending() && !isVisited[dependent] {
+				changes, isVisited[dependent] = append(changes, dependent), true
+			}
+		}
+	}
+	return sortChanges(changes[1:])
+}
+
+// tryInheritance records change as a successor if it removes every addition of each
+// aborted change that it depends on, directly or through another aborted one.
+func (p *abortPlan) tryInheritance(change *Change) bool {
+	removes := slices.Clone(change.Removes)
+	var inherited, remaining []*Change
+	// Newest first, because the removals of one can hold the additions of an older one.
+	for queue := sortChanges(slices.Clone(change.dependencies)); len(queue) > 0; {
+		earlier := queue[len(queue)-1]
+		queue = queue[:len(queue)-1]
+		if !p.aborted[earlier] {
+			remaining = append(remaining, earlier)
+			continue
+		}
+		formerCount := len(removes)
+		removes = slices.DeleteFunc(removes, func(version *Version) bool { return version.Change == earlier })
+		if len(earlier.Adds) == 0 || formerCount-len(removes) < len(earlier.Adds) {
+			return false
+		}
+		removes, inherited = append(removes, earlier.Removes...), append(inherited, earlier)
+		queue = sortChanges(append(queue, earlier.dependencies...))
+	}
+	for _, earlier := range inherited {
+		p.isInherited[earlier] = true
+	}
+	slices.SortFunc(removes, compareStarts)
+	remaining = slices.DeleteFunc(sortChanges(remaining), func(other *Change) bool { return !other.IsPending() })
+	p.successors = append(p.successors, successorUpdate{change, removes, remaining})
+	return true
+}
