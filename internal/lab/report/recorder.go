@@ -127,6 +127,13 @@ func (r *Recorder) finishChange(change *scenario.Change, now time.Duration) {
 	}
 }
 
+// ObserveTimeOverBound records a finished change's time over its lower bound.
+func (r *Recorder) ObserveTimeOverBound(ratio float64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.TimeOverBoundSamples = append(r.report.TimeOverBoundSamples, ratio)
+}
+
 // AddOriginBytes counts the part of the bytes of AddBytesMoved that the origin sent.
 func (r *Recorder) AddOriginBytes(byteCount int64) {
 	r.mutex.Lock()
@@ -234,6 +241,7 @@ func (r *Recorder) Finish(wallTime, now time.Duration) *Report {
 	}
 	report.CorrectionSeconds = Summarize(r.corrections)
 	report.EditSeconds, report.RewriteSeconds = Summarize(r.edits), Summarize(r.rewrites)
+	report.TimeOverBound = Summarize(report.TimeOverBoundSamples)
 	report.AppendSeconds = Summarize(r.appends)
 	report.BurstSeconds, report.RevertSeconds = Summarize(r.bursts), Summarize(r.reverts)
 	report.RemoteReadFraction = float64(r.remoteReadCount) / float64(max(1, r.readCount))

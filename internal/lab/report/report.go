@@ -33,6 +33,7 @@ type Report struct {
 	AppendSeconds           Distribution     `json:"append_seconds"`
 	RevertSeconds           Distribution     `json:"revert_seconds"`
 	BurstSeconds            Distribution     `json:"burst_seconds"`
+	TimeOverBound           Distribution     `json:"time_over_bound"`
 	RepairSeconds           Distribution     `json:"repair_seconds"`
 	UnfinishedChanges       int              `json:"unfinished_changes"`
 	ChunksBelowFloor        int              `json:"chunks_below_floor"`
@@ -53,6 +54,8 @@ type Report struct {
 	Queries                 Queries          `json:"queries"`
 	CycleSeconds            Distribution     `json:"cycle_seconds"`
 	WallSeconds             float64          `json:"wall_seconds"`
+	// TimeOverBoundSamples lets a caller summarize several runs.
+	TimeOverBoundSamples []float64 `json:"-"`
 	// Series is the input of WriteHTML.
 	Series []Sample `json:"-"`
 }
@@ -87,13 +90,17 @@ func Summarize(samples []float64) Distribution {
 }
 
 // String formats the distribution of a duration in seconds.
-func (d Distribution) String() string {
+func (d Distribution) String() string { return d.format(formatSeconds) }
+
+func (d Distribution) format(formatValue func(float64) string) string {
 	if d.Count == 0 {
 		return "no samples"
 	}
 	return fmt.Sprintf("p50 %s, p99 %s, p99.9 %s, max %s (%d samples)",
-		formatSeconds(d.P50), formatSeconds(d.P99), formatSeconds(d.P999), formatSeconds(d.Max), d.Count)
+		formatValue(d.P50), formatValue(d.P99), formatValue(d.P999), formatValue(d.Max), d.Count)
 }
+
+func formatRatio(ratio float64) string { return fmt.Sprintf("%.2f", ratio) }
 
 func formatSeconds(seconds float64) string {
 	switch magnitude := math.Abs(seconds); {
@@ -155,6 +162,7 @@ func (r *Report) formatRows() []row {
 		{"append time", r.AppendSeconds.String()},
 		{"burst time", r.BurstSeconds.String()},
 		{"  of reverts", r.RevertSeconds.String()},
+		{"time/lower bound", r.TimeOverBound.format(formatRatio)},
 		{"repair time", r.RepairSeconds.String()},
 		{"at the end", fmt.Sprintf("%d unfinished changes, %d chunks below floor", r.UnfinishedChanges, r.ChunksBelowFloor)},
 		{"chunk-seconds", fmt.Sprintf("%.0f below floor, %.0f unavailable", r.BelowFloorChunkSeconds, r.UnavailableChunkSeconds)},

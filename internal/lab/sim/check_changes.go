@@ -13,6 +13,7 @@ import (
 
 type trackedChange struct {
 	*scenario.Change
+	batch *changeBatch
 	// id is zero until a submission commits.
 	id             uint64
 	isAcknowledged bool
@@ -46,13 +47,17 @@ func newChangeTracker() changeTracker {
 	return changeTracker{changesByKey: map[string]*trackedChange{}, unresolved: map[uint64]*trackedChange{}}
 }
 
-func (t *changeTracker) trackChange(change *scenario.Change) *trackedChange {
-	tracked := &trackedChange{Change: change}
+func (t *changeTracker) trackChange(change *scenario.Change, batch *changeBatch) *trackedChange {
+	tracked := &trackedChange{Change: change, batch: batch}
 	t.changes, t.changesByKey[change.IdempotencyKey] = append(t.changes, tracked), tracked
 	for _, chunk := range change.Add {
 		t.unresolved[chunk.Object] = tracked
 	}
 	return tracked
+}
+
+func (t *changeTracker) isResolved(change *scenario.Change) bool {
+	return t.unresolved[change.Add[0].Object] == nil
 }
 
 // getVersion returns the zero value for an ID that no submission was given.
@@ -143,7 +148,8 @@ func (c *checker) resolveObject(object uint64, touched []*trackedChange) []*trac
 		return touched
 	}
 	delete(c.unresolved, object)
-	if change.resolvedCount++; change.resolvedCount > 1 {
+	change.resolvedCount++
+	if change.resolvedCount > 1 {
 		return touched
 	}
 	change.number = c.newest.Number()
@@ -162,6 +168,7 @@ func (c *checker) finishServedChanges() {
 			}
 		}
 		c.s.recorder.FinishChange(c.unserved[0].Change, c.s.now)
+		c.unserved[0].batch.finishChange(c.s)
 	}
 }
 

@@ -28,10 +28,8 @@ func (s *simulation) injectEvent(event scenario.Event) {
 		s.isolateSite(s.scenario.FindSite(event.Site), until)
 	case scenario.OriginOutage:
 		s.originDownUntil = max(s.originDownUntil, until)
-	case scenario.CorrectChunks, scenario.RepartitionChunks, scenario.AppendChunks:
-		changes, err := s.catalog.ApplyEvent(event)
-		s.abort(err)
-		s.publisher.submitChanges(changes)
+	case scenario.CorrectChunks, scenario.RevertChange, scenario.RepartitionChunks, scenario.AppendChunks:
+		s.publisher.publishEvent(event)
 	case scenario.SetQueryRate:
 		s.load.setRate(event.Rate)
 	case scenario.ShiftPopularity:

@@ -8,12 +8,15 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// The simulated origin stores no bytes. An object's number stands for its
-// content, and determines its URL and its SHA-256.
+// The simulated origin stores no bytes. An object's number, which is the Content of
+// a scenario.Chunk, stands for them, and determines its URL, SHA-256 and root.
 
 const (
 	objectURLPrefix = "http://o/"
+	patchURLSuffix  = ".patch"
 	digestLength    = 64
+	// rootPrefix distinguishes an object's root from its SHA-256.
+	rootPrefix = "b3"
 )
 
 var zeroDigest = strings.Repeat("0", digestLength)
@@ -23,9 +26,27 @@ func formatDigest(object uint32) string {
 	return zeroDigest[len(digits):] + digits
 }
 
+func formatRoot(object uint32) string { return rootPrefix + formatDigest(object)[len(rootPrefix):] }
+
+// describeObject describes a chunk as `chunk put` does.
 func describeObject(chunk scenario.Chunk, spec *pb.ChunkSpec) {
-	spec.Url = objectURLPrefix + strconv.FormatUint(chunk.Content, 10)
-	spec.Sha256, spec.Format = formatDigest(uint32(chunk.Content)), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
+	spec.Url, spec.Format = objectURLPrefix+strconv.FormatUint(chunk.Content, 10), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
+	spec.Sha256, spec.Root = formatDigest(uint32(chunk.Content)), formatRoot(uint32(chunk.Content))
+}
+
+// getPatchSize takes a patch to hold exactly the bytes that differ.
+func getPatchSize(edit *scenario.Change, chunk scenario.Chunk) int64 {
+	return max(1, int64(edit.ChangedFraction*float64(chunk.Size)))
+}
+
+// addPatches gives each addition of an edit's request a patch from the chunk that it replaces.
+func addPatches(edit *scenario.Change, request *pb.ChangeRequest) {
+	for index, spec := range request.Add {
+		spec.Patch = &pb.Patch{
+			BaseSha256: []string{formatDigest(uint32(edit.Remove[index].Content))},
+			Url:        spec.Url + patchURLSuffix, Size: getPatchSize(edit, edit.Add[index]),
+		}
+	}
 }
 
 // findObject returns the object at url, or false if the origin has none.

@@ -21,6 +21,8 @@ type publisher struct {
 	// call is the unacknowledged call, or nil.
 	call          *apiCall
 	lastStagingID uint64
+	// latestAtomic is the change that a revert_change event reverts.
+	latestAtomic *scenario.Change
 }
 
 type apiCall struct {
@@ -29,26 +31,72 @@ type apiCall struct {
 	acknowledge func(commits []*schedulercore.Commit)
 }
 
-func (p *publisher) submitChanges(changes []*scenario.Change) {
+// publishEvent submits the changes of an event of the timeline.
+func (p *publisher) publishEvent(event scenario.Event) {
+	s := p.s
+	if event.Action == scenario.RevertChange && p.latestAtomic != nil && !s.checker.isResolved(p.latestAtomic) {
+		// Only a visible change can be reverted. The wait counts, and delays no other change.
+		s.runAfter(s.settings.Cycle, func() { p.publishEvent(event) })
+		return
+	}
+	changes, err := s.catalog.ApplyEvent(event)
+	s.abort(err)
+	if len(changes) == 0 {
+		return
+	}
+	if event.Atomic {
+		p.latestAtomic = changes[0]
+	}
+	submittedAt := s.measuredFrom + event.At
 	for _, change := range changes {
-		if p.s.now >= p.s.measuredFrom {
-			p.s.recorder.SubmitChange(change, p.s.now)
-		}
-		p.queued = append(p.queued, p.s.checker.trackChange(change))
+		s.recorder.SubmitChange(change, submittedAt)
+	}
+	p.submitChanges(changes, s.newChangeBatch(changes, submittedAt))
+}
+
+func (p *publisher) submitChanges(changes []*scenario.Change, batch *changeBatch) {
+	for _, change := range changes {
+		p.queued = append(p.queued, p.s.checker.trackChange(change, batch))
 	}
 	p.submitQueued()
+}
+
+func (p *publisher) buildRequest(change *scenario.Change) *pb.ChangeRequest {
+	if change.Reverted != nil {
+		return change.BuildRevertRequest(p.s.checker.changesByKey[change.Reverted.IdempotencyKey].id)
+	}
+	request := change.BuildRequest(describeObject)
+	if change.IsEdit() {
+		addPatches(change, request)
+	}
+	return request
+}
+
+// countSubmittable returns the number of queued changes before the first revert of
+// a change that is not visible, which only a restore causes.
+func (p *publisher) countSubmittable() int {
+	for index, change := range p.queued {
+		if change.Reverted != nil && !p.s.checker.isResolved(change.Reverted) {
+			return index
+		}
+	}
+	return len(p.queued)
 }
 
 func (p *publisher) submitQueued() {
 	if p.call != nil || len(p.queued) == 0 {
 		return
 	}
-	changes := p.queued
+	changes := p.queued[:p.countSubmittable()]
+	if len(changes) == 0 {
+		p.s.runAfter(p.s.settings.HeartbeatInterval, p.submitQueued)
+		return
+	}
 	requests := make([]*pb.ChangeRequest, len(changes))
 	for index, change := range changes {
-		requests[index] = change.BuildRequest(describeObject)
+		requests[index] = p.buildRequest(change.Change)
 	}
-	p.queued = nil
+	p.queued = p.queued[len(changes):]
 	p.lastStagingID++
 	p.startCall(state.BuildSubmitCommands(requests, p.lastStagingID), func(commits []*schedulercore.Commit) {
 		for _, commit := range commits {
@@ -100,7 +148,8 @@ func (p *publisher) sendCall(call *apiCall) {
 	}
 	var commits []*schedulercore.Commit
 	answer := func(commit *schedulercore.Commit) {
-		if commits = append(commits, commit); len(commits) < len(call.commands) {
+		commits = append(commits, commit)
+		if len(commits) < len(call.commands) {
 			return
 		}
 		s.runAfter(s.drawLatency(leader.site, scenario.OriginSite), func() {

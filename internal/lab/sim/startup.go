@@ -75,7 +75,7 @@ func (s *simulation) submitInitialChunks() {
 			})
 		}
 	}
-	s.publisher.submitChanges(changes)
+	s.publisher.submitChanges(changes, &changeBatch{})
 }
 
 // estimateLoadTimeout is several times what the slowest worker needs to fill its disk.
