@@ -177,6 +177,8 @@ func (c *checker) finishServedChanges() {
 func (c *checker) checkFinalState() {
 	c.finishServedChanges()
 	for _, change := range c.changes {
+		// An unfinished change counts with its time until now. A finished one has no bound left.
+		change.batch.finishChange(c.s)
 		if _, err := c.newestState.GetChange(change.id); change.isAcknowledged && err != nil {
 			c.addViolation("P8", "acknowledged change %d is lost: %v", change.id, err)
 		}
