@@ -39,7 +39,7 @@ func parseLocation(text string) (location, error) {
 		return location{}, errors.New("expected the scheme s3://, https:// or http://")
 	case strings.Contains(host, "@"):
 		return location{}, errors.New("it must not contain a user name or password")
-	case strings.ContainsAny(rest, "?#"):
+	case strings.ContainsAny(host, "?#"), scheme != schemeS3 && strings.ContainsAny(path, "?#"):
 		return location{}, errors.New("it must not contain a query or fragment")
 	}
 	if parsed, err := url.Parse("//" + host); err != nil || parsed.Hostname() == "" || parsed.Host != host {
@@ -66,16 +66,22 @@ func validateKey(key string) error {
 		return errors.New("its path must be UTF-8 without control characters")
 	}
 	for segment := range strings.SplitSeq(key, "/") {
-		decoded := segment
-		if strings.Contains(segment, "%") {
-			decoded = separatorDecoder.Replace(strings.ToLower(segment))
-		}
-		name, _, _ := strings.Cut(decoded, ";")
-		if name == "" || name == "." || name == ".." || strings.ContainsAny(decoded, `/\`) {
+		if segment == "" || hidesDotSegment(segment) {
 			return fmt.Errorf("its path must not contain the segment %q", segment)
 		}
 	}
 	return nil
+}
+
+// hidesDotSegment reports whether some server could find "." or ".." in one segment of a key.
+func hidesDotSegment(segment string) bool {
+	decoded := separatorDecoder.Replace(strings.ToLower(segment))
+	for part := range strings.FieldsFuncSeq(decoded, func(character rune) bool { return character == '/' || character == '\\' }) {
+		if name, _, _ := strings.Cut(part, ";"); name == "." || name == ".." {
+			return true
+		}
+	}
+	return false
 }
 
 var separatorDecoder = strings.NewReplacer("%2e", ".", "%2f", "/", "%5c", `\`, "%3b", ";")

@@ -7,15 +7,18 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -73,6 +76,7 @@ func (c S3Config) applyDefaults() S3Config {
 
 type s3Backend struct {
 	core        *minio.Core
+	signer      *s3Signer
 	urlLifetime time.Duration
 	partSize    int64
 }
@@ -91,17 +95,24 @@ func newS3Backend(config S3Config, bucket string) (*s3Backend, error) {
 	if err := s3utils.CheckValidBucketName(bucket); err != nil {
 		return nil, err
 	}
-	signer, err := newS3Credentials(config)
+	keys, err := newS3Credentials(config)
 	if err != nil {
 		return nil, err
 	}
+	transport, err := minio.DefaultTransport(endpoint.scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	signer := newS3Signer(keys, config.Region, transport)
 	core, err := minio.NewCore(endpoint.host, &minio.Options{
-		Creds:      signer,
+		// The signer replaces every signature.
+		Creds:      credentials.NewStaticV4("unused", "unused", ""),
+		Transport:  signer,
 		Secure:     endpoint.scheme == "https",
 		Region:     config.Region,
 		MaxRetries: 3,
 	})
-	return &s3Backend{core: core, urlLifetime: config.URLLifetime, partSize: config.PartSize}, err
+	return &s3Backend{core: core, signer: signer, urlLifetime: config.URLLifetime, partSize: config.PartSize}, err
 }
 
 func (b *s3Backend) resolve(ctx context.Context, object location) (string, error) {
@@ -111,19 +122,27 @@ func (b *s3Backend) resolve(ctx context.Context, object location) (string, error
 func (b *s3Backend) presign(ctx context.Context, method string, object location, lifetime time.Duration, parameters url.Values, header http.Header) (string, error) {
 	presigned, err := b.core.PresignHeader(ctx, method, object.host, object.key, lifetime, parameters, header)
 	if err != nil {
-		return "", classifyS3Error(err)
+		return "", b.classifyError(err)
 	}
-	return presigned.String(), nil
+	return b.signer.presignAgain(ctx, method, presigned, lifetime, header)
 }
 
 func (b *s3Backend) getSize(ctx context.Context, object location) (size int64, exists bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	info, err := b.core.StatObject(ctx, object.host, object.key, minio.StatObjectOptions{})
+	if err != nil && minio.ToErrorResponse(err).Code != minio.NoSuchKey && isS3Refusal(err) {
+		// The refusal of a HEAD has no body that names its cause, and the refusal of a GET
+		// has. If the cause was this clock, the refusal's Date has corrected it.
+		var body io.ReadCloser
+		if body, info, _, err = b.core.GetObject(ctx, object.host, object.key, minio.GetObjectOptions{}); err == nil {
+			body.Close()
+		}
+	}
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return 0, false, nil
 	}
-	return info.Size, err == nil, classifyS3Error(err)
+	return info.Size, err == nil, b.classifyError(err)
 }
 
 func (b *s3Backend) inspectTarget(ctx context.Context, object location) (uploadTarget, error) {
@@ -132,7 +151,7 @@ func (b *s3Backend) inspectTarget(ctx context.Context, object location) (uploadT
 }
 
 func (b *s3Backend) deleteObject(ctx context.Context, object location) error {
-	return classifyS3Error(b.core.RemoveObject(ctx, object.host, object.key, minio.RemoveObjectOptions{}))
+	return b.classifyError(b.core.RemoveObject(ctx, object.host, object.key, minio.RemoveObjectOptions{}))
 }
 
 func (b *s3Backend) createUpload(ctx context.Context, object location, size int64) (*pb.CreateUploadResponse, error) {
@@ -157,7 +176,7 @@ func (b *s3Backend) createMultipartUpload(ctx context.Context, object location, 
 	defer cancel()
 	uploadID, err := b.core.NewMultipartUpload(ctx, object.host, object.key, minio.PutObjectOptions{})
 	if err != nil {
-		return nil, classifyS3Error(err)
+		return nil, b.classifyError(err)
 	}
 	response := &pb.CreateUploadResponse{UploadId: uploadID}
 	partSize := max(b.partSize, (size+maxPartCount-1)/maxPartCount)
@@ -196,7 +215,7 @@ func (b *s3Backend) completeUpload(ctx context.Context, object location, uploadI
 			return sizeErr
 		}
 	}
-	return classifyS3Error(err)
+	return b.classifyError(err)
 }
 
 // IsWriteConflict reports whether S3 refused a conditional write because the object
@@ -205,12 +224,26 @@ func IsWriteConflict(status int) bool {
 	return status == http.StatusPreconditionFailed || status == http.StatusConflict
 }
 
-func classifyS3Error(err error) error {
+func isS3Refusal(err error) bool {
 	response := minio.ToErrorResponse(err)
-	// Status 301 means that the bucket is in another region.
-	isRefusal := response.StatusCode/100 == 4 || response.StatusCode == http.StatusMovedPermanently
-	if isRefusal && !isTransientStatus(response.StatusCode) && response.Code != CodeRequestTimeout {
-		return newObjectError("S3 error %s: %s", response.Code, response.Error())
+	isClientError := response.StatusCode/100 == 4 || response.StatusCode == http.StatusMovedPermanently
+	return isClientError && !isTransientStatus(response.StatusCode) && response.Code != CodeRequestTimeout
+}
+
+// wrongRegionCodes are S3's answers to a request that is signed for, or sent to, another region than the bucket's.
+var wrongRegionCodes = []string{
+	"PermanentRedirect", "AuthorizationHeaderMalformed", "AuthorizationQueryParametersError", "IllegalLocationConstraintException", "InvalidRegion",
+}
+
+func (b *s3Backend) classifyError(err error) error {
+	if !isS3Refusal(err) {
+		return err
 	}
-	return err
+	response := minio.ToErrorResponse(err)
+	isElsewhere := response.Region != "" && response.Region != b.signer.region
+	if isElsewhere || response.StatusCode == http.StatusMovedPermanently || slices.Contains(wrongRegionCodes, response.Code) {
+		return newObjectError("S3 error %s: the bucket is not in region %q: set the schedulers' --s3-region to %s",
+			response.Code, b.signer.region, cmp.Or(response.Region, "the bucket's region"))
+	}
+	return newObjectError("S3 error %s: %s", response.Code, response.Error())
 }

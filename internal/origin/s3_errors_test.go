@@ -4,8 +4,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/stretchr/testify/assert"
@@ -86,4 +88,44 @@ func TestCompleteUploadDoesNotReplaceAConcurrentUpload(t *testing.T) {
 	})
 	_, err := set.CompleteUpload(t.Context(), &pb.CompleteUploadRequest{Dataset: "blocks", Sha256: getDigest(nil), UploadId: "1", Etags: []string{"a"}}, findNoUpload)
 	assert.NoError(t, err)
+}
+
+func TestSignaturesUseTheClockOfS3(t *testing.T) {
+	const amzDateLayout = "20060102T150405Z"
+	for _, offset := range []time.Duration{-23 * time.Hour, 23 * time.Hour} {
+		handler := func(writer http.ResponseWriter, request *http.Request) {
+			now := time.Now().Add(offset)
+			writer.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+			if signedAt, _ := time.Parse(amzDateLayout, request.Header.Get("X-Amz-Date")); now.Sub(signedAt).Abs() > 15*time.Minute {
+				writer.WriteHeader(http.StatusForbidden)
+			} else {
+				writer.WriteHeader(http.StatusNotFound)
+			}
+		}
+		isSignedNow := func(presigned string) bool {
+			parsed, err := url.Parse(presigned)
+			require.NoError(t, err)
+			signedAt, _ := time.Parse(amzDateLayout, parsed.Query().Get("X-Amz-Date"))
+			return time.Now().Add(offset).Sub(signedAt).Abs() < time.Minute
+		}
+		upload, err := newMockS3Set(t, handler).CreateUpload(t.Context(), newUploadRequest("blocks", []byte("x")), keepContentURL)
+		require.NoError(t, err)
+		assert.True(t, isSignedNow(upload.Parts[0].PutUrl))
+
+		follower := newMockS3Set(t, handler)
+		go follower.SynchronizeClocks(t.Context())
+		require.Eventually(t, func() bool {
+			resolved, err := follower.ResolveURL(t.Context(), upload.Url)
+			return err == nil && isSignedNow(resolved)
+		}, 30*time.Second, 10*time.Millisecond)
+	}
+}
+
+func TestWrongRegionNamesTheFlag(t *testing.T) {
+	set := newMockS3Set(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusBadRequest)
+		_, _ = writer.Write([]byte("<Error><Code>AuthorizationHeaderMalformed</Code><Region>eu-west-1</Region></Error>"))
+	})
+	_, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", []byte("x")), keepContentURL)
+	require.ErrorContains(t, err, "--s3-region to eu-west-1")
 }

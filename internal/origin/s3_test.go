@@ -146,7 +146,7 @@ func TestS3(t *testing.T) {
 		assert.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err), err)
 	})
 
-	const importedURL = "s3://archive/chunks/day=2026-01-01/part 1+2%3A.jsonl"
+	const importedURL = "s3://archive/chunks/day=2026-01-01/pair=ETH%2FUSD/part #1+2%3A?.jsonl"
 	_, err := s3.PutObject(t.Context(), "archive", strings.TrimPrefix(importedURL, "s3://archive/"), strings.NewReader("0123456789"), 10, minio.PutObjectOptions{})
 	require.NoError(t, err)
 

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -118,6 +120,27 @@ func (s *Set) ResolveURL(ctx context.Context, chunkURL string) (string, error) {
 		return "", convertError(object, err)
 	}
 	return resolved, nil
+}
+
+// SynchronizeClocks keeps the time in S3 signatures right until ctx ends. A scheduler
+// that only presigns downloads would otherwise never see a response's Date.
+func (s *Set) SynchronizeClocks(ctx context.Context) {
+	// The first bounds the drift of the monotonic clock. The second applies until S3 has answered.
+	const refreshInterval, retryInterval = time.Hour, 5 * time.Second
+	for interval := time.Duration(0); ctxtime.Sleep(ctx, interval); {
+		interval = refreshInterval
+		for _, origin := range s.origins {
+			if moved, isMoved := origin.backend.(movedBackend); isMoved {
+				origin = moved.current
+			}
+			if s3, isS3 := origin.backend.(*s3Backend); isS3 {
+				_, _, _ = s3.getSize(ctx, origin.prefix.join("clock")) // Any answer has a Date.
+				if s3.signer.lastDate.Load() == nil {
+					interval = retryInterval
+				}
+			}
+		}
+	}
 }
 
 // convertError gives a failure that a retry can resolve the code Unavailable.

@@ -26,11 +26,14 @@ func newOfflineSet(t testing.TB) *origin.Set {
 }
 
 var acceptedURLs = map[string]string{
-	"https://origin.test/data/a":                 "https://origin.test/data/a",
-	"HTTPS://Origin.Test:443/data/a/b.c":         "https://origin.test/data/a/b.c",
-	"https://origin.test/data/day=1/a b":         "https://origin.test/data/day=1/a%20b",
-	"https://origin.test/data/t=12%253A00/..a..": "https://origin.test/data/t=12%253A00/..a..",
-	"s3://archive/chunks/a%20b":                  "https://s3.test/archive/chunks/a%2520b?",
+	"https://origin.test/data/a":                   "https://origin.test/data/a",
+	"HTTPS://Origin.Test:443/data/a/b.c":           "https://origin.test/data/a/b.c",
+	"https://origin.test/data/day=1/a b":           "https://origin.test/data/day=1/a%20b",
+	"https://origin.test/data/t=12%253A00/..a..":   "https://origin.test/data/t=12%253A00/..a..",
+	"s3://archive/chunks/pair=ETH%2FUSD/0.parquet": "https://s3.test/archive/chunks/pair%3DETH%252FUSD/0.parquet?",
+	"s3://archive/chunks/a#b?c":                    "https://s3.test/archive/chunks/a%23b%3Fc?",
+	"https://origin.test/data/pair=ETH%252FUSD/0":  "https://origin.test/data/pair=ETH%252FUSD/0",
+	"s3://archive/chunks/a%20b":                    "https://s3.test/archive/chunks/a%2520b?",
 }
 
 var refusedURLs = []string{
@@ -41,7 +44,7 @@ var refusedURLs = []string{
 	"https://origin.test/data/%252e%252e/a", "https://origin.test/data/..%2fa", "https://origin.test/data%2fa", `https://origin.test/data/..\a`,
 	"https://origin.test/data/..;x/a", "https://origin.test/data/a?signature=confidential", "https://origin.test/data/a#b",
 	"https://origin.test/data/a%00", "https://origin.test/data/a\r\nHost: b", "https://origin.test/data/%zz", "https://origin.test/data/%ff",
-	"s3://other/chunks/a", "s3://archive/chunks2/a", "s3://archive/chunks/../a", "https://origin.test/data/" + strings.Repeat("a", 3000),
+	"s3://archive/chunks/a%2F..%2F..%2Fb", "s3://other/chunks/a", "s3://archive/chunks2/a", "s3://archive/chunks/../a", "https://origin.test/data/" + strings.Repeat("a", 3000),
 }
 
 func TestSetConfinesURLs(t *testing.T) {
