@@ -68,6 +68,7 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 		checkpoint.workers = append(checkpoint.workers, &pb.WorkerRecord{
 			Id: worker.ID, Incarnation: worker.Incarnation, Status: worker.ToStatus(), LastRemoval: worker.LastRemoval,
 			SuspectSince: worker.suspectSince, SuspectNanoseconds: int64(worker.SuspectDuration),
+			QuarantineCount: worker.QuarantineCount, QuarantineChangedAtNanoseconds: int64(worker.QuarantineChangedAt),
 			Registration: &pb.Registration{Name: worker.Name, Operator: worker.Operator, Session: worker.Session, Spec: worker.Spec},
 		})
 	}

@@ -82,7 +82,8 @@ func (s *State) setRoot(version *Version, root []byte, format pb.ChunkFormat) bo
 }
 
 func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
-	if !version.IsLive() || version.Object == next || version.Object == ObjectVerified || next == ObjectUnchecked {
+	isBackward := next == ObjectUnchecked || (next == ObjectPresent && version.Object == ObjectVerified)
+	if !version.IsLive() || version.Object == next || isBackward {
 		return false
 	}
 	s.touchVersion(version)

@@ -144,7 +144,7 @@ func (s *State) applyWorkerOperation(operation *pb.Operation, worker *Worker) bo
 		return s.removeWorker(worker)
 	case kind == OpSetQuarantine && operation.GetMessage() != worker.QuarantineReason:
 		s.touchStatus(worker)
-		worker.QuarantineReason = operation.GetMessage()
+		worker.QuarantineReason, worker.QuarantineCount, worker.QuarantineChangedAt = operation.GetMessage(), uint32(operation.GetAmount()), s.elapsed
 	case kind == OpRecordProbe && isCurrent:
 		s.touchStatus(worker)
 		worker.Reachable, worker.ProbeError = operation.GetMessage() == "", operation.GetMessage()

@@ -173,6 +173,7 @@ func (s *State) loadWorker(record *pb.WorkerRecord) error {
 		Liveness: status.GetLiveness(), Reconciled: status.GetReconciled(), Reachable: status.GetReachable(),
 		Draining: status.GetDraining(), DrainIsVoluntary: status.GetDrainIsVoluntary(), ProbeError: status.GetProbeError(),
 		QuarantineReason: status.GetQuarantineReason(), suspectSince: record.GetSuspectSince(), SuspectDuration: time.Duration(record.GetSuspectNanoseconds()),
+		QuarantineCount: record.GetQuarantineCount(), QuarantineChangedAt: time.Duration(record.GetQuarantineChangedAtNanoseconds()),
 	}
 	if worker.Liveness == Suspect {
 		s.suspects[worker] = true

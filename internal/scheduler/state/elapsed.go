@@ -15,6 +15,9 @@ import (
 // lengthens a retention by at most this fraction.
 const commitTimesPerRetention = 1024
 
+// Elapsed is the sum of the committed intervals.
+func (s *State) Elapsed() time.Duration { return s.elapsed }
+
 // GetExpiredNumber returns the highest number that is known to be older than the retention.
 func (s *State) GetExpiredNumber() uint64 {
 	if count := s.countExpiredCommitTimes(); count > 0 {

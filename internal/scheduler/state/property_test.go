@@ -146,6 +146,21 @@ func TestArbitraryCommands(t *testing.T) {
 				}
 				f.TryCycle(operations...)
 			},
+			"revert": func(t *rapid.T) {
+				_, _ = f.Submit(&pb.ChangeRequest{RevertChange: rapid.Uint64Range(1, 8).Draw(t, "change"), SkipOutdated: rapid.Bool().Draw(t, "skips")})
+			},
+			"set root": func(t *rapid.T) {
+				format := pb.ChunkFormat(rapid.Int32Range(1, 2).Draw(t, "format"))
+				f.TryCycle(&pb.Operation{Kind: state.OpSetRoot, Version: rapid.Uint64Range(1, f.LastVersion()+1).Draw(t, "version"), Root: exampleRoot, Format: format})
+			},
+			"delete and create dataset": func(t *rapid.T) {
+				if rapid.IntRange(0, 4).Draw(t, "rarity") < 4 {
+					t.Skip()
+				}
+				deleteDataset(f)
+				views.requireEqual(t, f.State)
+				f.MustRun(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: statetest.DatasetName, Replicas: 2}}})
+			},
 			"worker event": func(t *rapid.T) {
 				switch worker := rapid.SampledFrom(workers).Draw(t, "worker"); rapid.IntRange(0, 3).Draw(t, "event") {
 				case 0:

@@ -43,7 +43,7 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 		return nil, err
 	}
 	if !request.GetForce() {
-		inheritFormats(adds)
+		s.inheritFormats(adds)
 	}
 	change := &Change{Dataset: dataset, Priority: request.GetPriority(), NewObjects: request.GetNewObjects(), State: pb.ChangeState_CHANGE_STATE_PENDING}
 	if len(request.GetReplace()) > 0 {
@@ -167,14 +167,16 @@ func parseDigest(target *[32]byte, fieldName, text string) error {
 	return nil
 }
 
-// inheritFormats gives an addition without a format that of the current chunk, if
-// both name one object. It would otherwise replace the chunk, and move all its bytes.
-func inheritFormats(adds []*Version) {
+// inheritFormats gives an addition the declared format of the current chunk, if both name
+// one object and their formats agree. It would otherwise replace the chunk by itself.
+func (s *State) inheritFormats(adds []*Version) {
 	for _, version := range adds {
-		if version.declaredFormat != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
+		current, found := version.Dataset.head.Get(version.Start)
+		if !found || current.URL != version.URL || current.SHA256 != version.SHA256 {
 			continue
 		}
-		if current, found := version.Dataset.head.Get(version.Start); found && current.URL == version.URL && current.SHA256 == version.SHA256 {
+		namesResolvedFormat := s.hasVersion2() && current.End == version.End && current.Format == version.declaredFormat
+		if version.declaredFormat == formatUnknown || namesResolvedFormat {
 			version.declaredFormat = current.declaredFormat
 		}
 	}

@@ -47,6 +47,10 @@ type Worker struct {
 	DrainIsVoluntary                bool
 	QuarantineReason                string
 
+	// QuarantineCount and the elapsed time QuarantineChangedAt determine the backoff of a release.
+	QuarantineCount     uint32
+	QuarantineChangedAt time.Duration
+
 	// SuspectDuration is the committed time since the commit suspectSince made the
 	// worker suspect. Both are zero for a worker that is not suspect.
 	SuspectDuration time.Duration

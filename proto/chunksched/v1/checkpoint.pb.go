@@ -538,16 +538,18 @@ func (x *CommitTime) GetElapsedNanoseconds() int64 {
 }
 
 type WorkerRecord struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Id                 uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Registration       *Registration          `protobuf:"bytes,2,opt,name=registration,proto3" json:"registration,omitempty"`
-	Incarnation        uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Status             *WorkerStatus          `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
-	LastRemoval        uint64                 `protobuf:"varint,5,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
-	SuspectSince       uint64                 `protobuf:"varint,6,opt,name=suspect_since,json=suspectSince,proto3" json:"suspect_since,omitempty"`
-	SuspectNanoseconds int64                  `protobuf:"varint,7,opt,name=suspect_nanoseconds,json=suspectNanoseconds,proto3" json:"suspect_nanoseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                          protoimpl.MessageState `protogen:"open.v1"`
+	Id                             uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Registration                   *Registration          `protobuf:"bytes,2,opt,name=registration,proto3" json:"registration,omitempty"`
+	Incarnation                    uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Status                         *WorkerStatus          `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	LastRemoval                    uint64                 `protobuf:"varint,5,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
+	SuspectSince                   uint64                 `protobuf:"varint,6,opt,name=suspect_since,json=suspectSince,proto3" json:"suspect_since,omitempty"`
+	SuspectNanoseconds             int64                  `protobuf:"varint,7,opt,name=suspect_nanoseconds,json=suspectNanoseconds,proto3" json:"suspect_nanoseconds,omitempty"`
+	QuarantineCount                uint32                 `protobuf:"varint,8,opt,name=quarantine_count,json=quarantineCount,proto3" json:"quarantine_count,omitempty"`
+	QuarantineChangedAtNanoseconds int64                  `protobuf:"varint,9,opt,name=quarantine_changed_at_nanoseconds,json=quarantineChangedAtNanoseconds,proto3" json:"quarantine_changed_at_nanoseconds,omitempty"`
+	unknownFields                  protoimpl.UnknownFields
+	sizeCache                      protoimpl.SizeCache
 }
 
 func (x *WorkerRecord) Reset() {
@@ -625,6 +627,20 @@ func (x *WorkerRecord) GetSuspectSince() uint64 {
 func (x *WorkerRecord) GetSuspectNanoseconds() int64 {
 	if x != nil {
 		return x.SuspectNanoseconds
+	}
+	return 0
+}
+
+func (x *WorkerRecord) GetQuarantineCount() uint32 {
+	if x != nil {
+		return x.QuarantineCount
+	}
+	return 0
+}
+
+func (x *WorkerRecord) GetQuarantineChangedAtNanoseconds() int64 {
+	if x != nil {
+		return x.QuarantineChangedAtNanoseconds
 	}
 	return 0
 }
@@ -1482,7 +1498,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
-	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\"\xaf\x02\n" +
+	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\"\xa5\x03\n" +
 	"\fWorkerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12?\n" +
 	"\fregistration\x18\x02 \x01(\v2\x1b.chunksched.v1.RegistrationR\fregistration\x12 \n" +
@@ -1490,7 +1506,9 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x06status\x18\x04 \x01(\v2\x1b.chunksched.v1.WorkerStatusR\x06status\x12!\n" +
 	"\flast_removal\x18\x05 \x01(\x04R\vlastRemoval\x12#\n" +
 	"\rsuspect_since\x18\x06 \x01(\x04R\fsuspectSince\x12/\n" +
-	"\x13suspect_nanoseconds\x18\a \x01(\x03R\x12suspectNanoseconds\"\xd2\x04\n" +
+	"\x13suspect_nanoseconds\x18\a \x01(\x03R\x12suspectNanoseconds\x12)\n" +
+	"\x10quarantine_count\x18\b \x01(\rR\x0fquarantineCount\x12I\n" +
+	"!quarantine_changed_at_nanoseconds\x18\t \x01(\x03R\x1equarantineChangedAtNanoseconds\"\xd2\x04\n" +
 	"\rVersionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12\x14\n" +

@@ -76,7 +76,7 @@ const (
 	OperationKind_OPERATION_KIND_SET_ROOT OperationKind = 26
 	// version, object_state.
 	OperationKind_OPERATION_KIND_SET_OBJECT_STATE OperationKind = 27
-	// worker, message (empty ends the quarantine).
+	// worker, message (empty ends the quarantine), amount (its quarantines so far).
 	OperationKind_OPERATION_KIND_SET_QUARANTINE OperationKind = 28
 	// Gateways accept no unproven read of a version with a root, and no version
 	// becomes visible without one. It cannot be undone.
@@ -590,8 +590,10 @@ type Barrier struct {
 	// The interval began after the leader had applied the number elapsed_since.
 	ElapsedNanoseconds int64  `protobuf:"varint,6,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
 	ElapsedSince       uint64 `protobuf:"varint,7,opt,name=elapsed_since,json=elapsedSince,proto3" json:"elapsed_since,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The leader's running timers, set in a periodic barrier. Only the cores read them.
+	Timers        *LeaderTimers `protobuf:"bytes,8,opt,name=timers,proto3" json:"timers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Barrier) Reset() {
@@ -671,6 +673,13 @@ func (x *Barrier) GetElapsedSince() uint64 {
 		return x.ElapsedSince
 	}
 	return 0
+}
+
+func (x *Barrier) GetTimers() *LeaderTimers {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
 }
 
 type NameList struct {
@@ -1531,7 +1540,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"Initialize\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
-	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xb0\x02\n" +
+	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xe5\x02\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
@@ -1539,7 +1548,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\rfirst_of_term\x18\x04 \x01(\bR\vfirstOfTerm\x123\n" +
 	"\bgateways\x18\x05 \x01(\v2\x17.chunksched.v1.NameListR\bgateways\x125\n" +
 	"\x13elapsed_nanoseconds\x18\x06 \x01(\x03B\x04\x88\xb5\x18\x02R\x12elapsedNanoseconds\x12)\n" +
-	"\relapsed_since\x18\a \x01(\x04B\x04\x88\xb5\x18\x02R\felapsedSince\" \n" +
+	"\relapsed_since\x18\a \x01(\x04B\x04\x88\xb5\x18\x02R\felapsedSince\x123\n" +
+	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\" \n" +
 	"\bNameList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\xb2\x01\n" +
 	"\rSubmitChanges\x128\n" +
@@ -1670,12 +1680,13 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(*Dataset)(nil),        // 17: chunksched.v1.Dataset
 	(*Settings)(nil),       // 18: chunksched.v1.Settings
 	(*BatchID)(nil),        // 19: chunksched.v1.BatchID
-	(*ChangeRequest)(nil),  // 20: chunksched.v1.ChangeRequest
-	(Reason)(0),            // 21: chunksched.v1.Reason
-	(Liveness)(0),          // 22: chunksched.v1.Liveness
-	(ChunkFormat)(0),       // 23: chunksched.v1.ChunkFormat
-	(ObjectState)(0),       // 24: chunksched.v1.ObjectState
-	(*WorkerSpec)(nil),     // 25: chunksched.v1.WorkerSpec
+	(*LeaderTimers)(nil),   // 20: chunksched.v1.LeaderTimers
+	(*ChangeRequest)(nil),  // 21: chunksched.v1.ChangeRequest
+	(Reason)(0),            // 22: chunksched.v1.Reason
+	(Liveness)(0),          // 23: chunksched.v1.Liveness
+	(ChunkFormat)(0),       // 24: chunksched.v1.ChunkFormat
+	(ObjectState)(0),       // 25: chunksched.v1.ObjectState
+	(*WorkerSpec)(nil),     // 26: chunksched.v1.WorkerSpec
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
@@ -1697,21 +1708,22 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	18, // 16: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
 	19, // 17: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
 	4,  // 18: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
-	20, // 19: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
-	20, // 20: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
-	15, // 21: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 22: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	21, // 23: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	22, // 24: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	16, // 25: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	23, // 26: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	24, // 27: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	25, // 28: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	20, // 19: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
+	21, // 20: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
+	21, // 21: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
+	15, // 22: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 23: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	22, // 24: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	23, // 25: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	16, // 26: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	24, // 27: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	25, // 28: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	26, // 29: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }

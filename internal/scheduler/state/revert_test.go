@@ -1,0 +1,94 @@
+package state_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func listVisibleURLs(current *state.State) (urls []string) {
+	for version := range current.Versions() {
+		if version.Phase == state.Visible {
+			urls = append(urls, version.URL)
+		}
+	}
+	return urls
+}
+
+func deleteDataset(f *statetest.Fixture) *pb.Change {
+	return f.MustRun(&pb.Command{Command: &pb.Command_DeleteDataset{DeleteDataset: &pb.DeleteDataset{Name: statetest.DatasetName}}}).Submissions[0].Change
+}
+
+func TestRevertsUndoChangesNewestFirst(t *testing.T) {
+	f := newRerunFixture(t)
+	original := f.NewChunk(0, 10, 1)
+	addition := f.publishRequest(newAddition(original))
+	split := f.publishRequest(newReplacement(0, 10, f.NewChunk(0, 5, 1), f.NewChunk(5, 10, 1)))
+	correction := f.publishRequest(newAddition(f.NewChunk(5, 10, 1)))
+	f.reloadCheckpoint()
+
+	f.requireRefusal(&pb.ChangeRequest{RevertChange: split.GetId(), SkipOutdated: true}, fmt.Sprintf("later changes (%d) overlap", correction.GetId()))
+	f.publishRequest(&pb.ChangeRequest{RevertChange: correction.GetId()})
+	revert := f.submitPending(&pb.ChangeRequest{RevertChange: split.GetId()})
+	sources := f.FindLocalSources(revert.Adds[0])
+	require.Len(t, sources, 3)
+	assert.Zero(t, sources[0].TransferSize)
+	assert.Len(t, revert.Removes, 2)
+	f.failChange(revert)
+
+	assert.Equal(t, split.GetId(), f.publishRequest(&pb.ChangeRequest{RevertChange: split.GetId()}).GetReverts())
+	assert.Equal(t, []string{original.GetUrl()}, listVisibleURLs(f.State))
+	assert.Zero(t, f.publishRequest(&pb.ChangeRequest{RevertChange: split.GetId()}).GetAddedCount(), "a repetition")
+	f.publishRequest(&pb.ChangeRequest{RevertChange: addition.GetId()})
+	assert.Empty(t, listVisibleURLs(f.State))
+}
+
+func TestRevertSkipsChangedChunksOnlyOnRequest(t *testing.T) {
+	f := newRerunFixture(t)
+	first, later := f.NewChunk(0, 1, 1), f.NewChunk(1, 2, 1)
+	f.publishRequest(newAddition(first, f.NewChunk(1, 2, 1)))
+	correction := f.publishRequest(newAddition(f.NewChunk(0, 1, 1), f.NewChunk(1, 2, 1)))
+	f.publishRequest(newAddition(later))
+	f.requireRefusal(&pb.ChangeRequest{RevertChange: correction.GetId()}, "--skip-changed")
+	assert.EqualValues(t, 1, f.publishRequest(&pb.ChangeRequest{RevertChange: correction.GetId(), SkipOutdated: true}).GetSkippedCount())
+	assert.ElementsMatch(t, []string{first.GetUrl(), later.GetUrl()}, listVisibleURLs(f.State))
+}
+
+func TestCorrectionOutlivesTheFailedChangeThatItReplaces(t *testing.T) {
+	f := newRerunFixture(t)
+	original := f.Version(f.publishRequest(newAddition(f.NewChunk(0, 1, 1))).GetFirstVersion())
+	bad := f.Put(f.NewChunk(0, 1, 1))
+	f.Start(bad)
+	good := f.Put(f.NewChunk(0, 1, 1))
+	f.failChange(bad)
+	require.True(t, good.IsPending())
+	assert.Equal(t, []*state.Version{original}, good.Removes)
+	assert.Nil(t, good.FindPendingDependency())
+}
+
+func TestDeletedDatasetStartsAnew(t *testing.T) {
+	f := newRerunFixture(t)
+	first := f.NewChunk(0, 1, 1)
+	keyed := &pb.ChangeRequest{Add: []*pb.ChunkSpec{first}, IdempotencyKey: "job"}
+	f.publishRequest(keyed)
+	f.publishRequest(newAddition(f.NewChunk(0, 1, 1)))
+	pending := f.Put(f.NewChunk(0, 1, 1))
+	deletion := deleteDataset(f.Fixture)
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_CANCELLED, pending.State)
+	f.reloadCheckpoint()
+	assert.Equal(t, deletion.GetId(), deleteDataset(f.Fixture).GetId())
+	assert.Nil(t, f.Dataset(statetest.DatasetName))
+	assert.Empty(t, listVisibleURLs(f.State))
+
+	f.MustRun(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: statetest.DatasetName, KeyField: "height"}}})
+	_, err := f.Submit(keyed)
+	require.ErrorContains(t, err, "was deleted")
+	f.publishRequest(newAddition(first))
+	assert.Equal(t, []string{first.GetUrl()}, listVisibleURLs(f.State))
+}

@@ -1,0 +1,67 @@
+package state_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func registerUpload(f *statetest.Fixture, name, token string) string {
+	registration := &pb.RegisterUpload{ContentUrl: "http://origin.test/" + name, Token: token, Size: 1}
+	return f.MustRun(&pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: registration}}).Objects[0].GetUrl()
+}
+
+func tryCollect(f *statetest.Fixture, objectURL string, minAge time.Duration) bool {
+	collection := &pb.CollectUploads{Urls: []string{objectURL}, OlderThanNanoseconds: int64(minAge)}
+	return len(f.Run(&pb.Command{Command: &pb.Command_CollectUploads{CollectUploads: collection}}).Objects) == 1
+}
+
+func TestUploadIsCollectedOnlyWhenUnreferenced(t *testing.T) {
+	f := newRerunFixture(t)
+	objectURL := registerUpload(f.Fixture, "a", "first")
+	assert.Equal(t, objectURL, registerUpload(f.Fixture, "a", "unused"))
+	assert.False(t, tryCollect(f.Fixture, objectURL, 0), "the publisher may be uploading")
+
+	chunk := f.NewChunk(0, 1, 1)
+	chunk.Url = "HTTP://moved.test:80/a%2Efirst"
+	id := f.Put(chunk).ID
+	commitInterval(f.Fixture, 10*time.Hour, 0)
+	f.reloadCheckpoint()
+	assert.False(t, tryCollect(f.Fixture, objectURL, 0), "a pending change names it in another spelling")
+	f.failChange(f.PendingChange(id))
+	assert.False(t, tryCollect(f.Fixture, objectURL, time.Hour))
+	commitInterval(f.Fixture, time.Hour, 0)
+	require.True(t, tryCollect(f.Fixture, objectURL, time.Hour))
+
+	assert.True(t, strings.HasSuffix(registerUpload(f.Fixture, "a", "second"), ".second"))
+	objects, _ := f.ListCollectableUploads(1000*time.Hour, "")
+	assert.Len(t, objects, 1, "an interrupted deletion is found again")
+	f.MustRun(&pb.Command{Command: &pb.Command_ForgetUploads{ForgetUploads: &pb.NameList{Names: []string{objectURL}}}})
+	f.reloadCheckpoint()
+	objects, _ = f.ListCollectableUploads(0, "")
+	assert.Empty(t, objects)
+	f.requireRefusal(&pb.ChangeRequest{Add: []*pb.ChunkSpec{chunk}, Force: true}, "`origin gc` has deleted")
+}
+
+func TestRestoreRestartsAgesAndReusesNoUnreferencedURL(t *testing.T) {
+	f := statetest.New(t, nil)
+	objectURL := registerUpload(f, "a", "first")
+	commitInterval(f, 10*time.Hour, 0)
+	restored, err := state.DecodeBackup(bytes.NewReader(encodeBackup(t, f.State)), state.New())
+	require.NoError(t, err)
+	f.State = restored
+	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+	f.SetSetting("pause_deletions", "false")
+	assert.False(t, tryCollect(f, objectURL, time.Hour))
+	assert.NotEqual(t, objectURL, registerUpload(f, "a", "second"))
+	commitInterval(f, time.Hour, 0)
+	assert.True(t, tryCollect(f, objectURL, time.Hour))
+}
