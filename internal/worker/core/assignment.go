@@ -51,6 +51,11 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	}
 
 	hadAssignment := c.session.incarnation != 0
+	if hadAssignment && message.CommandVersion > c.session.commandVersion {
+		// The registration has lost the newer fields of the spec. The jitter spreads those of a fleet.
+		c.registerAt = min(c.registerAt, now+c.addJitter(c.settings.SilenceTimeout()))
+	}
+	c.session.commandVersion = max(c.session.commandVersion, message.CommandVersion)
 	c.session.incarnation, c.session.checksum = message.Incarnation, message.Checksum
 	c.session.status = cmp.Or(message.Status, first.Status, c.session.status)
 	c.setApplied(message.Number, now)
@@ -133,8 +138,8 @@ func (c *Core) applySettings(message *pb.Assignment, now time.Duration) error {
 	}
 	if parsed.Cycle < c.settings.Cycle {
 		// A range in flight can be larger than the new budget.
-		for _, d := range c.fetching {
-			c.cancelFetch(d)
+		for _, f := range c.fetches {
+			c.cancelFetches(f.download)
 		}
 	}
 	c.settings, c.hasCommittedSettings, c.revokedNodes = parsed, true, message.RevokedNodes
@@ -169,7 +174,7 @@ func (c *Core) applyEntry(entry *pb.AssignmentEntry) {
 	if held.state != stateNone {
 		c.session.entryCount--
 	}
-	held.state = entry.State
+	held.state, held.needsRoot = entry.State, entry.NeedsRoot
 	if held.state != stateNone {
 		c.session.entryCount++
 		held.replaced = entry.Replaced
@@ -186,7 +191,7 @@ func (c *Core) discardAssignment() {
 	c.stream.synchronized, c.stream.pages, c.stream.firstPage = false, nil, nil
 	for _, version := range slices.Sorted(maps.Keys(c.replicas)) {
 		held := c.replicas[version]
-		held.state = stateNone
+		held.state, held.needsRoot = stateNone, false
 		c.reconcile(version, held)
 	}
 }

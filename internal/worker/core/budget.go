@@ -5,10 +5,17 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// bucketsPerCycle is the time resolution of a ledger.
-const bucketsPerCycle = 64
+const (
+	// bucketsPerCycle is the time resolution of a ledger. The budget idles for up to one
+	// bucket in each cycle.
+	bucketsPerCycle = 128
+	// A source may answer sooner than ever before by 1/leadMarginDivisor of its delay.
+	leadMarginDivisor = 16
+)
 
 // ledger counts the bytes of one direction that are outstanding, or were
 // transferred in the last cycle.
@@ -25,8 +32,6 @@ type bucket struct {
 	firstAt, lastAt time.Duration
 	byteCount       int64
 }
-
-func (l *ledger) getUsed() int64 { return l.outstanding + l.recent }
 
 // settle turns byteCount outstanding bytes into ones transferred at the given
 // time, which is in the future for bytes that are still in flight.
@@ -60,18 +65,36 @@ func (l *ledger) expire(cycle, now time.Duration) {
 	l.buckets = l.buckets[:copy(l.buckets, l.buckets[expiredCount:])]
 }
 
-// findExpiry returns when byteCount bytes will have expired, or Never.
-func (l *ledger) findExpiry(byteCount int64, cycle time.Duration) time.Duration {
+// countExpiring returns the recent bytes that will have expired at the given time.
+func (l *ledger) countExpiring(cycle, at time.Duration) (byteCount int64) {
 	for _, b := range l.buckets {
-		if byteCount -= b.byteCount; byteCount <= 0 {
+		if b.getExpiry(cycle) > at {
+			break
+		}
+		byteCount += b.byteCount
+	}
+	return byteCount
+}
+
+// findExpiry returns when byteCount bytes will have expired besides those that have at
+// the time after, or Never.
+func (l *ledger) findExpiry(byteCount int64, cycle, after time.Duration) time.Duration {
+	for _, b := range l.buckets {
+		if b.getExpiry(cycle) <= after {
+			continue
+		}
+		byteCount -= b.byteCount
+		if byteCount <= 0 {
 			return b.getExpiry(cycle)
 		}
 	}
 	return timeline.Never
 }
 
-// budget enforces that downloads.getUsed() + uploads.getUsed() never grows past
-// rate x cycle. While both directions have demand, each is entitled to half.
+// budget keeps the bytes that arrive or leave in any one cycle within rate x cycle.
+// A transfer may start if it fits beside the outstanding bytes, and those transferred in
+// the cycle before its first byte can arrive: a round trip from now, for a download.
+// While both directions have demand, each is entitled to half.
 type budget struct {
 	downloads, uploads ledger
 	// No transfer starts for one cycle after startedAt, because an earlier process
@@ -79,15 +102,6 @@ type budget struct {
 	startedAt time.Duration
 	// uploadDemandUntil is when the last peer request stops counting as demand.
 	uploadDemandUntil time.Duration
-	// originDelays has each origin's last time from a request to its first byte.
-	originDelays map[string]time.Duration
-}
-
-func (b *budget) recordOriginDelay(origin string, delay time.Duration) {
-	if b.originDelays == nil {
-		b.originDelays = map[string]time.Duration{}
-	}
-	b.originDelays[origin] = delay
 }
 
 // getCycleBudget returns rate x cycle. It is at least one byte, so that every
@@ -99,56 +113,96 @@ func (c *Core) getCycleBudget() int64 {
 
 func (c *Core) getBudgetStart() time.Duration { return c.budget.startedAt + c.settings.Cycle + 1 }
 
-// getFreeBudget returns the bytes that a new transfer may request.
-func (c *Core) getFreeBudget(now time.Duration) int64 {
-	if !c.hasCommittedSettings || now < c.getBudgetStart() {
+// getLead returns the time within which d's source does not answer a request. The limit
+// of half a cycle bounds the excess if the source becomes much faster than it has ever been.
+func (c *Core) getLead(d *download) time.Duration {
+	lowest := c.getLowestDelay(d)
+	return min(lowest-lowest/leadMarginDivisor, c.settings.Cycle/2)
+}
+
+// getUsedBudget returns the bytes of each direction that count against a transfer whose
+// first byte arrives after lead.
+func (c *Core) getUsedBudget(lead, now time.Duration) (downloaded, uploaded int64) {
+	getUsed := func(l *ledger) int64 {
+		l.expire(c.settings.Cycle, now)
+		return l.outstanding + l.recent - l.countExpiring(c.settings.Cycle, now+lead)
+	}
+	return getUsed(&c.budget.downloads), getUsed(&c.budget.uploads)
+}
+
+func (c *Core) hasBudgetStarted(now time.Duration) bool {
+	return c.hasCommittedSettings && now >= c.getBudgetStart()
+}
+
+// areUploadsPreempted reports whether an urgent download takes the whole budget. One from
+// a peer does not, because two workers could then wait for each other.
+func (c *Core) areUploadsPreempted() bool {
+	if len(c.queue) == 0 {
+		return false
+	}
+	d := c.queue[0]
+	isUrgent := !nodeprotocol.Precedes(pb.Reason_REASON_CHANGE, d.order.Reason)
+	return isUrgent && !d.isFromPeer() && d.lastError == ""
+}
+
+func (c *Core) getFreeDownloadBudget(lead, now time.Duration) int64 {
+	if !c.hasBudgetStarted(now) {
 		return 0
 	}
-	c.budget.downloads.expire(c.settings.Cycle, now)
-	c.budget.uploads.expire(c.settings.Cycle, now)
-	return c.getCycleBudget() - c.budget.downloads.getUsed() - c.budget.uploads.getUsed()
-}
-
-func (c *Core) getFreeDownloadBudget(now time.Duration) int64 {
-	free := c.getFreeBudget(now)
-	if now < c.budget.uploadDemandUntil {
-		free -= max(0, c.getCycleBudget()/2-c.budget.uploads.getUsed())
+	downloaded, uploaded := c.getUsedBudget(lead, now)
+	if now < c.budget.uploadDemandUntil && !c.areUploadsPreempted() {
+		uploaded = max(uploaded, c.getCycleBudget()/2)
 	}
-	return free
+	return c.getCycleBudget() - downloaded - uploaded
 }
 
-// findDownloadBudget returns the first time at which the free download budget can
-// have grown by shortfall bytes without another event, or Never.
-func (c *Core) findDownloadBudget(shortfall int64, now time.Duration) time.Duration {
+// findDownloadBudget returns the first time at which the free download budget can have
+// grown to byteCount without another event, or Never.
+func (c *Core) findDownloadBudget(byteCount int64, lead, now time.Duration) time.Duration {
 	if now < c.getBudgetStart() {
 		return c.getBudgetStart()
 	}
-	if len(c.budget.uploads.buckets) > 0 {
-		shortfall = 1
+	shortfall := byteCount - c.getFreeDownloadBudget(lead, now)
+	if shortfall <= 0 {
+		return timeline.Never
 	}
-	deadline := min(c.budget.downloads.findExpiry(shortfall, c.settings.Cycle), c.budget.uploads.findExpiry(1, c.settings.Cycle))
+	deadline := c.findExpiry(shortfall, now+lead)
+	if deadline != timeline.Never {
+		deadline -= lead
+	}
 	if now < c.budget.uploadDemandUntil {
 		deadline = min(deadline, c.budget.uploadDemandUntil)
 	}
 	return deadline
 }
 
-// BeginUpload returns how many of byteCount bytes the worker may now send to a
-// peer. If that is zero, the driver asks again within a cycle or refuses the peer.
-// Otherwise it calls FinishUpload with the same number once they are sent or lost.
-func (c *Core) BeginUpload(byteCount int64, now time.Duration) int64 {
-	c.budget.uploadDemandUntil = now + 2*c.settings.Cycle
-	free := c.getFreeBudget(now)
-	if len(c.queue) > 0 {
-		free -= max(0, c.getCycleBudget()/2-c.budget.downloads.getUsed())
+// findExpiry is ledger.findExpiry for both directions. With uploads, its result can be early.
+func (c *Core) findExpiry(byteCount int64, after time.Duration) time.Duration {
+	if len(c.budget.uploads.buckets) > 0 {
+		byteCount = 1
 	}
-	granted := max(0, min(byteCount, free))
-	c.budget.uploads.outstanding += granted
-	return granted
+	cycle := c.settings.Cycle
+	return min(c.budget.downloads.findExpiry(byteCount, cycle, after), c.budget.uploads.findExpiry(byteCount, cycle, after))
 }
 
-// FinishUpload ends the upload of byteCount bytes that BeginUpload granted.
-func (c *Core) FinishUpload(byteCount int64, now time.Duration) {
-	c.budget.uploads.settle(byteCount, c.settings.Cycle, now)
+// ChargeUpload returns how many of byteCount bytes the worker may now send to a peer, and
+// counts them as sent. If that is not all, the driver asks again at retryAt.
+func (c *Core) ChargeUpload(byteCount int64, now time.Duration) (granted int64, retryAt time.Duration) {
+	cycle := c.settings.Cycle
+	c.budget.uploadDemandUntil = now + 2*cycle
+	if c.hasBudgetStarted(now) && !c.areUploadsPreempted() {
+		downloaded, uploaded := c.getUsedBudget(0, now)
+		if len(c.queue) > 0 {
+			downloaded = max(downloaded, c.getCycleBudget()/2)
+		}
+		granted = max(0, min(byteCount, c.getCycleBudget()-downloaded-uploaded))
+	}
+	c.budget.uploads.outstanding += granted
+	c.budget.uploads.settle(granted, cycle, now)
 	c.scheduleDownloads(now)
+	retryAt = min(c.findExpiry(1, now), now+cycle+1)
+	if now < c.getBudgetStart() {
+		retryAt = c.getBudgetStart()
+	}
+	return granted, retryAt
 }

@@ -5,13 +5,16 @@
 // The driver must:
 //  1. call StreamOpened, Receive and StreamClosed for the control stream, and
 //     reopen the stream whenever it closes;
-//  2. answer every Fetch, Verify and Delete of Output;
+//  2. answer every Fetch, Verify, Delete and ComputeRoot of Output;
 //  3. call Tick at NextDeadline, which any event can change.
 package core
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -33,6 +36,9 @@ type Config struct {
 	// HasLocalFile, if set, reports whether the adopt directory has a file with the
 	// chunk's size and SHA-256.
 	HasLocalFile func(chunk *pb.ChunkSpec) bool
+	// ConnectionWindow is the number of bytes that one of the driver's connections delivers
+	// in a round trip. Zero is unlimited.
+	ConnectionWindow int64
 }
 
 // Copy is a complete copy on disk. Size and SHA256 are those of its order.
@@ -50,11 +56,12 @@ type Partial struct {
 
 // Core is one worker. It is not safe for concurrent use.
 type Core struct {
-	output       Output
-	random       *rand.Rand
-	spec         *pb.WorkerSpec
-	hasLocalFile func(chunk *pb.ChunkSpec) bool
-	leaving      bool
+	output           Output
+	random           *rand.Rand
+	spec             *pb.WorkerSpec
+	hasLocalFile     func(chunk *pb.ChunkSpec) bool
+	connectionWindow int64
+	leaving          bool
 	// offeredBelow is the value of the last SetOfferedBelow.
 	offeredBelow uint64
 
@@ -73,26 +80,33 @@ type Core struct {
 	appliedTimes timeline.Timeline
 	stream       streamState
 	session      sessionState
-	// registerAt ends the pause after an Unregistered.
+	// registerAt is when the next session starts, or Never.
 	registerAt time.Duration
 	// evictionCount is the number of Unregistered updates in quick succession.
 	evictionCount int
 
 	replicas map[uint64]replica
-	// usedBytes is the sum of all charges; deletingBytes, of the files being deleted.
-	usedBytes, deletingBytes int64
-	reporter                 reporter
+	contents contentIndex
+	// usedBytes is the sum of all charges; transientBytes, of patches and of the files
+	// being deleted.
+	usedBytes, transientBytes int64
+	reporter                  reporter
+	roots                     btree.Map[uint64, *pb.CopyRoot]
+	diskError                 string
+	peerFaults                []peerFault
 
 	// downloads has every version with an ASSIGNED entry, a partial file or a
 	// verification in flight.
 	downloads map[uint64]*download
 	// queue holds the downloads that can make progress, in priority order.
 	queue []*download
-	// fetching holds the downloads with a range in flight.
-	fetching []*download
+	// fetches holds the ranges in flight.
+	fetches []*fetch
 	// verifying holds the downloads with a verification in flight.
 	verifying []*download
 	budget    budget
+	// originDelays has the lowest FetchResult.ResponseDelay of each origin.
+	originDelays map[string]time.Duration
 	// scheduleAt is when a waiting download can next start a range.
 	scheduleAt time.Duration
 }
@@ -107,6 +121,8 @@ type sessionState struct {
 	entryCount                               int
 	status                                   *pb.WorkerStatus
 	receivedBytes                            int64
+	// commandVersion is that of the session's latest assignment.
+	commandVersion uint32
 	// busyTime is the time with a non-empty queue, up to busyUntil.
 	busyTime, busyUntil time.Duration
 	busy                bool
@@ -115,28 +131,38 @@ type sessionState struct {
 // New returns a worker with a new session and no stream.
 func New(config Config, output Output, now time.Duration) *Core {
 	c := &Core{
-		output:        output,
-		random:        rand.New(rand.NewPCG(config.Seed, 0)),
-		spec:          config.Spec,
-		hasLocalFile:  config.HasLocalFile,
-		leaving:       config.Leaving,
-		settings:      settings.Default(),
-		clusterID:     config.ClusterID,
-		highestNumber: config.Epoch << nodeprotocol.EpochShift,
-		replicas:      make(map[uint64]replica, len(config.Copies)),
-		downloads:     map[uint64]*download{},
-		budget:        budget{startedAt: now},
-		scheduleAt:    timeline.Never,
+		output:           output,
+		random:           rand.New(rand.NewPCG(config.Seed, 0)),
+		spec:             config.Spec,
+		hasLocalFile:     config.HasLocalFile,
+		connectionWindow: config.ConnectionWindow,
+		leaving:          config.Leaving,
+		settings:         settings.Default(),
+		clusterID:        config.ClusterID,
+		highestNumber:    config.Epoch << nodeprotocol.EpochShift,
+		replicas:         make(map[uint64]replica, len(config.Copies)),
+		downloads:        map[uint64]*download{},
+		budget:           budget{startedAt: now},
+		contents:         make(contentIndex, 0, len(config.Copies)),
+		originDelays:     map[string]time.Duration{},
+		scheduleAt:       timeline.Never,
 	}
 	c.reporter.phase = c.random.Float64()
 	for _, partial := range config.Partials {
 		c.replicas[partial.Version] = replica{file: filePartial, charge: partial.Received}
-		c.downloads[partial.Version] = &download{version: partial.Version, received: partial.Received, untrusted: true}
+		c.downloads[partial.Version] = &download{
+			version: partial.Version, received: partial.Received, nextOffset: partial.Received, untrusted: true,
+			// With nothing to resume, as after an interrupted build, any method may be selected.
+			restarting: partial.Received == 0,
+		}
 	}
 	for _, held := range config.Copies {
-		c.replicas[held.Version] = replica{file: fileComplete, charge: held.Size, fingerprint: nodeprotocol.ComputeFingerprint(held.SHA256)}
+		fingerprint := nodeprotocol.ComputeFingerprint(held.SHA256)
+		c.replicas[held.Version] = replica{file: fileComplete, charge: held.Size, fingerprint: fingerprint}
+		c.contents = append(c.contents, contentKey{fingerprint, held.Version})
 		delete(c.downloads, held.Version)
 	}
+	slices.SortFunc(c.contents, compareContentKeys)
 	for _, held := range c.replicas {
 		c.usedBytes += held.charge
 	}
@@ -150,8 +176,8 @@ func (c *Core) NextDeadline() time.Duration {
 	if c.stream.open {
 		deadline = min(deadline, c.stream.contactDeadline, c.getReportDeadline())
 	}
-	for _, d := range c.fetching {
-		deadline = min(deadline, d.fetch.deadline)
+	for _, f := range c.fetches {
+		deadline = min(deadline, f.deadline)
 	}
 	return deadline
 }

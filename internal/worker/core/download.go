@@ -1,70 +1,130 @@
 package core
 
 import (
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const (
-	// peersPerRound is the number of peers tried before the origin is tried again.
-	peersPerRound = 3
-	// maxMessageLength keeps a report with every list full below the message limit.
-	maxMessageLength = 512
-)
+// maxMessageLength keeps a report with every list full below the message limit.
+const maxMessageLength = 512
 
 // download is the progress of one version from its order to a complete copy.
 type download struct {
 	version uint64
 	// order is nil only for a partial file that has had no ASSIGNED entry.
 	order *pb.DownloadOrder
-	// received is the length of the partial file before the range in flight.
-	received int64
-	fetch    fetch
-	queued   bool
-	// verifying means that a Verify is in flight; verifyingLocal, of a local file.
-	verifying, verifyingLocal bool
-	triedLocalFile            bool
+	// method and order are the sort key of the queue, so they change only outside it.
+	method Method
+	// failedMethods are not selected again for this order.
+	failedMethods [methodCount]bool
+	// bases are the copies that a link or a patch reads.
+	bases []uint64
+	// patchCharge is the share of the capacity that the fetched patch occupies.
+	patchCharge int64
+
+	// The bytes to transfer are received, awaited by fetches, in gaps, or at and above
+	// nextOffset. A gap is the unreceived part of a range that ended early.
+	received, nextOffset int64
+	fetches              []*fetch
+	gaps                 []extent
+	// written is the progress of a build from a patch.
+	written int64
+
+	queued, verifying bool
+	// restarting means that the received bytes are discarded once no action is in flight.
+	restarting bool
 	// untrusted means that some bytes come from a peer or an earlier process, so a
 	// wrong hash does not prove that the object is at fault.
 	untrusted bool
-	restarted bool
+	// hasFailedVerification means that untrusted bytes have been discarded once.
+	hasFailedVerification bool
 
-	fromPeer bool
-	// peerFailureCount selects the peer.
-	peerFailureCount int
-	// roundCount is the number of times that every source has failed, and
-	// timeoutCount the number of timeouts, since the last successful range.
-	roundCount, timeoutCount int
-	retryAt                  time.Duration
-	lastError                string
-	// originResult is the last failure of the origin.
-	originResult FetchResult
-	failure      *pb.DownloadFailure
+	source    source
+	retries   retryState
+	lastError string
+	failure   *pb.DownloadFailure
 }
 
-// fetch is a range in flight.
-type fetch struct {
-	active, timedOut bool
-	length, received int64
-	requestedAt      time.Duration
-	// firstByteDelay is at least a round trip. Until a byte has arrived, it is that
-	// of the origin's previous range, or zero if unknown.
-	firstByteDelay time.Duration
-	// deadline is Never once the range is cancelled.
-	deadline time.Duration
+// extent is the half-open byte range [start, end).
+type extent struct{ start, end int64 }
+
+// getTransferSize returns the number of bytes that the method needs from the network.
+func (d *download) getTransferSize() int64 {
+	switch d.method {
+	case VerifyDownload:
+		return d.order.Chunk.Size
+	case VerifyPatch:
+		return d.order.Chunk.Patch.Size
+	}
+	return 0
 }
 
-func (d *download) getReceived() int64 { return d.received + d.fetch.received }
+// getNextExtent returns the first run of bytes that is neither received nor requested.
+func (d *download) getNextExtent() extent {
+	if len(d.gaps) > 0 {
+		return d.gaps[0]
+	}
+	return extent{d.nextOffset, d.getTransferSize()}
+}
 
-// getOrigin returns the host, or the bucket, of the chunk's URL.
-func (d *download) getOrigin() string {
-	_, location, _ := strings.Cut(d.order.GetChunk().GetUrl(), "://")
-	host, _, _ := strings.Cut(location, "/")
-	return host
+func (d *download) countUnrequestedBytes() int64 {
+	byteCount := d.getTransferSize() - d.nextOffset
+	for _, gap := range d.gaps {
+		byteCount += gap.end - gap.start
+	}
+	return byteCount
+}
+
+// takeBytes marks the first length bytes of getNextExtent as requested.
+func (d *download) takeBytes(length int64) {
+	if len(d.gaps) == 0 {
+		d.nextOffset += length
+		return
+	}
+	d.gaps[0].start += length
+	if d.gaps[0].start == d.gaps[0].end {
+		d.gaps = d.gaps[1:]
+	}
+}
+
+// returnBytes marks gap as unrequested, and merges it with its neighbors.
+func (d *download) returnBytes(gap extent) {
+	if gap.start == gap.end {
+		return
+	}
+	index := 0
+	for index < len(d.gaps) && d.gaps[index].end < gap.start {
+		index++
+	}
+	for index < len(d.gaps) && d.gaps[index].start <= gap.end {
+		gap = extent{min(gap.start, d.gaps[index].start), max(gap.end, d.gaps[index].end)}
+		d.gaps = slices.Delete(d.gaps, index, index+1)
+	}
+	if gap.end == d.nextOffset {
+		d.nextOffset = gap.start
+	} else {
+		d.gaps = slices.Insert(d.gaps, index, gap)
+	}
+}
+
+func (d *download) resetProgress() {
+	d.received, d.nextOffset, d.written, d.gaps = 0, 0, 0, nil
+	d.restarting, d.untrusted = false, false
+}
+
+func (d *download) getProgress() *pb.DownloadProgress {
+	progress := &pb.DownloadProgress{
+		Version: d.version, Source: d.getTransferSource(), TransferSize: d.getTransferSize(),
+		Received: d.received, Written: d.written, Error: d.lastError,
+	}
+	if d.method == VerifyDownload {
+		progress.Written = d.received
+	}
+	return progress
 }
 
 func (d *download) fail(kind pb.FailureKind, message string) {
@@ -82,160 +142,34 @@ func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
 		d = &download{version: version}
 		c.downloads[version] = d
 	}
-	// The order is the sort key of the queue.
 	c.setQueued(d, false)
-	if d.order.GetNumber() != order.Number {
-		// The entry has left ASSIGNED in an assignment that this worker skipped.
-		d.failure, d.restarted = nil, false
-	}
+	previous := d.order
 	d.order = order
-}
-
-func (c *Core) getFetchTimeout(d *download) time.Duration {
-	// A peer can wait two cycles for its own budget.
-	return (c.settings.SilenceTimeout() + 2*c.settings.Cycle) << min(d.timeoutCount, 5)
-}
-
-func (c *Core) beginFetch(d *download, length int64, now time.Duration) {
-	d.fetch = fetch{active: true, length: length, requestedAt: now, deadline: now + c.getFetchTimeout(d)}
-	if !d.fromPeer {
-		d.fetch.firstByteDelay = c.budget.originDelays[d.getOrigin()]
+	// A new number means that the entry has left ASSIGNED in between.
+	isNewOrder := previous.GetNumber() != order.Number
+	if isNewOrder {
+		d.failure, d.hasFailedVerification, d.failedMethods = nil, false, [methodCount]bool{}
 	}
-	c.fetching = append(c.fetching, d)
-	c.budget.downloads.outstanding += length
-	c.output.Fetch(FetchRequest{
-		Version: d.version, Order: d.order, Offset: d.received, Length: length,
-		// The session spreads the workers that download one version over its holders.
-		FromPeer: d.fromPeer, PeerIndex: int((c.session.id+d.version)%(1<<20)) + d.peerFailureCount,
-	})
-}
-
-func (c *Core) cancelFetch(d *download) {
-	if d.fetch.active && d.fetch.deadline != timeline.Never {
-		d.fetch.deadline = timeline.Never
-		c.output.CancelFetch(d.version)
+	if isNewOrder || previous.GetSource().GetId() != order.Source.GetId() {
+		d.selectPlannedSource()
+	}
+	if d.method == VerifyPatch && order.Chunk.Patch == nil {
+		d.method, d.restarting = VerifyDownload, true
 	}
 }
 
-func (c *Core) cancelHungFetches(now time.Duration) {
-	for _, d := range c.fetching {
-		if now >= d.fetch.deadline {
-			d.fetch.timedOut = true
-			c.cancelFetch(d)
-		}
-	}
-}
-
-// FetchProgressed says that the version's Fetch has appended received bytes in
-// total. Those bytes leave the budget one cycle from now, not from the end of the
-// range, which matters when a range takes more than a small part of a cycle.
-func (c *Core) FetchProgressed(version uint64, received int64, now time.Duration) {
-	d := c.downloads[version]
-	if d == nil || !d.fetch.active || received <= d.fetch.received {
-		return
-	}
-	c.recordReceived(d, received, now)
-	if d.fetch.deadline != timeline.Never {
-		d.fetch.deadline = now + c.getFetchTimeout(d)
-	}
-	c.scheduleDownloads(now)
-}
-
-func (c *Core) recordReceived(d *download, received int64, now time.Duration) {
-	added := max(0, min(received, d.fetch.length)-d.fetch.received)
-	if added > 0 && d.fetch.received == 0 {
-		d.fetch.firstByteDelay = max(1, now-d.fetch.requestedAt)
-		if !d.fromPeer {
-			c.budget.recordOriginDelay(d.getOrigin(), d.fetch.firstByteDelay)
-		}
-	}
-	d.fetch.received += added
-	c.session.receivedBytes += added
-	c.budget.downloads.settle(added, c.settings.Cycle, now)
-}
-
-// FetchFinished answers Output.Fetch.
-func (c *Core) FetchFinished(version uint64, result FetchResult, now time.Duration) {
-	d := c.downloads[version]
-	if d == nil || !d.fetch.active {
-		return
-	}
-	c.recordReceived(d, result.Received, now)
-	finished := d.fetch
-	if unread := finished.length - finished.received; result.Rejected {
-		c.budget.downloads.outstanding -= unread
-	} else {
-		c.budget.downloads.settle(unread, c.settings.Cycle, c.estimateLastArrival(d, result, now))
-	}
-	d.fetch = fetch{}
-	c.fetching = removeDownload(c.fetching, d)
-	d.received += finished.received
-	d.untrusted = d.untrusted || d.fromPeer && finished.received > 0
-
-	switch {
-	case result.Fault == FaultDisk:
-		d.fail(pb.FailureKind_FAILURE_KIND_DISK, result.Message)
-	case result.Fault == FaultNone:
-		d.roundCount, d.timeoutCount, d.lastError = 0, 0, ""
-	case finished.timedOut:
-		message := "no data for " + c.getFetchTimeout(d).String()
-		d.timeoutCount++
-		c.switchSource(d, FetchResult{Fault: FaultTransient, Message: message}, now)
-	case finished.deadline != timeline.Never:
-		c.switchSource(d, result, now)
-	}
-	held := c.replicas[version]
-	if held.state == stateAssigned && d.failure == nil && d.received == d.order.Chunk.Size {
-		c.beginVerify(d, false)
-	} else {
-		c.reconcile(version, held)
-	}
-	c.finishEvent(now)
-}
-
-// estimateLastArrival returns until when the unread bytes of an interrupted range
-// can arrive: the source sends until it sees the close, so for one round trip.
-func (c *Core) estimateLastArrival(d *download, result FetchResult, now time.Duration) time.Duration {
-	roundTrip := d.fetch.firstByteDelay
-	switch {
-	case d.fetch.received > 0:
-	case result.Fault == FaultDisk:
-		// The response has only just begun.
-		roundTrip = now - d.fetch.requestedAt
-	case roundTrip == 0 && d.fetch.deadline == timeline.Never && !d.fetch.timedOut:
-		// Only the timeout of a range bounds an unknown round trip.
-		roundTrip = c.getFetchTimeout(d)
-	}
-	return now + max(c.settings.Cycle, roundTrip)
-}
-
-// switchSource handles a failed range. A round tries the origin and then a few
-// peers without delay, and ends with a backoff.
-func (c *Core) switchSource(d *download, result FetchResult, now time.Duration) {
-	if !d.fromPeer {
-		d.fromPeer, d.originResult, d.lastError = true, result, truncateMessage(result.Message)
-		return
-	}
-	if result.Fault == FaultNoPeer && d.originResult.Fault == FaultObject {
-		d.fail(pb.FailureKind_FAILURE_KIND_OBJECT, d.originResult.Message)
-		d.fromPeer = false
-		return
-	}
-	d.lastError = truncateMessage(d.originResult.Message + "; from a peer: " + result.Message)
-	d.peerFailureCount++
-	if result.Fault == FaultNoPeer || d.peerFailureCount%peersPerRound == 0 {
-		backoff := min(c.settings.Cycle/4<<min(d.roundCount, 10), 2*c.settings.HeartbeatInterval)
-		d.fromPeer, d.retryAt = false, now+d.originResult.RetryAfter+c.addJitter(backoff)+1
-		d.roundCount++
-	}
-}
-
-func (c *Core) beginVerify(d *download, local bool) {
-	d.verifying, d.verifyingLocal = true, local
-	d.triedLocalFile = d.triedLocalFile || local
+func (c *Core) beginVerify(d *download) {
+	d.verifying = true
 	c.verifying = append(c.verifying, d)
 	c.reconcile(d.version, c.replicas[d.version])
-	c.output.Verify(VerifyRequest{Version: d.version, Order: d.order, Local: local})
+	c.output.Verify(VerifyRequest{Version: d.version, Order: d.order, Method: d.method, Bases: d.bases, NeedsRoot: c.replicas[d.version].needsRoot, Local: d.method == VerifyAdopted})
+}
+
+// VerifyProgressed says that a build from a patch has written byteCount bytes in total.
+func (c *Core) VerifyProgressed(version uint64, byteCount int64) {
+	if d := c.downloads[version]; d != nil && d.verifying {
+		d.written = byteCount
+	}
 }
 
 // VerifyFinished answers Output.Verify. The fault is FaultNone, FaultObject or FaultDisk.
@@ -245,25 +179,32 @@ func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now t
 		return
 	}
 	d.verifying = false
-	c.verifying = removeDownload(c.verifying, d)
+	c.verifying = removeElement(c.verifying, d)
 	held := c.replicas[version]
 	switch {
 	case fault == FaultNone:
 		held.file, held.fingerprint = fileComplete, nodeprotocol.ComputeFingerprint(d.order.Chunk.Sha256)
-	case d.verifyingLocal:
-		// The download starts, or the reservation is released.
+		c.contents.insert(held.fingerprint, version)
+		c.setPatchCharge(d, 0)
+	case d.method != VerifyDownload:
+		d.abandonMethod()
 	case fault == FaultDisk:
 		d.fail(pb.FailureKind_FAILURE_KIND_DISK, message)
-	case d.untrusted && !d.restarted:
-		// Damaged bytes can also appear as invalid rows.
-		d.restarted, d.fromPeer = true, false
-		d.peerFailureCount++
-	default:
+	case !d.untrusted:
 		d.fail(pb.FailureKind_FAILURE_KIND_OBJECT, message)
+	case d.hasFailedVerification:
+		d.fail(pb.FailureKind_FAILURE_KIND_ACCESS, "the origin is unavailable, and the bytes of peers fail verification: "+message)
+	default:
+		d.hasFailedVerification = true
+		d.selectOrigin()
 	}
 	if fault != FaultNone {
 		c.beginDelete(version, &held, DeletePartial)
 	}
 	c.reconcile(version, held)
 	c.finishEvent(now)
+}
+
+func removeElement[T comparable](elements []T, removed T) []T {
+	return slices.DeleteFunc(elements, func(element T) bool { return element == removed })
 }

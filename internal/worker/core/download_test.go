@@ -96,7 +96,7 @@ func failOrigin(originFault, peerFault Fault) func(FetchRequest) Fault {
 		switch {
 		case request.Version != 1:
 			return FaultNone
-		case request.FromPeer:
+		case request.Source == sourcePeer:
 			return peerFault
 		}
 		return originFault
@@ -126,7 +126,9 @@ func TestPeersReplaceFailedOrigin(t *testing.T) {
 }
 
 func TestFailureIsReportedUntilEntryLeavesAssigned(t *testing.T) {
-	for fault, kind := range map[Fault]pb.FailureKind{FaultObject: pb.FailureKind_FAILURE_KIND_OBJECT, FaultDisk: pb.FailureKind_FAILURE_KIND_DISK} {
+	for fault, kind := range map[Fault]pb.FailureKind{
+		FaultObject: pb.FailureKind_FAILURE_KIND_OBJECT, FaultDisk: pb.FailureKind_FAILURE_KIND_DISK, FaultAccess: pb.FailureKind_FAILURE_KIND_ACCESS,
+	} {
 		h := startIdleWorker(t)
 		h.getFetchFault = failOrigin(fault, FaultNoPeer)
 		h.assignVersion(1, 100, reasonChange)
@@ -202,13 +204,13 @@ func TestStalledPeerLeavesBudgetForUploads(t *testing.T) {
 	h.getFetchFault = failOrigin(FaultTransient, faultHang)
 	h.assignVersion(1, 10*testRate, reasonChange)
 	h.advanceTime(2 * h.settings.Cycle)
-	require.True(t, h.fetches[1].FromPeer)
+	require.Equal(t, sourcePeer, h.fetches[0].Source)
 	assert.EqualValues(t, testRate/2, h.uploadBytes(testRate))
 }
 
 func TestUploadsAndDownloadsShareBudget(t *testing.T) {
 	h := startIdleWorker(t)
-	h.assignVersion(1, 100*testRate, reasonChange)
+	h.assignVersion(1, 100*testRate, reasonBalance)
 	var uploaded int64
 	for range 200 {
 		h.advanceTime(h.settings.Cycle / 10)
@@ -227,7 +229,7 @@ func TestCancelledRangeStaysChargedWhileItsBytesCanArrive(t *testing.T) {
 	h.setState(1, pb.ReplicaState_REPLICA_STATE_CANCELLING)
 	h.assignVersion(2, 10*testRate, reasonChange)
 	h.advanceTime(h.settings.Cycle + 3*h.roundTrip)
-	assert.Zero(t, h.core.downloads[2].getReceived())
+	assert.Zero(t, h.core.downloads[2].received)
 	h.advanceTime(h.settings.Cycle)
-	assert.Positive(t, h.core.downloads[2].getReceived())
+	assert.Positive(t, h.core.downloads[2].received)
 }

@@ -12,7 +12,8 @@ import (
 // This file implements Output for the harness.
 
 func (h *harness) beginOperation(version uint64) {
-	require.False(h.t, h.operations[version], "two operations on version %d", version)
+	isFetching := slices.ContainsFunc(h.fetches, func(fetch *testFetch) bool { return fetch.Version == version })
+	require.False(h.t, h.operations[version] || isFetching, "two operations on version %d", version)
 	h.operations[version] = true
 }
 
@@ -24,13 +25,17 @@ func (h *harness) reserveFile(version uint64, size int64) *testFile {
 	require.False(h.t, file.complete, "version %d is complete already", version)
 	if file.size != size {
 		file.size = size
-		var used int64
-		for _, other := range h.files {
-			used += other.size
-		}
-		require.LessOrEqual(h.t, used, h.spec.Capacity, "capacity")
+		h.checkCapacity()
 	}
 	return file
+}
+
+func (h *harness) checkCapacity() {
+	var used int64
+	for _, file := range h.files {
+		used += file.size + file.patchSize
+	}
+	require.LessOrEqual(h.t, used, h.spec.Capacity, "capacity")
 }
 
 func (h *harness) SendHello(hello *pb.Hello) { h.hello = hello }
@@ -63,78 +68,110 @@ func (h *harness) SendReport(report *pb.WorkerReport) {
 }
 
 func (h *harness) Fetch(request FetchRequest) {
-	h.beginOperation(request.Version)
+	require.False(h.t, h.operations[request.Version], "two operations on version %d", request.Version)
 	file := h.reserveFile(request.Version, request.Order.Chunk.Size)
-	require.Equal(h.t, file.length, request.Offset)
+	if request.Source == sourcePatch {
+		file.patchSize = request.Order.Chunk.Patch.Size
+		h.checkCapacity()
+	}
+	for _, other := range h.fetches {
+		isOverlapping := other.Offset+other.received < request.Offset+request.Length && request.Offset < other.Offset+other.Length
+		require.False(h.t, other.Version == request.Version && isOverlapping, "two ranges overlap")
+	}
 	require.Positive(h.t, request.Length)
 	require.LessOrEqual(h.t, request.Offset+request.Length, file.size)
 	fetch := &testFetch{FetchRequest: request}
-	h.fetches[request.Version], h.requests = fetch, append(h.requests, request)
-	h.checkBudget()
+	h.fetches, h.requests = append(h.fetches, fetch), append(h.requests, request)
+	h.checkBudget(h.roundTrip)
 	switch fault := h.getFetchFault(request); fault {
 	case faultHang:
 		fetch.hangs = true
 	case FaultNone:
 		h.scheduleEvent(h.roundTrip, func() { h.deliverPiece(fetch) })
 	default:
-		h.scheduleEvent(h.roundTrip, func() { h.finishFetch(fetch, FetchResult{Rejected: true, Fault: fault, Message: "injected fault"}) })
+		h.scheduleEvent(h.roundTrip, func() {
+			h.finishFetch(fetch, FetchResult{Rejected: true, Fault: fault, Message: "injected fault", PeerID: request.Peer.GetId()})
+		})
 	}
 }
 
-// deliverPiece delivers the bytes of one hundredth of a cycle.
+// deliverPiece delivers the bytes of one hundredth of a cycle. The ranges share the link.
 func (h *harness) deliverPiece(fetch *testFetch) {
 	length, delay := fetch.Length-fetch.received, time.Duration(0)
 	if h.linkRate > 0 {
 		length = min(length, int64(h.linkRate*h.settings.Cycle.Seconds()/100)+1)
-		delay = time.Duration(float64(length) / h.linkRate * float64(time.Second))
+		h.linkFreeAt = max(h.linkFreeAt, h.now) + time.Duration(float64(length)/h.linkRate*float64(time.Second))
+		delay = h.linkFreeAt - h.now
 	}
 	h.scheduleEvent(delay, func() {
-		if h.fetches[fetch.Version] != fetch {
+		if !slices.Contains(h.fetches, fetch) {
 			return
 		}
 		fetch.received += length
-		h.files[fetch.Version].length += length
+		if fetch.Source == sourcePatch {
+			h.files[fetch.Version].patchLength += length
+		} else {
+			h.files[fetch.Version].length += length
+		}
 		h.recordTransfer(length)
 		if fetch.received == fetch.Length {
-			h.finishFetch(fetch, FetchResult{})
+			h.finishFetch(fetch, FetchResult{ResponseDelay: h.roundTrip})
 			return
 		}
-		h.core.FetchProgressed(fetch.Version, fetch.received, h.now)
+		h.core.RangeProgressed(fetch.Version, fetch.Offset, fetch.received, h.now)
 		h.deliverPiece(fetch)
 	})
 }
 
 func (h *harness) finishFetch(fetch *testFetch, result FetchResult) {
-	if h.fetches[fetch.Version] != fetch {
+	if !slices.Contains(h.fetches, fetch) {
 		return
 	}
 	if !result.Rejected {
 		h.recordArrival(fetch.Length-fetch.received, max(h.now, fetch.lastArrival))
 	}
-	delete(h.fetches, fetch.Version)
-	delete(h.operations, fetch.Version)
+	h.fetches = removeElement(h.fetches, fetch)
 	result.Received = fetch.received
-	h.core.FetchFinished(fetch.Version, result, h.now)
+	h.core.RangeFinished(fetch.Version, fetch.Offset, result, h.now)
 }
 
 func (h *harness) CancelFetch(version uint64) {
-	fetch := h.fetches[version]
-	require.NotNil(h.t, fetch)
-	if !fetch.hangs {
-		// The source sends until the cancellation reaches it.
-		fetch.lastArrival = h.now + h.roundTrip
+	for _, fetch := range h.fetches {
+		if fetch.Version != version {
+			continue
+		}
+		if !fetch.hangs {
+			// The source sends until the cancellation reaches it.
+			fetch.lastArrival = h.now + h.roundTrip
+		}
+		h.scheduleEvent(min(h.roundTrip/2, maxCancelDelay), func() { h.finishFetch(fetch, FetchResult{Fault: FaultTransient}) })
 	}
-	h.scheduleEvent(min(h.roundTrip/2, maxCancelDelay), func() { h.finishFetch(fetch, FetchResult{Fault: FaultTransient}) })
+}
+
+func newTestRoot(version uint64) *pb.CopyRoot {
+	return &pb.CopyRoot{Version: version, Root: []byte{byte(version)}}
+}
+
+func (h *harness) ComputeRoot(version uint64) {
+	h.rootRequests = append(h.rootRequests, version)
+	h.scheduleEvent(h.verifyTime, func() { h.core.RootComputed(newTestRoot(version), h.now) })
 }
 
 func (h *harness) Verify(request VerifyRequest) {
 	h.beginOperation(request.Version)
 	file := h.reserveFile(request.Version, request.Order.Chunk.Size)
-	require.True(h.t, request.Local || file.length == file.size)
+	h.verifications = append(h.verifications, request)
+	switch request.Method {
+	case VerifyDownload:
+		require.Equal(h.t, file.size, file.length)
+	case VerifyPatch:
+		require.Equal(h.t, request.Order.Chunk.Patch.Size, file.patchLength)
+	}
 	h.scheduleEvent(h.verifyTime, func() {
 		fault := h.getVerifyFault(request)
 		if file.complete = fault == FaultNone; file.complete {
-			h.completedAt[request.Version] = h.now
+			h.completedAt[request.Version], file.patchSize = h.now, 0
+			h.core.RootComputed(newTestRoot(request.Version), h.now)
 		}
 		delete(h.operations, request.Version)
 		h.core.VerifyFinished(request.Version, fault, "injected fault", h.now)

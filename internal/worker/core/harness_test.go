@@ -15,6 +15,9 @@ import (
 
 const (
 	testCluster  = "cluster"
+	sourceOrigin = pb.TransferSource_TRANSFER_SOURCE_ORIGIN
+	sourcePeer   = pb.TransferSource_TRANSFER_SOURCE_PEER
+	sourcePatch  = pb.TransferSource_TRANSFER_SOURCE_PATCH
 	stateListed  = pb.ReplicaState_REPLICA_STATE_LISTED
 	stateRetired = pb.ReplicaState_REPLICA_STATE_RETIRED
 )
@@ -25,8 +28,9 @@ type event struct {
 }
 
 type testFile struct {
-	size, length       int64
-	complete, deleting bool
+	size, length           int64
+	patchSize, patchLength int64
+	complete, deleting     bool
 }
 
 type transfer struct {
@@ -55,17 +59,20 @@ type harness struct {
 	config   Config
 
 	files map[uint64]*testFile
-	// operations holds the versions with an unanswered action.
-	operations  map[uint64]bool
-	fetches     map[uint64]*testFetch
-	transfers   []transfer
-	requests    []FetchRequest
-	deletes     []DeleteCause
-	completedAt map[uint64]time.Duration
+	// operations holds the versions with an unanswered Verify or Delete.
+	operations    map[uint64]bool
+	fetches       []*testFetch
+	transfers     []transfer
+	requests      []FetchRequest
+	verifications []VerifyRequest
+	rootRequests  []uint64
+	deletes       []DeleteCause
+	completedAt   map[uint64]time.Duration
 
 	roundTrip, verifyTime, deleteTime time.Duration
 	// linkRate is in bytes per second; zero is unlimited.
-	linkRate float64
+	linkRate   float64
+	linkFreeAt time.Duration
 	// getFetchFault can return faultHang.
 	getFetchFault  func(FetchRequest) Fault
 	getVerifyFault func(VerifyRequest) Fault
@@ -73,6 +80,7 @@ type harness struct {
 	number, incarnation uint64
 	entries             map[uint64]*pb.AssignmentEntry
 	reconciled          bool
+	commandVersion      uint32
 	// silent stops the heartbeats.
 	silent      bool
 	hello       *pb.Hello
@@ -107,7 +115,7 @@ func (h *harness) startProcess() {
 	for index := range h.transfers {
 		h.transfers[index].at = min(h.transfers[index].at, h.now)
 	}
-	h.events, h.operations, h.fetches = nil, map[uint64]bool{}, map[uint64]*testFetch{}
+	h.events, h.operations, h.fetches = nil, map[uint64]bool{}, nil
 	h.config.Seed++
 	h.config.Spec, h.config.Copies, h.config.Partials = h.spec, nil, nil
 	for version, file := range h.files {
@@ -178,7 +186,7 @@ func (h *harness) startWorker() *harness {
 func (h *harness) buildAssignment(entries ...*pb.AssignmentEntry) *pb.Assignment {
 	message := &pb.Assignment{
 		Number: h.number, Session: h.report.Session, Incarnation: h.incarnation, Entries: entries,
-		Status: &pb.WorkerStatus{Reconciled: h.reconciled},
+		Status: &pb.WorkerStatus{Reconciled: h.reconciled}, CommandVersion: h.commandVersion,
 	}
 	for _, entry := range h.entries {
 		message.Checksum += nodeprotocol.HashEntry(entry.Version, entry.State, entry.Replaced)
@@ -199,8 +207,16 @@ func (h *harness) setState(version uint64, state pb.ReplicaState) {
 	h.sendAssignment(h.commitEntry(&pb.AssignmentEntry{Version: version, State: state}))
 }
 
+func newOrder(version uint64, size int64, reason pb.Reason) *pb.DownloadOrder {
+	return &pb.DownloadOrder{Chunk: &pb.ChunkSpec{Size: size, Sha256: formatHash(version)}, Reason: reason}
+}
+
 func (h *harness) assignVersion(version uint64, size int64, reason pb.Reason) {
-	order := &pb.DownloadOrder{Chunk: &pb.ChunkSpec{Size: size, Sha256: formatHash(version)}, Reason: reason, Number: h.number + 1}
+	h.assignOrder(version, newOrder(version, size, reason))
+}
+
+func (h *harness) assignOrder(version uint64, order *pb.DownloadOrder) {
+	order.Number = h.number + 1
 	h.sendAssignment(h.commitEntry(&pb.AssignmentEntry{Version: version, State: stateAssigned, Download: order}))
 }
 
@@ -261,13 +277,14 @@ func (h *harness) setBudget(bytesPerSecond float64) {
 	h.connectStream()
 }
 
-func (h *harness) checkBudget() {
+// checkBudget checks the cycle that ends after delay, as if every outstanding byte arrived then.
+func (h *harness) checkBudget(delay time.Duration) {
 	var used int64
 	for _, fetch := range h.fetches {
 		used += fetch.Length - fetch.received
 	}
 	for _, past := range slices.Backward(h.transfers) {
-		if past.at < h.now-h.settings.Cycle {
+		if past.at < h.now+delay-h.settings.Cycle {
 			break
 		}
 		used += past.byteCount
@@ -276,11 +293,10 @@ func (h *harness) checkBudget() {
 }
 
 func (h *harness) uploadBytes(byteCount int64) int64 {
-	granted := h.core.BeginUpload(byteCount, h.now)
+	granted, _ := h.core.ChargeUpload(byteCount, h.now)
 	if granted > 0 {
 		h.recordTransfer(granted)
-		h.checkBudget()
-		h.core.FinishUpload(granted, h.now)
+		h.checkBudget(0)
 	}
 	return granted
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // Output receives the actions of a Core. Its methods must not block or call the
-// Core. At most one Fetch, Verify or Delete is unanswered for a version.
+// Core. For one version, Fetches, one Verify or one Delete are unanswered, never a mix.
 type Output interface {
 	// SendHello and SendReport write to the open stream.
 	SendHello(hello *pb.Hello)
@@ -18,14 +18,14 @@ type Output interface {
 	// SaveCluster stores the values for the next Config. They must be durable
 	// before any later Fetch, Verify or Delete takes effect.
 	SaveCluster(clusterID string, epoch uint64)
-	// Fetch appends a range to the version's partial file, and is answered by
-	// FetchFinished. While bytes arrive, the driver calls FetchProgressed at least
-	// once per heartbeat interval, or the request times out.
+	// Fetch stores a range in the version's partial file or, for a patch, in a scratch file
+	// that Verify and Delete remove. It is answered by RangeFinished. While bytes arrive, the
+	// driver calls RangeProgressed at least once per heartbeat interval.
 	Fetch(request FetchRequest)
-	// CancelFetch aborts the version's Fetch, which is still answered.
+	// CancelFetch aborts every Fetch of the version. Each is still answered.
 	CancelFetch(version uint64)
-	// Verify checks a file against the order and makes it a durable complete copy.
-	// It is answered by VerifyFinished.
+	// Verify makes a durable complete copy that matches the order. It is answered by
+	// VerifyFinished.
 	Verify(request VerifyRequest)
 	// Delete stops new reads of the version and removes its file, if there is one.
 	// DeleteFinished answers it once the reads in flight have ended and the removal
@@ -37,17 +37,25 @@ type Output interface {
 type FetchRequest struct {
 	Version uint64
 	Order   *pb.DownloadOrder
-	// The partial file has at least Offset bytes; any after them are discarded.
+	// Offset identifies the range among those of the version, which end in any order.
 	Offset, Length int64
-	// FromPeer selects the holder PeerIndex, modulo the number of other holders,
-	// in place of the origin.
-	FromPeer  bool
+	// Source is ORIGIN or PEER for a range of the object, and PATCH for one of its patch.
+	Source pb.TransferSource
+	// Peer is the order's source. If it is nil, the driver selects the holder PeerIndex,
+	// modulo the number of other holders.
+	Peer      *pb.RoutingWorker
 	PeerIndex int
+	// Proven asks the peer for a proof under the order's root. The budget covers it.
+	Proven bool
+	// MinDelay is how long the budget expects the source to take. The driver reads no
+	// byte of the response sooner.
+	MinDelay time.Duration
+	FromPeer bool
 }
 
 // FetchResult is the outcome of a Fetch.
 type FetchResult struct {
-	// Received is the number of bytes appended, those of FetchProgressed included.
+	// Received is the number of leading bytes stored, those of RangeProgressed included.
 	Received int64
 	// Rejected means that the source certainly sent no data, as after a refused
 	// connection or an error status. Otherwise the whole range counts against the
@@ -57,15 +65,40 @@ type FetchResult struct {
 	Message  string
 	// RetryAfter is the delay that a throttling origin has asked for.
 	RetryAfter time.Duration
+	// ResponseDelay is the time from sending the request on an open connection to the
+	// response's header, without a peer's wait for its budget. Zero means unknown.
+	ResponseDelay time.Duration
+	// PeerID is the worker that caused a FaultInvalidProof.
+	PeerID uint32
 }
 
 // VerifyRequest names a file to verify.
 type VerifyRequest struct {
 	Version uint64
 	Order   *pb.DownloadOrder
-	// Local selects the file of the adopt directory in place of the partial file.
-	Local bool
+	Method  Method
+	// Bases holds the copy to link, or the copies that the patch refers to.
+	Bases []uint64
+	// NeedsRoot asks for a RootComputed just before a successful VerifyFinished.
+	NeedsRoot bool
+	Local     bool
 }
+
+// Method is where a Verify gets the bytes of a copy.
+type Method uint8
+
+// Methods.
+const (
+	// VerifyDownload checks the partial file.
+	VerifyDownload Method = iota
+	// VerifyAdopted checks a file of the adopt directory.
+	VerifyAdopted
+	// VerifyLink shares the file of a copy with the same bytes.
+	VerifyLink
+	// VerifyPatch builds the file from the fetched patch and its bases.
+	VerifyPatch
+	methodCount
+)
 
 // Fault classifies the failure of a Fetch or a Verify.
 type Fault uint8
@@ -77,11 +110,15 @@ const (
 	FaultTransient
 	// FaultNoPeer means that no other worker holds the version.
 	FaultNoPeer
-	// FaultObject means that the object is missing or forbidden, has another size
-	// or SHA-256 than the order, or has invalid rows.
+	// FaultObject means that the object is missing, has another size or hash than the
+	// order, or is invalid in its format.
 	FaultObject
 	// FaultDisk means that the local disk is full or failing.
 	FaultDisk
+	// FaultAccess means that the origin refuses this worker.
+	FaultAccess
+	// FaultInvalidProof means that a peer has sent bytes that are not the object's.
+	FaultInvalidProof
 )
 
 // DeleteCause is why a file is deleted.

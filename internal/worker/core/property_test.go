@@ -35,10 +35,10 @@ func TestRandomHistories(t *testing.T) {
 			return faults[random.IntN(len(faults))]
 		}
 		h.getFetchFault = func(request FetchRequest) Fault {
-			if request.FromPeer {
-				return drawFault(FaultTransient, FaultNoPeer, faultHang)
+			if request.Source == sourcePeer {
+				return drawFault(FaultTransient, FaultNoPeer, FaultInvalidProof, faultHang)
 			}
-			return drawFault(FaultTransient, FaultObject, FaultDisk, faultHang)
+			return drawFault(FaultTransient, FaultObject, FaultDisk, FaultAccess, faultHang)
 		}
 		h.getVerifyFault = func(VerifyRequest) Fault { return drawFault(FaultObject, FaultDisk) }
 		h.config.HasLocalFile = func(chunk *pb.ChunkSpec) bool { return chunk.Size == getTestSize(3) }
@@ -48,7 +48,17 @@ func TestRandomHistories(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"assign": func(t *rapid.T) {
 				version := drawVersion()
-				h.assignVersion(version, getTestSize(version), pb.Reason(rapid.Int32Range(1, 8).Draw(t, "reason")))
+				order := newOrder(version, getTestSize(version), pb.Reason(rapid.Int32Range(1, 8).Draw(t, "reason")))
+				if version%2 == 0 {
+					order.Chunk.Patch = &pb.Patch{BaseSha256: []string{formatHash(version / 2)}, Size: order.Chunk.Size / int64(version)}
+				}
+				if rapid.Bool().Draw(t, "has source") {
+					order.Source = &pb.RoutingWorker{Id: 7}
+				}
+				h.assignOrder(version, order)
+			},
+			"set disk error": func(t *rapid.T) {
+				h.core.SetDiskError(rapid.SampledFrom([]string{"", "", "injected fault"}).Draw(t, "disk error"), h.now)
 			},
 			"set state": func(t *rapid.T) {
 				states := []pb.ReplicaState{stateNone, stateCancelling, stateListed, stateRetired, stateDropping}
@@ -91,6 +101,7 @@ func TestRandomHistories(t *testing.T) {
 		})
 
 		faultPercent = 0
+		h.core.SetDiskError("", h.now)
 		h.connectStream()
 		h.advanceTime(10 * time.Minute)
 		checkConvergence(t, h)
@@ -137,4 +148,6 @@ func checkConvergence(t *rapid.T, h *harness) {
 	require.Equal(t, usedBytes, h.core.GetStatus().UsedBytes)
 	require.Equal(t, len(h.entries), h.core.GetStatus().EntryCount)
 	require.Zero(t, h.core.budget.downloads.outstanding)
+	require.Zero(t, h.core.transientBytes)
+	require.Len(t, h.core.contents, len(h.files))
 }

@@ -27,7 +27,8 @@ type replica struct {
 	state       pb.ReplicaState
 	file        fileState
 	// replaced outlives the entry, so that stale gateways are refused between sessions.
-	replaced bool
+	replaced  bool
+	needsRoot bool
 	// difference is the report list that holds the version.
 	difference difference
 }
@@ -47,11 +48,14 @@ func (c *Core) setCharge(held *replica, charge int64) {
 func (c *Core) reconcile(version uint64, held replica) {
 	d := c.downloads[version]
 	assigned := held.state == stateAssigned
-	busy := d != nil && (d.fetch.active || d.verifying)
+	if assigned && c.diskError != "" && d.failure == nil {
+		d.fail(pb.FailureKind_FAILURE_KIND_DISK, c.diskError)
+	}
+	isPartialNeeded := assigned && d.failure == nil && !d.restarting
 	switch {
-	case busy:
-		if !assigned {
-			c.cancelFetch(d)
+	case d.hasActionInFlight():
+		if !isPartialNeeded {
+			c.cancelFetches(d)
 		}
 	case c.session.incarnation == 0:
 		// Without an assignment, a missing entry means nothing.
@@ -59,19 +63,13 @@ func (c *Core) reconcile(version uint64, held replica) {
 		c.beginDelete(version, &held, DeleteDropped)
 	case held.file == fileComplete && assigned && !held.matches(d.order.Chunk):
 		c.beginDelete(version, &held, DeleteCorrupt)
-	case held.file == filePartial && (!assigned || d.failure != nil || d.received > d.order.Chunk.Size):
+	case held.file == filePartial && (!isPartialNeeded || d.received > d.order.Chunk.Size):
 		c.beginDelete(version, &held, DeletePartial)
 	}
 	if d != nil {
-		if !assigned {
-			d.failure = nil
-		}
-		c.setQueued(d, assigned && d.failure == nil && !d.verifying && (held.file == fileNone || held.file == filePartial))
-		c.reporter.setFailed(version, d.failure != nil)
-		if !assigned && !busy && held.file != filePartial {
-			delete(c.downloads, version)
-		}
+		c.reconcileDownload(d, held)
 	}
+	c.reconcileRoot(version, held, d != nil && d.verifying)
 	c.reporter.setDifference(version, &held)
 	if held.state == stateNone && held.file == fileNone {
 		delete(c.replicas, version)
@@ -80,11 +78,35 @@ func (c *Core) reconcile(version uint64, held replica) {
 	}
 }
 
+func (d *download) hasActionInFlight() bool { return d != nil && (len(d.fetches) > 0 || d.verifying) }
+
+func (c *Core) reconcileDownload(d *download, held replica) {
+	assigned := held.state == stateAssigned
+	if !assigned || held.file == fileComplete {
+		d.failure = nil
+	}
+	if assigned && held.file == fileNone {
+		d.restarting = false
+		c.updateMethod(d)
+	}
+	isWritable := held.file == fileNone || held.file == filePartial
+	isStopped := d.failure != nil || d.verifying || d.restarting
+	c.setQueued(d, assigned && isWritable && !isStopped)
+	c.reporter.setFailed(d.version, d.failure != nil)
+	hasFile := held.file == filePartial || held.file == fileDeleting
+	if !assigned && !d.hasActionInFlight() && !hasFile {
+		delete(c.downloads, d.version)
+	}
+}
+
 func (c *Core) beginDelete(version uint64, held *replica, cause DeleteCause) {
+	if held.file == fileComplete {
+		c.contents.remove(held.fingerprint, version)
+	}
 	held.file = fileDeleting
-	c.deletingBytes += held.charge
+	c.transientBytes += held.charge
 	if d := c.downloads[version]; d != nil {
-		d.received, d.untrusted = 0, false
+		d.resetProgress()
 	}
 	c.output.Delete(version, cause)
 }
@@ -95,7 +117,10 @@ func (c *Core) DeleteFinished(version uint64, now time.Duration) {
 	if held.file != fileDeleting {
 		return
 	}
-	c.deletingBytes -= held.charge
+	if d := c.downloads[version]; d != nil {
+		c.setPatchCharge(d, 0)
+	}
+	c.transientBytes -= held.charge
 	c.setCharge(&held, 0)
 	held.file = fileNone
 	c.reconcile(version, held)
@@ -127,9 +152,9 @@ func (c *Core) AdoptLocalFile(version uint64, order *pb.DownloadOrder, now time.
 	held := replica{file: filePartial}
 	c.setCharge(&held, order.Chunk.Size)
 	c.replicas[version] = held
-	d := &download{version: version, order: order}
+	d := &download{version: version, order: order, method: VerifyAdopted}
 	c.downloads[version] = d
-	c.beginVerify(d, true)
+	c.beginVerify(d)
 	c.finishEvent(now)
 	return true
 }

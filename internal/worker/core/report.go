@@ -111,6 +111,8 @@ func (c *Core) sendReport(now time.Duration) {
 		ReceivedBytes:   c.session.receivedBytes,
 		BusyNanoseconds: int64(c.session.busyTime),
 		Leaving:         c.leaving,
+		DiskError:       c.diskError,
+		PeerFaults:      c.listPeerFaults(now),
 	}
 	if c.session.incarnation == 0 {
 		report.Spec = c.spec
@@ -125,7 +127,7 @@ func (c *Core) sendReport(now time.Duration) {
 }
 
 func (c *Core) addDifferences(report *pb.WorkerReport) {
-	if !slices.ContainsFunc(c.verifying, func(d *download) bool { return d.verifyingLocal }) {
+	if !slices.ContainsFunc(c.verifying, func(d *download) bool { return d.method == VerifyAdopted }) {
 		report.OfferedBelow = c.offeredBelow
 	}
 	report.Complete = listVersions(&c.reporter.versions[differenceComplete], report)
@@ -136,17 +138,20 @@ func (c *Core) addDifferences(report *pb.WorkerReport) {
 	for _, version := range listVersions(&c.reporter.failed, report) {
 		report.Failures = append(report.Failures, c.downloads[version].failure)
 	}
-	for _, d := range c.queue {
-		if received := d.getReceived(); (received > 0 || d.lastError != "") && len(report.Progress) < nodeprotocol.MaxReportEntries {
-			report.Progress = append(report.Progress, &pb.DownloadProgress{Version: d.version, Received: received, Error: d.lastError})
+	report.Roots, report.Progress = c.listRoots(), c.listProgress()
+}
+
+func (c *Core) listProgress() []*pb.DownloadProgress {
+	var list []*pb.DownloadProgress
+	for _, downloads := range [][]*download{c.verifying, c.queue} {
+		for _, d := range downloads {
+			hasStarted := d.verifying || d.received > 0 || d.lastError != ""
+			if hasStarted && c.replicas[d.version].state == stateAssigned && len(list) < nodeprotocol.MaxReportEntries {
+				list = append(list, d.getProgress())
+			}
 		}
 	}
-	// A long verification must not look like a download that never started.
-	for _, d := range c.verifying {
-		if c.replicas[d.version].state == stateAssigned && len(report.Progress) < nodeprotocol.MaxReportEntries {
-			report.Progress = append(report.Progress, &pb.DownloadProgress{Version: d.version, Received: d.order.Chunk.Size})
-		}
-	}
+	return list
 }
 
 // listVersions returns the lowest versions of set, and marks the report if it has more.

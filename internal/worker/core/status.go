@@ -27,6 +27,8 @@ type Status struct {
 	// DownloadCount counts the queued downloads and the verifications.
 	DownloadCount, FailureCount int
 	UsedBytes                   int64
+	// DiskError is the message of the last SetDiskError.
+	DiskError string
 }
 
 // GetStatus returns the summary in constant time.
@@ -44,6 +46,7 @@ func (c *Core) GetStatus() Status {
 		DownloadCount: len(c.queue) + len(c.verifying),
 		FailureCount:  c.reporter.failed.Len(),
 		UsedBytes:     c.usedBytes,
+		DiskError:     c.diskError,
 	}
 }
 
@@ -86,7 +89,7 @@ func (c *Core) ListReplicas() []ReplicaStatus {
 		}
 		if held.state == stateAssigned {
 			d := c.downloads[version]
-			status.Order, status.Received, status.Error = d.order, d.getReceived(), d.lastError
+			status.Order, status.Received, status.Error = d.order, d.getProgress().Written, d.lastError
 			if d.failure != nil {
 				status.Error = d.failure.Message
 			}

@@ -41,7 +41,10 @@ func (c *Core) StreamOpened(now time.Duration) {
 	c.StreamClosed()
 	c.stream.open = true
 	c.extendContact(now)
-	c.output.SendHello(&pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: c.clusterID, Applied: c.highestNumber})
+	c.output.SendHello(&pb.Hello{
+		ProtocolVersion: nodeprotocol.ProtocolVersion, FeatureLevel: nodeprotocol.FeatureLevel,
+		ClusterId: c.clusterID, Applied: c.highestNumber,
+	})
 	c.sendReport(now)
 }
 

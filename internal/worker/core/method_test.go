@@ -1,0 +1,96 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	baseSize  = 10 * testRate
+	patchSize = 1000
+)
+
+// startHolder returns an idle worker on which version 1 is listed.
+func startHolder(t *testing.T, capacity int64) *harness {
+	h := newHarness(t, capacity, testRate)
+	h.roundTrip, h.verifyTime = 80*time.Millisecond, 10*time.Millisecond
+	h.addCopy(1, baseSize)
+	h.startWorker().setState(1, stateListed)
+	h.advanceTime(2 * h.settings.Cycle)
+	return h
+}
+
+func newPatchOrder(version uint64) *pb.DownloadOrder {
+	order := newOrder(version, baseSize, reasonChange)
+	order.Chunk.Patch = &pb.Patch{BaseSha256: []string{formatHash(1)}, Size: patchSize}
+	return order
+}
+
+func TestPatchTakesOneRoundTrip(t *testing.T) {
+	h := startHolder(t, 1<<40)
+	assert.Equal(t, h.roundTrip+h.verifyTime, h.measureDownload(2, newPatchOrder(2)))
+	assert.Equal(t, []uint64{2}, h.report.Complete)
+	assert.Equal(t, []uint64{1}, h.verifications[0].Bases)
+	assert.Zero(t, h.countRequestedBytes(sourceOrigin))
+	assert.EqualValues(t, 2*baseSize, h.core.GetStatus().UsedBytes)
+}
+
+func TestPatchDoesNotWaitForRunningDownload(t *testing.T) {
+	h := startHolder(t, 1<<40)
+	h.assignVersion(3, baseSize, pb.Reason_REASON_LAST_COPY)
+	assert.Less(t, h.measureDownload(2, newPatchOrder(2)), h.settings.Cycle+2*h.roundTrip)
+}
+
+func TestFailedPatchFallsBackToObject(t *testing.T) {
+	for _, test := range []struct {
+		fetchFault, verifyFault Fault
+		capacity                int64
+	}{
+		{FaultObject, FaultNone, 1 << 40}, {FaultAccess, FaultNone, 1 << 40}, {FaultDisk, FaultNone, 1 << 40},
+		{FaultTransient, FaultNone, 1 << 40}, {faultHang, FaultNone, 1 << 40},
+		{FaultNone, FaultObject, 1 << 40}, {FaultNone, FaultDisk, 1 << 40}, {FaultNone, FaultNone, 2 * baseSize},
+	} {
+		h := startHolder(t, test.capacity)
+		h.getFetchFault = func(request FetchRequest) Fault {
+			return map[pb.TransferSource]Fault{sourcePatch: test.fetchFault}[request.Source]
+		}
+		h.getVerifyFault = func(request VerifyRequest) Fault {
+			return map[Method]Fault{VerifyPatch: test.verifyFault}[request.Method]
+		}
+		h.measureDownload(2, newPatchOrder(2))
+		assert.EqualValues(t, baseSize, h.countRequestedBytes(sourceOrigin), test)
+		assert.Empty(t, h.report.Failures)
+	}
+}
+
+func TestPatchIsUsedAfterOriginOutage(t *testing.T) {
+	h := startHolder(t, 1<<40)
+	outageEnd := h.now + time.Minute
+	h.getFetchFault = func(request FetchRequest) Fault {
+		switch {
+		case request.Source == sourcePeer:
+			return FaultNoPeer
+		case h.now < outageEnd:
+			return FaultTransient
+		}
+		return FaultNone
+	}
+	h.measureDownload(2, newPatchOrder(2))
+	assert.Equal(t, VerifyPatch, h.verifications[0].Method)
+}
+
+func TestIdenticalCopyIsLinkedUnlessDropping(t *testing.T) {
+	for state, expected := range map[pb.ReplicaState]Method{stateListed: VerifyLink, stateRetired: VerifyLink, stateDropping: VerifyDownload} {
+		h := startHolder(t, 1<<40)
+		h.deleteTime = time.Hour
+		h.setState(1, state)
+		h.measureDownload(2, newOrder(1, baseSize, reasonChange))
+		assert.Equal(t, expected, h.verifications[0].Method, state)
+		assert.Equal(t, expected == VerifyLink, len(h.requests) == 0)
+		assert.EqualValues(t, 2*baseSize, h.core.GetStatus().UsedBytes)
+	}
+}

@@ -1,0 +1,171 @@
+package core
+
+import (
+	"strings"
+	"time"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file selects where a download's ranges come from. The order's peer, if it has one,
+// is tried once. Then each round tries the origin and a few other holders without delay,
+// and ends with a backoff.
+
+const (
+	// peersPerRound is the number of peers tried before the origin is tried again.
+	peersPerRound = 3
+	// maxPatchAttempts keeps one transient error from costing a whole download.
+	maxPatchAttempts = 3
+)
+
+// source is one attempt to read from the origin or a peer.
+type source struct {
+	// attempt increases at each failure, so that of the ranges in flight only the first
+	// to fail counts.
+	attempt int
+	isPeer  bool
+	// plannedPeer is the order's source, or nil for any other.
+	plannedPeer *pb.RoutingWorker
+	// peerDelay is the lowest response delay of plannedPeer, or zero if none is known.
+	peerDelay time.Duration
+	// needsProbe limits the download to one short range until a range has succeeded.
+	needsProbe bool
+}
+
+type retryState struct {
+	// peerFailureCount selects the peer.
+	peerFailureCount int
+	// backoffCount and timeoutCount are counted since the last successful range.
+	backoffCount, timeoutCount int
+	// retryAt is the earliest start of the next range.
+	retryAt time.Duration
+	// originResult is the last failure of the origin.
+	originResult FetchResult
+	// isPatchPostponed means that the patch was abandoned for transient errors only.
+	isPatchPostponed bool
+}
+
+func (d *download) selectPlannedSource() {
+	peer := d.order.Source
+	d.source = source{attempt: d.source.attempt + 1, isPeer: peer != nil, plannedPeer: peer, needsProbe: peer != nil}
+}
+
+func (d *download) selectOrigin() {
+	d.source = source{attempt: d.source.attempt + 1, needsProbe: true}
+}
+
+func (d *download) selectNextPeer() {
+	d.source = source{attempt: d.source.attempt + 1, isPeer: true, needsProbe: true}
+}
+
+func (d *download) isFromPeer() bool { return d.method == VerifyDownload && d.source.isPeer }
+
+func (d *download) getTransferSource() pb.TransferSource {
+	switch {
+	case d.isFromPeer():
+		return pb.TransferSource_TRANSFER_SOURCE_PEER
+	case d.method == VerifyDownload:
+		return pb.TransferSource_TRANSFER_SOURCE_ORIGIN
+	case d.method == VerifyPatch:
+		return pb.TransferSource_TRANSFER_SOURCE_PATCH
+	}
+	return pb.TransferSource_TRANSFER_SOURCE_LOCAL
+}
+
+// getOrigin returns the host, or the bucket, of the URL to fetch.
+func (d *download) getOrigin() string {
+	url := d.order.Chunk.Url
+	if d.method == VerifyPatch {
+		url = d.order.Chunk.Patch.Url
+	}
+	_, location, _ := strings.Cut(url, "://")
+	host, _, _ := strings.Cut(location, "/")
+	return host
+}
+
+// getLowestDelay returns the lowest response delay of d's source, or zero if none is known.
+func (c *Core) getLowestDelay(d *download) time.Duration {
+	if d.isFromPeer() {
+		return d.source.peerDelay
+	}
+	return c.originDelays[d.getOrigin()]
+}
+
+// recordDelay ignores unplanned peers, because the driver may select another for each range.
+func (c *Core) recordDelay(d *download, delay time.Duration) {
+	lowest := c.getLowestDelay(d)
+	switch {
+	case delay <= 0, lowest > 0 && lowest <= delay:
+	case !d.isFromPeer():
+		c.originDelays[d.getOrigin()] = delay
+	case d.source.plannedPeer != nil:
+		d.source.peerDelay = delay
+	}
+}
+
+// forgetDelay follows the loss of a connection, because the next one may reach a nearer server.
+func (c *Core) forgetDelay(d *download) {
+	if !d.isFromPeer() {
+		delete(c.originDelays, d.getOrigin())
+	}
+}
+
+// switchSource handles the first failed range of an attempt.
+func (c *Core) switchSource(d *download, result FetchResult, now time.Duration) {
+	d.lastError = truncateMessage(result.Message)
+	switch {
+	case d.method == VerifyPatch:
+		c.handlePatchFailure(d, result, now)
+	case result.Fault == FaultDisk:
+		d.fail(pb.FailureKind_FAILURE_KIND_DISK, result.Message)
+	case d.source.plannedPeer != nil:
+		d.selectOrigin()
+	case d.source.isPeer:
+		c.handlePeerFailure(d, result, now)
+	default:
+		d.retries.originResult = result
+		d.selectNextPeer()
+	}
+}
+
+func (c *Core) handlePatchFailure(d *download, result FetchResult, now time.Duration) {
+	d.source.attempt++
+	d.source.needsProbe = true
+	isTransient := result.Fault == FaultTransient
+	if isTransient && d.retries.backoffCount+1 < maxPatchAttempts {
+		c.backOff(d, result.RetryAfter, now)
+		return
+	}
+	d.retries.isPatchPostponed = isTransient
+	d.abandonMethod()
+}
+
+func (c *Core) handlePeerFailure(d *download, result FetchResult, now time.Duration) {
+	origin, hasPeer := d.retries.originResult, result.Fault != FaultNoPeer
+	d.lastError = truncateMessage(origin.Message + "; from a peer: " + result.Message)
+	d.retries.peerFailureCount++
+	if hasPeer && d.retries.peerFailureCount%peersPerRound != 0 {
+		d.selectNextPeer()
+		return
+	}
+	d.selectOrigin()
+	switch {
+	case origin.Fault == FaultAccess:
+		d.fail(pb.FailureKind_FAILURE_KIND_ACCESS, origin.Message)
+	case origin.Fault == FaultObject && !hasPeer:
+		d.fail(pb.FailureKind_FAILURE_KIND_OBJECT, origin.Message)
+	default:
+		c.backOff(d, origin.RetryAfter, now)
+	}
+	if d.retries.isPatchPostponed && d.received == 0 {
+		// The object is as unavailable as the patch, so the next round starts with the patch.
+		d.failedMethods[VerifyPatch], d.retries.isPatchPostponed, d.restarting = false, false, true
+	}
+}
+
+func (c *Core) backOff(d *download, retryAfter, now time.Duration) {
+	const maxDoublings = 10
+	backoff := min(c.settings.Cycle/4<<min(d.retries.backoffCount, maxDoublings), 2*c.settings.HeartbeatInterval)
+	d.retries.retryAt = now + retryAfter + c.addJitter(backoff) + 1
+	d.retries.backoffCount++
+}
