@@ -87,12 +87,14 @@ func (p *Planner) startChanges() {
 
 func (p *Planner) postponeChange(current *changeTask, reason string, delay time.Duration) {
 	current.waitingReason = reason
+	p.updateSums(current)
 	p.admission.timers.push(p.now+delay, current)
 }
 
 func (p *Planner) startChange(current *changeTask) {
 	p.proposeOnChange(current, state.OpStartChange, "")
 	p.setStarted(current, true)
+	p.grantSpares(current)
 	p.admission.clearStarved(current)
 	for _, change := range current.change.Dependents {
 		if dependent := p.admission.changes[change]; dependent != nil && !dependent.isStarted {

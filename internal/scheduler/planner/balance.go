@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -9,14 +10,12 @@ import (
 
 // The band, as ratios of a worker's fill to the mean fill.
 const (
-	// Below underfilledRatio a worker is preferred for downloads.
+	// Below underfilledRatio a worker must not stay for long.
 	underfilledRatio = 0.9
 	// Balance moves fill a worker up to filledRatio.
 	filledRatio = 0.95
-	// Up to placementRatio a worker takes downloads. Above shedRatio it sheds replicas
-	// to idle workers, which keeps space between the two for the next burst of repairs.
-	placementRatio = 1.09
-	shedRatio      = 1.075
+	// Above shedRatio a worker sheds replicas to idle workers.
+	shedRatio = 1.085
 )
 
 const (
@@ -41,53 +40,58 @@ type balancer struct {
 	inflowAt    time.Duration
 	// isFilling means that this inflow is too small to fill the underfilled workers.
 	isFilling bool
-	// idleUntil postpones the next search after one that found no move.
+	// idleUntil postpones the next search, longer after one that found no move.
 	idleUntil time.Duration
 }
 
 func (p *Planner) balanceFill() {
-	b, f := &p.balancer, &p.fleet
+	b := &p.balancer
 	if p.now-b.inflowAt >= p.settings.SilenceTimeout() {
 		p.evaluateInflow()
 	}
-	isRepairing := len(p.queues[unavailable].demands)+len(p.queues[lastCopy].demands)+len(p.queues[repair].demands) > 0
-	if p.settings.IsRebalancePaused() || p.step.MassFailure || isRepairing || p.now < b.idleUntil {
+	if p.now < b.idleUntil {
 		return
 	}
-	meanFill := f.getMeanFill()
-	fullest, _ := f.members.Max()
-	isShedding := fullest.key > meanFill*shedRatio
-	var destinations []*node
-	f.available.Scan(func(item indexItem) bool {
-		if item.key >= meanFill || (!isShedding && item.key >= meanFill*filledRatio) {
-			return false
-		}
-		if (isShedding || p.needsFilling(item.node)) && f.isAboutToIdle(item.node.getBacklog(balance)) {
-			destinations = append(destinations, item.node)
-		}
-		return len(destinations) < maxMovesPerStep
-	})
-	moveCount, failureCount := 0, 0
-	for _, destination := range destinations {
-		if p.step.IsFull() || failureCount > maxBlockedDemands {
-			break
-		}
-		if p.isWithinOriginBudget(destination) && p.moveTo(destination) {
+	// An operator that has a copy of most chunks must not keep the others from their turn.
+	var failedOperators []string
+	moveCount := 0
+	for _, destination := range p.listMoveDestinations() {
+		operator := destination.worker.Operator
+		switch {
+		case p.step.IsFull() || len(failedOperators) > maxBlockedDemands:
+		case !destination.entry.isAvailable || slices.Contains(failedOperators, operator):
+		case p.moveTo(destination):
 			moveCount++
-		} else {
-			failureCount++
+		default:
+			failedOperators = append(failedOperators, operator)
 		}
 	}
+	b.idleUntil = p.now + p.settings.Cycle/2
 	if moveCount == 0 {
 		b.idleUntil = p.now + p.settings.HeartbeatInterval
 	}
+}
+
+// listMoveDestinations returns the idle workers that need filling, or to which the fullest could shed.
+func (p *Planner) listMoveDestinations() (destinations []*node) {
+	f := &p.fleet
+	meanFill := f.getMeanFill()
+	fullest, _ := f.members.Max()
+	f.available.Scan(func(item indexItem) bool {
+		canShed := fullest.key > max(meanFill, item.key)*shedRatio
+		if canShed || p.needsFilling(item.node) {
+			destinations = append(destinations, item.node)
+		}
+		return (canShed || item.key < meanFill*filledRatio) && len(destinations) < maxMovesPerStep
+	})
+	return destinations
 }
 
 // evaluateInflow compares the recent inflow with what the underfilled workers lack.
 func (p *Planner) evaluateInflow() {
 	b, f := &p.balancer, &p.fleet
 	meanFill := f.getMeanFill()
-	horizon := max(fillHorizon*f.getTransferTime(f.activeBytes/int64(max(f.members.Len(), 1))), f.slackSeconds)
+	horizon := max(fillHorizon*float64(f.activeBytes)/f.getTotalRate(), f.model.slackSeconds)
 	memory, observed := horizon/4, (p.now - b.startedAt).Seconds()
 	b.inflowBytes *= math.Exp(-(p.now - b.inflowAt).Seconds() / memory)
 	inflowRate := b.inflowBytes / (memory * -math.Expm1(-observed/memory))
@@ -124,7 +128,7 @@ func (p *Planner) needsFilling(current *node) bool {
 func (p *Planner) moveTo(destination *node) bool {
 	minSourceFill := p.fleet.getMeanFill()
 	if !p.needsFilling(destination) {
-		minSourceFill *= shedRatio
+		minSourceFill = max(minSourceFill, destination.entry.fill) * shedRatio
 	}
 	var sources []*node
 	p.fleet.members.Reverse(func(item indexItem) bool {
@@ -136,17 +140,38 @@ func (p *Planner) moveTo(destination *node) bool {
 	for _, source := range sources {
 		for range min(maxReplicasTried, len(source.worker.Versions)) {
 			source.moveCursor = (source.moveCursor + 1) % len(source.worker.Versions)
-			if version := source.worker.Versions[source.moveCursor]; p.canMove(version, source, destination) {
-				task := p.getTask(version)
-				task.reviewedIn = p.stepCount
-				p.assign(task, destination, balance)
-				p.setMoveSource(task, source)
-				p.fleet.reindex(source)
+			version := source.worker.Versions[source.moveCursor]
+			if p.canMove(version, source, destination) && p.startMove(version, source, destination) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// startMove reports false if the copy would have to wait for a peer or for origin_budget.
+func (p *Planner) startMove(version *state.Version, source, destination *node) bool {
+	quoted := p.fleet.model.quoteDownload(balance, destination, float64(version.Size))
+	peer, isWorthWaiting := p.selectSource(version, balance, &quoted)
+	if isWorthWaiting || !p.canUseSource(&quoted, peer) {
+		return false
+	}
+	task := p.getTask(version)
+	task.reviewedIn = p.stepCount
+	p.assign(task, balance, &quoted, peer)
+	p.setMoveSource(task, source)
+	p.fleet.reindex(source)
+	return true
+}
+
+// keepsSites reports whether the move leaves the version's sites no worse.
+func (p *Planner) keepsSites(version *state.Version, source, destination *node) bool {
+	if source.entry.site == destination.entry.site {
+		return true
+	}
+	holders := listHolders(version)
+	moved := p.getSiteSpread(version, removeWorker(holders, source.worker), []*state.Worker{destination.worker})
+	return moved.misplacedCount <= p.getSiteSpread(version, holders).misplacedCount
 }
 
 // canMove accepts only a move that leaves the destination no fuller than the
@@ -167,7 +192,7 @@ func (p *Planner) canMove(version *state.Version, source, destination *node) boo
 		}
 	}
 	// The source keeps its copy for a retention, so a move takes spare capacity.
-	return p.canHold(&r, destination) && p.getSpareBytes(true) >= version.Size
+	return p.canHold(&r, destination) && p.getSpareBytes(true) >= version.Size && p.keepsSites(version, source, destination)
 }
 
 func (p *Planner) setMoveSource(task *task, source *node) {

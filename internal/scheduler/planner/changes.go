@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -19,8 +21,16 @@ const maxExtraWaitCycles = 3
 // changeTask is the planner's bookkeeping for one pending change.
 type changeTask struct {
 	change *state.Change
-	// reason is that of its downloads.
-	reason pb.Reason
+	// reason is that of its downloads, and spareReason that of its spares, if it has any.
+	reason, spareReason pb.Reason
+	// replicaCount and footprint are what it adds to the sums of admission, and
+	// waitingBytes is the footprint while it is unstarted and could fit.
+	replicaCount, footprint, waitingBytes int64
+	// transferShare is the share of its bytes that has to be downloaded.
+	transferShare float64
+	// lossCount departures have taken a version's floor, the last at lostAt.
+	lossCount int
+	lostAt    time.Duration
 	// isAppend means that it has normal priority and removes nothing.
 	isAppend bool
 	// isStarted includes a start that the last step proposed.
@@ -61,12 +71,35 @@ type admission struct {
 	proposed []*changeTask
 	// reservedBytes is the part of the started changes' footprints not yet assigned.
 	reservedBytes int64
+	// waitingBytes sums the footprints of the unstarted changes that could fit.
+	waitingBytes int64
+	// pendingBytes and pendingReplicaCount sum over all pending changes.
+	pendingBytes, pendingReplicaCount int64
 	// starved is the oldest change that has waited too long for disk space. No
 	// younger change of its priority or below starts before it has its space.
 	starved *changeTask
 }
 
 func newAdmission() admission { return admission{changes: map[*state.Change]*changeTask{}} }
+
+// getUnplacedBytes returns the size of the replicas that pending changes have yet to be assigned.
+func (a *admission) getUnplacedBytes() int64 { return a.reservedBytes + a.waitingBytes }
+
+// updateSums brings the change's part of the sums of admission up to date.
+func (p *Planner) updateSums(current *changeTask) {
+	a, change := &p.admission, current.change
+	var replicaCount, footprint, waitingBytes int64
+	if change.IsPending() && (current.isStarted || getFootprint(change) <= p.fleet.freeBytes) {
+		replicaCount, footprint = int64(len(change.Adds)*change.Dataset.Replicas), getFootprint(change)
+	}
+	if !current.isStarted && current.waitingReason == "" {
+		waitingBytes = footprint
+	}
+	a.pendingReplicaCount += replicaCount - current.replicaCount
+	a.pendingBytes += footprint - current.footprint
+	a.waitingBytes += waitingBytes - current.waitingBytes
+	current.replicaCount, current.footprint, current.waitingBytes = replicaCount, footprint, waitingBytes
+}
 
 func (a *admission) getWaiting(current *changeTask) *changeSet {
 	switch {
@@ -114,12 +147,14 @@ func (p *Planner) observeChange(change *state.Change) {
 			p.setStarted(current, false)
 			a.getWaiting(current).Delete(change.ID)
 			setCountedFlag(&current.isAppend, &a.appendCount, false)
+			p.updateSums(current)
 			delete(a.changes, change)
 			a.clearStarved(current)
 		}
 		for _, dependent := range change.Dependents {
 			if waiting := a.changes[dependent]; waiting != nil {
 				a.publishable.Set(dependent.ID, waiting)
+				p.reviewUnready(waiting)
 			}
 		}
 		return
@@ -130,6 +165,11 @@ func (p *Planner) observeChange(change *state.Change) {
 		setCountedFlag(&current.isAppend, &a.appendCount, !change.IsBulk() && len(change.Removes) == 0)
 	}
 	p.setStarted(current, change.Started)
+	p.updateSums(current)
+	if change.Started {
+		// It may have lost a dependency.
+		a.publishable.Set(change.ID, current)
+	}
 	if !change.Started && current.waitingReason == "" {
 		a.getWaiting(current).Set(change.ID, current)
 	}
@@ -141,7 +181,10 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 	}
 	a, change := &p.admission, current.change
 	current.isStarted, current.readySince = isStarted, 0
+	current.spareReason, current.lossCount = noReason, 0
+	p.updateSums(current)
 	if isStarted {
+		current.transferShare = p.getTransferShare(change)
 		current.reason, current.waitingReason, current.noSpaceSince = p.classifyChange(current), "", 0
 		a.started.Set(change.ID, current)
 		a.publishable.Set(change.ID, current)
@@ -149,32 +192,15 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 	} else {
 		a.started.Delete(change.ID)
 	}
-	for _, version := range change.Adds {
+	// The largest go first, so that the small ones can even out the workers' finish times.
+	largestFirst := slices.SortedStableFunc(slices.Values(change.Adds), func(a, b *state.Version) int { return cmp.Compare(b.Size, a.Size) })
+	for _, version := range largestFirst {
 		task := p.getTask(version)
 		p.markDirty(task)
 		if isStarted {
 			task.change = current
 			p.reserveReplicas(task, version.Floor())
 		}
-	}
-}
-
-// classifyChange keeps a change, or a burst of appends, that would occupy much of
-// the fleet from delaying repairs and small corrections.
-func (p *Planner) classifyChange(current *changeTask) pb.Reason {
-	const minLargeReplicas = 32
-	change := current.change
-	versionCount := len(change.Adds)
-	if current.isAppend {
-		versionCount += int(p.admission.appendCount) - 1
-	}
-	switch {
-	case change.IsBulk():
-		return bulkChange
-	case versionCount*change.Dataset.Replicas > max(len(p.fleet.nodes)/2, minLargeReplicas):
-		return largeChange
-	default:
-		return smallChange
 	}
 }
 
@@ -211,7 +237,17 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 			confirmed = append(confirmed, worker)
 		}
 	}
-	setCountedFlag(&task.isReady, &current.readyCount, len(listOperators(confirmed)) >= version.Floor())
+	hasFloor := len(listOperators(confirmed)) >= version.Floor()
+	if task.isReady && !hasFloor {
+		p.recordLoss(current)
+	}
+	// The state skips the publication if this step leaves the version unverified after all.
+	isVerified := task.verifiedIn == p.stepCount || p.state.ExplainUnverified(version) == ""
+	if task.verifiedIn == p.stepCount {
+		p.markDirty(task)
+	}
+	setCountedFlag(&task.isReady, &current.readyCount, hasFloor && isVerified)
+	p.updatePriority(current)
 	p.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.incoming), 0))
 	if current.readyCount == int64(len(current.change.Adds)) {
 		p.admission.publishable.Set(current.change.ID, current)
@@ -241,10 +277,13 @@ func (p *Planner) publishChanges() {
 	}
 }
 
+// isAwaitingExtras reports whether an extra replica is about to be complete.
 func (p *Planner) isAwaitingExtras(current *changeTask) bool {
 	for version := range current.inheritedExtras {
 		for i := range version.Replicas {
-			if p.getState(version, &version.Replicas[i]) == state.Assigned {
+			entry := p.findDownload(version, version.Replicas[i].Worker)
+			isRunning := entry != nil && p.getState(version, &version.Replicas[i]) == state.Assigned
+			if isRunning && p.fleet.isAboutToIdle(entry.finishAt-p.now.Seconds()) {
 				return true
 			}
 		}

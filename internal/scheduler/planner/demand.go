@@ -1,12 +1,14 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -21,35 +23,43 @@ const (
 // servingOrder is the order in which the queues get the free download slots.
 var servingOrder = []pb.Reason{unavailable, lastCopy, smallChange, repair, largeChange, drain, hot, bulkChange, balance}
 
-// demandQueue holds the versions that wait for a destination: the most read
-// first, because the most queries depend on them, and then the oldest.
-type demandQueue struct {
-	demands []demand
-	// servedAt is when a demand last got a destination, or the queue was last empty.
-	servedAt time.Duration
-}
+// demandQueue holds the versions that wait for a destination: the most read first,
+// because the most queries depend on them, then the oldest, and spares last.
+type demandQueue struct{ demands []demand }
 
 // demand is obsolete unless its task's queuedAs names its queue.
 type demand struct {
 	task *task
 	// readRate is the version's reported reads per second when it was queued.
 	readRate float64
+	// order is the ID of the version's change, the highest value for a spare, or zero.
+	order uint64
 }
 
 // insert appends in most cases, because gateways report only their most read versions.
 func (q *demandQueue) insert(added demand) {
-	index := sort.Search(len(q.demands), func(i int) bool { return q.demands[i].readRate < added.readRate })
+	index := sort.Search(len(q.demands), func(i int) bool {
+		return cmp.Or(cmp.Compare(added.readRate, q.demands[i].readRate), cmp.Compare(q.demands[i].order, added.order)) > 0
+	})
 	q.demands = slices.Insert(q.demands, index, added)
 }
 
-func (p *Planner) enqueue(task *task, reason pb.Reason) {
-	if task.queuedAs == reason {
+func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
+	added := demand{task: task, readRate: p.hotspots.rates[task.version.ID]}
+	isSpare := p.needsOnlySpare(task, c)
+	if isSpare {
+		added.order = math.MaxUint64
+	} else if task.change != nil {
+		added.order = task.change.change.ID
+	}
+	if task.queuedAs == reason && task.isQueuedForSpare == isSpare {
 		return
 	}
 	task.queuedAs = noReason
-	if p.now >= task.retryAt {
-		task.queuedAs, task.queuedAt = reason, p.now
-		p.queues[reason].insert(demand{task, p.hotspots.rates[task.version.ID]})
+	// A backoff does not outlast a rise in urgency.
+	if p.now >= task.retryAt || nodeprotocol.Precedes(reason, task.lastQueuedAs) {
+		task.queuedAs, task.lastQueuedAs, task.isQueuedForSpare = reason, reason, isSpare
+		p.queues[reason].insert(added)
 	}
 }
 
@@ -66,28 +76,44 @@ func (p *Planner) serveQueue(reason pb.Reason) {
 	queue := &p.queues[reason]
 	var blocked []demand
 	index, blockedVisits := 0, 0
-	for index < len(queue.demands) && len(blocked) < maxBlockedDemands && blockedVisits < maxBlockedVisits && p.visitsLeft > 0 && !p.step.IsFull() {
-		task := queue.demands[index].task
-		if task.queuedAs == reason {
-			switch visitsBefore := p.visitsLeft; p.serveDemand(task, reason) {
-			case demandEnded:
-				task.queuedAs = noReason
-			case demandBlocked:
-				blocked, blockedVisits = append(blocked, queue.demands[index]), blockedVisits+visitsBefore-p.visitsLeft
-			case demandContinues:
-				p.interleaveDemand(queue.demands[index:])
-				continue
-			}
+	for index < len(queue.demands) && len(blocked) < maxBlockedDemands && blockedVisits < maxBlockedVisits && p.canContinue() {
+		task, visitsBefore := queue.demands[index].task, p.visitsLeft
+		if task.queuedAs != reason {
+			index++
+			continue
+		}
+		outcome := p.serveDemand(task, reason, p.getFreeSeconds(reason, len(queue.demands)-index))
+		switch outcome {
+		case demandEnded:
+			task.queuedAs = noReason
+		case demandBlocked:
+			blocked, blockedVisits = append(blocked, queue.demands[index]), blockedVisits+visitsBefore-p.visitsLeft
+		case demandContinues:
+			p.interleaveDemand(queue.demands[index:])
+			continue
 		}
 		index++
-	}
-	if len(blocked) == 0 {
-		queue.servedAt = p.now
 	}
 	index -= len(blocked)
 	copy(queue.demands[index:], blocked)
 	clear(queue.demands[:index])
 	queue.demands = queue.demands[index:]
+}
+
+// canContinue reports whether the step is within its limits on work.
+func (p *Planner) canContinue() bool { return p.visitsLeft > 0 && !p.step.IsFull() }
+
+// getFreeSeconds returns request.freeSeconds: the least time that the fleet needs for
+// waitingCount demands. Each correction counts by itself.
+func (p *Planner) getFreeSeconds(reason pb.Reason, waitingCount int) float64 {
+	if reason == smallChange {
+		return 0
+	}
+	waitingBytes := float64(waitingCount) * p.fleet.model.meanSize
+	if reason == largeChange || reason == bulkChange {
+		waitingBytes = min(waitingBytes, float64(p.admission.reservedBytes))
+	}
+	return waitingBytes / p.fleet.getTotalRate()
 }
 
 // demandOutcome says whether a task stays in its queue, and why.
@@ -102,7 +128,7 @@ const (
 )
 
 // serveDemand assigns the missing replicas, or the next one of a large or bulk change.
-func (p *Planner) serveDemand(task *task, reason pb.Reason) demandOutcome {
+func (p *Planner) serveDemand(task *task, reason pb.Reason, freeSeconds float64) demandOutcome {
 	version := task.version
 	if task.reviewedIn != p.stepCount {
 		if task.isDirty {
@@ -120,38 +146,84 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason) demandOutcome {
 			p.markDirty(task)
 			return demandEnded
 		}
-		if hasAssigned && (reason == largeChange || reason == bulkChange) {
-			return demandContinues
-		}
-		request := p.newRequest(task, &c, reason)
-		if !p.relaxUntilFeasible(&request) {
-			p.handleNoSpace(task, &request)
+		isInterleaved := reason == largeChange || reason == bulkChange
+		if p.needsOnlySpare(task, &c) && !task.isQueuedForSpare && len(p.queues[reason].demands) > 1 {
+			// The floors of the other versions go first.
+			p.markDirty(task)
 			return demandEnded
 		}
-		destination := p.selectDestination(&request)
-		if destination == nil {
-			task.waitingReason = p.describeBusyWorkers(&request)
-			return demandBlocked
+		if hasAssigned && isInterleaved {
+			return demandContinues
 		}
-		p.assign(task, destination, reason)
-		p.queues[reason].servedAt = p.now
-		c.incoming = append(c.incoming, destination.worker)
+		r := p.newRequest(task, &c, reason)
+		r.freeSeconds = freeSeconds
+		outcome := p.placeReplica(task, &c, &r)
+		if outcome != demandContinues {
+			return outcome
+		}
 	}
 }
 
-func (p *Planner) assign(task *task, destination *node, reason pb.Reason) {
-	version := task.version
-	p.emit(task, state.OpAssign, destination.worker, reason)
-	task.planned, task.waitingReason, task.retryCount = append(task.planned, destination.worker), "", 0
-	destination.setDownload(version, reason, p.now)
+// placeReplica returns demandContinues if it has assigned the replica.
+func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demandOutcome {
+	isFeasible := p.relaxUntilFeasible(r)
+	var selected offer
+	if isFeasible && len(task.objectFailures) >= minObjectFailures {
+		selected = p.drawOffer(r)
+	}
+	if isFeasible && selected.node == nil {
+		selected = p.findCheapestOffer(r)
+	}
+	switch {
+	case r.isSpare && (!isFeasible || !p.isSpareUseful(r, c.incoming, &selected)):
+		task.isSpareRefused = true
+		return demandEnded
+	case !isFeasible:
+		p.handleNoSpace(task, c, r)
+		return demandEnded
+	case len(r.failedOn) < len(task.failedOn):
+		// Every suitable worker has failed. They are tried again after a pause.
+		task.failedOn = nil
+		p.postponeTask(task, "the last download failed: "+task.failureMessage, p.settings.HeartbeatInterval)
+		return demandEnded
+	case selected.node == nil || p.fleet.isQueueFull(selected.node, r.reason):
+		task.waitingReason = p.describeBusyWorkers()
+		return demandBlocked
+	}
+	source, mustWait := p.findSource(task, r.reason, &selected)
+	if mustWait {
+		p.postponeTask(task, "waiting for the budget of a worker that holds it", convertSeconds(p.fleet.getTolerance()/2))
+		return demandEnded
+	}
+	if !p.canUseSource(&selected, source) {
+		task.waitingReason = p.describeBusyWorkers()
+		return demandBlocked
+	}
+	p.assign(task, r.reason, &selected, source)
+	c.incoming = append(c.incoming, selected.node.worker)
+	return demandContinues
+}
+
+func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *node) {
+	version, destination := task.version, accepted.node
+	p.addDownload(version, reason, accepted, source)
+	operation := p.emit(task, state.OpAssign, destination.worker, reason)
+	if source != nil {
+		operation.SourceWorker = source.worker.ID
+		p.fleet.reindex(source)
+	}
+	task.planned, task.waitingReason, task.retryCount, task.peerWaitSince = append(task.planned, destination.worker), "", 0, 0
 	destination.plannedBytes, destination.hasProposals = destination.plannedBytes+version.Size, true
-	if p.isHot(task) {
+	if p.isHot(task) && !accepted.isLocal {
 		destination.hotLoad += p.getReplicaLoad()
 	}
 	p.fleet.reindex(destination)
 	p.fleet.markStale(destination)
-	if reason != balance {
+	if reason != balance && !accepted.isLocal {
 		p.balancer.inflowBytes += float64(version.Size)
+	}
+	if reason == repair || reason == drain {
+		p.earnSpareCredit(version.Size)
 	}
 	if task.change != nil {
 		p.admission.setReservation(task, max(task.reservedBytes-version.Size, 0))
@@ -160,23 +232,27 @@ func (p *Planner) assign(task *task, destination *node, reason pb.Reason) {
 	}
 }
 
-func (p *Planner) handleNoSpace(task *task, request *request) {
+func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
+	if len(c.stragglers) > 0 {
+		// The straggler has its space and may finish, so its progress is the waiting reason.
+		p.backOff(task, "")
+		return
+	}
 	reason := fmt.Sprintf("no connected worker without a copy has %s free", units.FormatSize(task.version.Size))
-	if len(request.excludedOperators) > 0 {
-		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(request.excludedOperators)))
+	if len(r.excludedOperators) > 0 {
+		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(r.excludedOperators)))
+	}
+	if len(task.failedOn) > 0 {
+		reason = "the last download failed: " + task.failureMessage + "; " + reason
 	}
 	p.backOff(task, reason+p.describeUnusableWorkers())
-	// A slow download that no worker can replace still has its space, and may finish.
-	if task.change != nil && !request.isExtra && !request.isReplacement {
+	if task.change != nil && !r.isExtra {
 		p.resolveStarvation(task.change)
 	}
 }
 
-func (p *Planner) describeBusyWorkers(r *request) string {
-	reason := "waiting for download budget: the suitable workers are busy"
-	if tiers := tiersByReason[r.reason]; tiers[len(tiers)-1].afterWait && !r.hasWaited {
-		reason = "waiting for download budget on the emptier workers; to keep the disks balanced, fuller ones are used only if that wait lasts"
-	}
+func (p *Planner) describeBusyWorkers() string {
+	const reason = "waiting for download budget: the suitable workers are busy"
 	if p.settings.OriginBudget > 0 {
 		return reason + "; or origin_budget is in use"
 	}

@@ -42,7 +42,7 @@ func (p *Planner) GetRemainingBytes(version *state.Version) int64 {
 	for _, replica := range version.Replicas {
 		entry := p.findDownload(version, replica.Worker)
 		if entry != nil && replica.Worker.IsEligible() && missingCount > 0 {
-			remainingBytes -= entry.received
+			remainingBytes -= entry.written
 			missingCount--
 		}
 	}
@@ -61,8 +61,8 @@ func (p *Planner) SumRemainingBytes() (remainingBytes int64) {
 
 // ExplainWorker returns why the worker's downloads keep failing, or "". It takes constant time.
 func (p *Planner) ExplainWorker(worker *state.Worker) string {
-	if current := p.fleet.nodes[worker]; current != nil && current.excludedUntil != 0 {
-		return "a download failed"
+	if current := p.fleet.nodes[worker]; current != nil {
+		return current.health.describeFailures()
 	}
 	return ""
 }
@@ -124,6 +124,9 @@ func (p *Planner) ExplainVersion(version *state.Version) string {
 			reason = fmt.Sprintf("worker %s is %s", replica.Worker.Name, p.ExplainDownload(version, replica.Worker))
 		}
 	}
+	if reason == "" && version.Phase == state.Pending {
+		return p.state.ExplainUnverified(version)
+	}
 	if reason == "" && task.isBelowFloor {
 		return "waiting for silent workers to return, or for repair_delay"
 	}
@@ -136,18 +139,20 @@ func (p *Planner) ExplainDownload(version *state.Version, worker *state.Worker) 
 	if entry == nil {
 		return "downloading"
 	}
-	text := fmt.Sprintf("downloading, %s of %s", units.FormatSize(entry.received), units.FormatSize(version.Size))
+	activity := "downloading"
+	switch {
+	case entry.isLocal && entry.transferSize > 0:
+		activity = "applying a patch of " + units.FormatSize(entry.transferSize)
+	case entry.isLocal:
+		activity = "reusing a copy with the same bytes"
+	case entry.source != nil:
+		activity = "downloading from " + entry.source.worker.Name
+	}
+	text := fmt.Sprintf("%s, %s of %s", activity, units.FormatSize(entry.written), units.FormatSize(version.Size))
 	if entry.lastError != "" {
 		text += ": " + entry.lastError
 	}
 	return text
-}
-
-func (p *Planner) findDownload(version *state.Version, worker *state.Worker) *download {
-	if current := p.fleet.nodes[worker]; current != nil {
-		return current.findDownload(version)
-	}
-	return nil
 }
 
 // describeUnusableWorkers names the other cause of a lack of space, if there is one.

@@ -40,6 +40,7 @@ type hotspots struct {
 }
 
 type readSample struct {
+	site       string
 	rates      []readRate
 	receivedAt time.Duration
 }
@@ -74,10 +75,13 @@ func (p *Planner) ObserveReads(report *pb.GatewayReport, now time.Duration) {
 	}
 	previous, _ := p.hotspots.samples.Get(report.GetName())
 	rates := previous.rates[:0]
-	for _, entry := range reads[:min(len(reads), maxReportedVersions)] {
+	reads = reads[:min(len(reads), maxReportedVersions)]
+	for _, entry := range reads {
 		rates = append(rates, readRate{entry.GetVersion(), float64(entry.GetReadCount()) / window.Seconds()})
 	}
-	p.hotspots.samples.Set(report.GetName(), readSample{rates, now})
+	p.hotspots.samples.Set(report.GetName(), readSample{report.GetSite(), rates, now})
+	p.now = now
+	p.countSiteReads(report.GetSite(), reads)
 }
 
 // getReplicaLoad returns the reads per second that one replica should take.
@@ -115,6 +119,7 @@ func (p *Planner) adjustExtraReplicas() {
 		}
 	}
 	slices.Sort(busyIDs)
+	p.updateHotQuotas(busyIDs)
 	for _, current := range h.loaded {
 		current.hotLoad = 0
 	}
@@ -125,7 +130,7 @@ func (p *Planner) adjustExtraReplicas() {
 			continue
 		}
 		p.addHotLoad(version, h.rates[id]/float64(getTarget(version)))
-		if needed := h.rates[id] / replicaLoad; needed > float64(getTarget(version)) {
+		if needed := h.rates[id] / replicaLoad; needed > float64(getTarget(version)) || p.sumHotQuotas(version) > getTarget(version) {
 			p.resizeExtras(version, needed)
 		}
 	}
@@ -178,6 +183,7 @@ func (p *Planner) addHotLoad(version *state.Version, load float64) {
 // resizeExtras sets the extra replicas for a load that needs this many replicas in all.
 func (p *Planner) resizeExtras(version *state.Version, needed float64) {
 	target := int(min(math.Ceil(needed*growthMargin), float64(p.fleet.members.Len())))
+	target = max(target, p.sumHotQuotas(version))
 	if extra := min(max(target-version.Floor(), 0), maxExtraReplicas); extra != int(version.ExtraReplicas) {
 		p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: version.ID, Amount: int64(extra)})
 	}

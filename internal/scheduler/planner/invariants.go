@@ -16,8 +16,8 @@ func (p *Planner) CheckSettled() error {
 		return fmt.Errorf("the planner has %d tasks, and %d versions to review", len(p.tasks), len(p.dirty)+p.sweep.getLength())
 	case len(a.changes)+a.started.Len()+a.waiting[0].Len()+a.waiting[1].Len()+a.waiting[2].Len() > 0 || a.starved != nil:
 		return fmt.Errorf("the planner tracks %d changes, of which %d are started", len(a.changes), a.started.Len())
-	case a.reservedBytes != 0:
-		return fmt.Errorf("the planner has reserved %d bytes", a.reservedBytes)
+	case a.getUnplacedBytes() != 0 || a.pendingBytes != 0 || p.copyBytes != [reasonCount]int64{}:
+		return fmt.Errorf("the planner counts %d unplaced, %d pending and %v assigned bytes", a.getUnplacedBytes(), a.pendingBytes, p.copyBytes)
 	case p.belowFloorCount != 0 || p.unavailableCount != 0:
 		return fmt.Errorf("the planner counts %d chunks below their floor and %d unavailable", p.belowFloorCount, p.unavailableCount)
 	case p.hotspots.tracked.Len() > 0:
@@ -27,7 +27,7 @@ func (p *Planner) CheckSettled() error {
 	var capacity, activeBytes, freeBytes int64
 	for worker := range p.state.Workers() {
 		workerCount++
-		if current := p.fleet.nodes[worker]; current == nil || len(current.downloads) > 0 || current.plannedBytes != 0 || current.outgoingBytes != 0 {
+		if current := p.fleet.nodes[worker]; current == nil || len(current.downloads)+len(current.uploads) > 0 || current.plannedBytes != 0 || current.outgoingBytes != 0 {
 			return fmt.Errorf("the planner has no entry for worker %s, or one with downloads or moves", worker.Name)
 		}
 		if worker.IsMember() {
@@ -37,7 +37,7 @@ func (p *Planner) CheckSettled() error {
 		}
 	}
 	f := &p.fleet
-	if actual, expected := [...]int64{int64(len(f.nodes)), f.capacity, f.activeBytes, f.freeBytes, f.downloadingBudget},
+	if actual, expected := [...]int64{int64(len(f.nodes)), f.capacity, f.activeBytes, f.freeBytes, f.originBudget},
 		[...]int64{int64(workerCount), capacity, activeBytes, freeBytes, 0}; actual != expected {
 		return fmt.Errorf("the planner's worker count, capacity, active bytes, free bytes and downloading budget are %v, expected %v", actual, expected)
 	}

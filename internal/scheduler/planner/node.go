@@ -23,6 +23,14 @@ const (
 	balance     = pb.Reason_REASON_BALANCE
 )
 
+const (
+	// maxDownloads limits a worker's queue of one reason, however small the chunks are.
+	maxDownloads = 128
+	// maxPreemption ages waiting downloads. Once a reason has put this many mean transfers
+	// ahead of them, the worker takes no more of that reason until one of them is complete.
+	maxPreemption = 6
+)
+
 // isEmergency reports whether the reason means that at most one copy is reachable.
 func isEmergency(reason pb.Reason) bool { return reason == unavailable || reason == lastCopy }
 
@@ -37,15 +45,19 @@ type node struct {
 	isHeard, isLagging bool
 	// hasDeferredAdoption means that a review passed over one of its copies because it lags.
 	hasDeferredAdoption bool
-	// delay is the highest recent Lag.Delay, which holds until delayUntil.
+	// delay is the highest recent Lag.Delay beyond a cycle, which holds until delayUntil.
 	delay, delayUntil time.Duration
-	// excludedUntil keeps new downloads off a failing disk.
-	excludedUntil time.Duration
-	throughput    throughput
+	throughput        throughput
+	health            health
 
-	// downloads holds the ASSIGNED records, and those that the last step proposed.
-	downloads    []download
-	hasProposals bool
+	// downloads holds the ASSIGNED records, and those that the last step proposed, in the
+	// order in which the worker runs them. uploads holds those of which it is the source.
+	downloads, uploads []*download
+	loads              [reasonCount]load
+	uploadSeconds      float64
+	// preemptedSeconds sums, by reason, the downloads that count toward maxPreemption.
+	preemptedSeconds [reasonCount]float64
+	hasProposals     bool
 	// plannedBytes is assigned by the last step. outgoingBytes is being moved away.
 	plannedBytes, outgoingBytes int64
 	// hotLoad is the reads per second that it gets for hot chunks.
@@ -55,74 +67,93 @@ type node struct {
 	// moveCursor rotates through Worker.Versions in search of replicas to move.
 	moveCursor int
 
-	isStale bool
-	entry   indexEntry
+	isStale     bool
+	entry       indexEntry
+	pool        *pool
+	heapIndexes [reasonCount]int32
+}
+
+// load describes a worker's queue as a new download of one reason meets it.
+type load struct {
+	// aheadSeconds is the backlog of higher priorities, and ownSeconds that of the same.
+	// localSeconds is the part of ownSeconds in local builds, which go first.
+	aheadSeconds, ownSeconds, localSeconds float64
+	ownCount                               int
+	// delayWeight is the highest among the downloads that it would preempt.
+	delayWeight float64
 }
 
 // condition is the part of a worker's status on which its versions' reviews depend.
 type condition struct {
-	liveness                pb.Liveness
-	isConnected, isDraining bool
+	liveness                              pb.Liveness
+	isEligible, isDraining, isQuarantined bool
 }
 
 func getCondition(worker *state.Worker) condition {
-	return condition{worker.Liveness, worker.IsEligible(), worker.Draining}
+	return condition{worker.Liveness, worker.IsEligible(), worker.Draining, worker.IsQuarantined()}
 }
 
-type download struct {
-	version *state.Version
-	// size repeats the version's, which spares searches a cache miss.
-	size       int64
-	reason     pb.Reason
-	assignedAt time.Duration
-	received   int64
-	// lastError is the transient error that the worker is retrying.
-	lastError string
-	hasFailed bool
-}
-
-func (n *node) findDownload(version *state.Version) *download {
-	for i := range n.downloads {
-		if n.downloads[i].version == version {
-			return &n.downloads[i]
-		}
-	}
-	return nil
-}
-
-func (n *node) setDownload(version *state.Version, reason pb.Reason, now time.Duration) {
-	if existing := n.findDownload(version); existing != nil {
-		existing.reason = reason
-		return
-	}
-	n.downloads = append(n.downloads, download{version: version, size: version.Size, reason: reason, assignedAt: now})
-}
-
-// pruneDownloads removes the downloads that the state does not hold.
-func (n *node) pruneDownloads() {
-	n.downloads = slices.DeleteFunc(n.downloads, func(entry download) bool {
-		replica := entry.version.FindReplica(n.worker)
-		return replica == nil || replica.State != state.Assigned
-	})
+// isLost reports whether the worker's replicas are replaced at once.
+func isLost(worker *state.Worker) bool {
+	return worker.Liveness == state.Dead || worker.IsQuarantined()
 }
 
 // getRate returns the expected download rate, in bytes per second.
 func (n *node) getRate() float64 {
+	budget := n.worker.Spec.GetDownloadBudget()
 	if n.throughput.isSlow {
-		return n.throughput.rate
+		return max(n.throughput.rate, budget*stalledShare/2)
 	}
-	return n.worker.Spec.GetDownloadBudget()
+	return budget
 }
 
-// getBacklog returns the seconds of downloads that a new one of this reason waits for.
-func (n *node) getBacklog(reason pb.Reason) float64 {
-	var remainingBytes int64
-	for i := range n.downloads {
-		if entry := &n.downloads[i]; !nodeprotocol.Precedes(reason, entry.reason) {
-			remainingBytes += max(entry.size-entry.received, 1)
+func (n *node) updateLoads(model *costModel) {
+	n.loads, n.uploadSeconds = [reasonCount]load{}, 0
+	for _, entry := range n.uploads {
+		n.uploadSeconds += entry.getRemainingBytes() / n.worker.Spec.GetDownloadBudget()
+	}
+	for _, entry := range n.downloads {
+		current, seconds := &n.loads[entry.reason], entry.getRemainingSeconds(model)
+		current.ownSeconds += seconds
+		current.ownCount++
+		if entry.isLocal {
+			current.localSeconds += seconds
 		}
 	}
-	return float64(remainingBytes) / n.getRate()
+	var aheadSeconds, delayWeight float64
+	for _, reason := range servingOrder {
+		n.loads[reason].aheadSeconds = aheadSeconds
+		aheadSeconds += n.loads[reason].ownSeconds
+	}
+	for _, reason := range slices.Backward(servingOrder) {
+		n.loads[reason].delayWeight = delayWeight
+		if delayWeight == 0 {
+			n.preemptedSeconds[reason] = 0
+		}
+		if n.loads[reason].ownCount > 0 {
+			delayWeight = max(delayWeight, policies[reason].delayWeight)
+		}
+	}
+}
+
+// getWait returns the seconds until a new download of this reason starts.
+func (n *node) getWait(reason pb.Reason) float64 {
+	backlog := n.loads[reason].aheadSeconds + n.loads[reason].ownSeconds + n.uploadSeconds
+	return max(backlog, n.delay.Seconds()) + n.health.getPenalty()
+}
+
+// getLocalWait is like getWait, for a local build.
+func (n *node) getLocalWait(reason pb.Reason) float64 {
+	backlog := n.loads[reason].aheadSeconds + n.loads[reason].localSeconds
+	return max(backlog, n.delay.Seconds()) + n.health.getPenalty()
+}
+
+// isQueueFull reports whether a download of this reason must wait in the scheduler.
+func (f *fleet) isQueueFull(current *node, reason pb.Reason) bool {
+	queued, transferSeconds := &current.loads[reason], f.model.transferSeconds
+	return queued.ownCount >= maxDownloads ||
+		!f.isAboutToIdle(queued.ownSeconds-policies[reason].maxQueue*transferSeconds) ||
+		current.preemptedSeconds[reason] > maxPreemption*transferSeconds
 }
 
 func (n *node) getFreeBytes() int64 {
@@ -138,14 +169,15 @@ func (p *Planner) observeAssignment(delta state.WorkerAssignment) {
 	worker := delta.Worker
 	current := p.fleet.getNode(worker)
 	p.fleet.markStale(current)
-	current.pruneDownloads()
+	p.pruneDownloads(current)
 	for _, entry := range delta.Assignment.GetEntries() {
-		if order := entry.GetDownload(); order != nil {
-			current.setDownload(p.state.Version(entry.GetVersion()), order.GetReason(), p.now)
+		if entry.GetDownload() != nil {
+			version := p.state.Version(entry.GetVersion())
+			p.observeDownload(version, version.FindReplica(worker))
 		}
 	}
 	if updated := getCondition(worker); updated != current.condition {
-		current.condition = updated
+		current.condition, current.health.completedAt = updated, p.now
 		p.reviewDownloads(current)
 		p.sweep.addWorker(worker)
 	}

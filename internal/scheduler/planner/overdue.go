@@ -8,7 +8,7 @@ import (
 
 // An overdue worker has missed a report, and may not yet be suspect. The planner then
 // does only what is urgent and can be undone: it starts the first copy of a version
-// that has no responsive one, and races the worker's urgent downloads.
+// that has none on a reporting worker, and duplicates the worker's urgent downloads.
 
 // maxOverdueChecksPerStep limits the versions of overdue workers that one step examines.
 const maxOverdueChecksPerStep = 4 * maxReviewsPerStep
@@ -26,15 +26,15 @@ func (p *Planner) ObserveOverdue(worker *state.Worker, isOverdue bool) {
 	p.overdueChanges = append(p.overdueChanges, worker)
 }
 
-// isResponsive reports whether the worker is neither overdue, suspect nor dead.
-func (f *fleet) isResponsive(worker *state.Worker) bool {
+// isReporting reports whether the worker is neither overdue, suspect nor dead.
+func (f *fleet) isReporting(worker *state.Worker) bool {
 	return worker.Liveness == state.Alive && !f.overdue[worker]
 }
 
 // markOverdueVersions marks the versions whose review can depend on overdueChanges.
 // The sweep would take several steps to find them.
 func (p *Planner) markOverdueVersions() {
-	isResponsive := func(replica state.Replica) bool { return p.fleet.isResponsive(replica.Worker) }
+	isReporting := func(replica state.Replica) bool { return p.fleet.isReporting(replica.Worker) }
 	for checkCount := 0; checkCount < maxOverdueChecksPerStep && len(p.overdueChanges) > 0; p.overdueChanges = p.overdueChanges[1:] {
 		worker := p.overdueChanges[0]
 		if worker.Liveness != state.Alive {
@@ -43,7 +43,7 @@ func (p *Planner) markOverdueVersions() {
 		}
 		checkCount += len(worker.Versions)
 		for _, version := range worker.Versions {
-			if p.tasks[version] != nil || version.IsLive() && (!isSettled(version) || !slices.ContainsFunc(version.Replicas, isResponsive)) {
+			if p.tasks[version] != nil || version.IsLive() && (!isSettled(version) || !slices.ContainsFunc(version.Replicas, isReporting)) {
 				p.markDirty(p.getTask(version))
 			}
 		}

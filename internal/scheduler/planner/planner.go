@@ -2,7 +2,7 @@
 // one feasible step toward the ideal placement.
 //
 // The ideal is a set of conditions: every chunk at its target replica count on
-// distinct operators, and disk fill within a band around the fleet's mean. The
+// distinct operators and sites, and disk fill within a band around the mean. The
 // planner is level-triggered. An event only marks a version, worker or change for
 // review, and a review derives its operations from the state. So the work of a
 // step is proportional to what changed, a rejected step needs no undo, and a new
@@ -20,7 +20,7 @@ import (
 // Limits on the work of one step. What exceeds them waits for the next.
 const (
 	maxReviewsPerStep = 4096
-	maxVisitsPerStep  = 100_000
+	maxVisitsPerStep  = 400_000
 	// A step sweeps half of the waiting versions, but at least minSweepPerStep. That halves
 	// the burst of a lost worker's repairs, and later of their confirmations.
 	minSweepPerStep = 128
@@ -42,6 +42,7 @@ type Planner struct {
 	admission admission
 	hotspots  hotspots
 	balancer  balancer
+	siteMover siteMover
 
 	// tasks has an entry for each version that is not settled.
 	tasks map[*state.Version]*task
@@ -50,11 +51,18 @@ type Planner struct {
 	dirty  []*task
 	sweep  sweepQueue
 	timers timerQueue[*task]
-	queues [len(tiersByReason)]demandQueue
+	queues [reasonCount]demandQueue
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
 	overdueChanges []*state.Worker
 	// confirming holds the replicas that the current step confirms.
 	confirming map[replicaKey]bool
+
+	// copyBytes sums the sizes of the downloads, by the reason of their assignment.
+	copyBytes [reasonCount]int64
+	// spareCredit is the bytes that corrections may spend on spares.
+	spareCredit float64
+	// drawCount seeds the pseudorandom choice of workers.
+	drawCount uint32
 
 	belowFloorCount, unavailableCount int64
 }
@@ -74,26 +82,32 @@ type task struct {
 	planned    []*state.Worker
 
 	// queuedAs is the queue in which it waits for a destination, if any.
-	queuedAs pb.Reason
-	queuedAt time.Duration
+	queuedAs, lastQueuedAs pb.Reason
+	isQueuedForSpare       bool
 	// retryAt is the end of a backoff, during which it is not queued.
 	retryAt       time.Duration
 	retryCount    int
 	waitingReason string
 
-	// failedOn holds the workers that found the object at fault, one for each attempt.
-	failedOn       []*state.Worker
-	failureMessage string
+	// peerWaitSince is when it began to wait for a peer's budget, or zero.
+	peerWaitSince time.Duration
+
+	// failedOn holds the workers whose download failed. objectFailures holds those that
+	// found the object at fault, one for each attempt.
+	failedOn, objectFailures []*state.Worker
+	failureMessage           string
 	// replaceAfter delays the replacement of slow downloads, longer each time.
 	replaceAfter     time.Duration
 	replacementCount int
 	// moveSource is the worker that a balance move relieves.
 	moveSource *node
 
-	// change, isReady and reservedBytes belong to a version of a started change.
-	change        *changeTask
-	isReady       bool
-	reservedBytes int64
+	// These belong to a version of a started change.
+	change                  *changeTask
+	isReady, isSpareRefused bool
+	reservedBytes           int64
+	// verifiedIn is the last step that sets its root or the state of its object.
+	verifiedIn uint64
 
 	isBelowFloor, isUnavailable bool
 }
@@ -117,9 +131,9 @@ func New(current *state.State, now time.Duration) *Planner {
 		}
 		p.sweep.addVersions(version)
 		p.hotspots.track(version, now)
-		for _, replica := range version.Replicas {
-			if replica.State == state.Assigned {
-				p.fleet.getNode(replica.Worker).setDownload(version, replica.Reason, now)
+		for i := range version.Replicas {
+			if replica := &version.Replicas[i]; replica.State == state.Assigned {
+				p.observeDownload(version, replica)
 			}
 		}
 	}
@@ -180,9 +194,13 @@ func (p *Planner) Plan(step *Step) {
 	p.startChanges()
 	p.reviewVersions()
 	p.publishChanges()
-	if !p.settings.PauseDownloads {
-		p.serveDemands()
+	if p.settings.PauseDownloads {
+		return
+	}
+	p.serveDemands()
+	if !p.settings.IsRebalancePaused() && !step.MassFailure {
 		p.balanceFill()
+		p.moveBetweenSites()
 	}
 }
 
@@ -194,11 +212,17 @@ func (p *Planner) collectConfirmations() {
 		p.confirming = map[replicaKey]bool{}
 	}
 	for _, operation := range p.step.Operations {
-		if operation.GetKind() != state.OpRecordComplete {
+		kind := operation.GetKind()
+		if kind != state.OpRecordComplete && kind != state.OpSetRoot && kind != state.OpSetObjectState {
 			continue
 		}
-		if version := p.state.Version(operation.GetVersion()); version != nil {
+		switch version := p.state.Version(operation.GetVersion()); {
+		case version == nil:
+		case kind == state.OpRecordComplete:
 			p.confirming[replicaKey{version.ID, operation.GetWorker()}] = true
+			p.markDirty(p.getTask(version))
+		case version.Phase == state.Pending:
+			p.getTask(version).verifiedIn = p.stepCount
 			p.markDirty(p.getTask(version))
 		}
 	}
@@ -250,16 +274,22 @@ func (p *Planner) markDirty(task *task) {
 
 // emit adds an operation on one of the task's replicas. The task is reviewed
 // again in the next step, whether or not the operation took effect.
-func (p *Planner) emit(task *task, kind pb.OperationKind, worker *state.Worker, reason pb.Reason) {
-	p.step.Add(&pb.Operation{Kind: kind, Version: task.version.ID, Worker: worker.ID, Reason: reason})
+func (p *Planner) emit(task *task, kind pb.OperationKind, worker *state.Worker, reason pb.Reason) *pb.Operation {
+	operation := &pb.Operation{Kind: kind, Version: task.version.ID, Worker: worker.ID, Reason: reason}
+	p.step.Add(operation)
 	p.markDirty(task)
+	return operation
 }
 
 // backOff keeps the task out of the queues for a time that doubles with each call.
 func (p *Planner) backOff(task *task, reason string) {
 	const maxDoublings = 3
-	task.waitingReason = reason
-	task.retryAt = p.now + p.settings.HeartbeatInterval<<min(task.retryCount, maxDoublings)
+	p.postponeTask(task, reason, p.settings.HeartbeatInterval<<min(task.retryCount, maxDoublings))
 	task.retryCount++
+}
+
+// postponeTask keeps the task out of the queues for delay.
+func (p *Planner) postponeTask(task *task, reason string, delay time.Duration) {
+	task.waitingReason, task.retryAt = reason, p.now+delay
 	p.timers.push(task.retryAt, task)
 }

@@ -11,16 +11,12 @@ import (
 type replicaSummary struct {
 	// holders have a complete copy that is expected to stay.
 	holders []*state.Worker
-	// incoming are expected to finish a download. doubtful have a download too,
-	// but are silent, lagging or slow.
-	incoming, doubtful []*state.Worker
-	// racing are the doubtful whose urgent download may still finish before its replacement.
-	racing []*state.Worker
-	// hasSlowDownload means that a download is doubtful because of its rate.
-	hasSlowDownload bool
-	// aliveCount counts complete copies on alive workers, responsiveCount those of them
-	// that are not overdue, and drainingCount those on draining workers that are not dead.
-	aliveCount, responsiveCount, drainingCount int
+	// incoming are expected to finish a download. stragglers have a download too, but
+	// are silent, lagging, broken or late.
+	incoming, stragglers []*state.Worker
+	// aliveCount counts complete copies on alive workers, reportingCount those of them
+	// that are not overdue, and drainingCount those on draining workers.
+	aliveCount, reportingCount, drainingCount int
 }
 
 // getState returns the state of a replica once the current step's reports are recorded.
@@ -41,17 +37,12 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 		worker := version.Replicas[i].Worker
 		switch p.getState(version, &version.Replicas[i]) {
 		case state.Confirmed, state.Listed:
-			c.addCopy(version, worker, p.fleet.isResponsive(worker))
+			c.addCopy(version, worker, p.fleet.isReporting(worker))
 		case state.Assigned:
-			current := p.fleet.getNode(worker)
-			switch entry := current.findDownload(version); {
-			case worker.Liveness == state.Dead || entry == nil || entry.hasFailed || worker.Draining && !isUrgent(entry.reason):
-			case worker.Liveness == state.Alive && isUrgent(entry.reason) && (p.fleet.overdue[worker] || current.isLagging && entry.received > 0):
-				c.doubtful, c.racing = append(c.doubtful, worker), append(c.racing, worker)
-			case worker.Liveness != state.Alive || current.isLagging:
-				c.doubtful = append(c.doubtful, worker)
-			case p.now >= task.replaceAfter && p.isTooSlow(current, entry):
-				c.doubtful, c.hasSlowDownload = append(c.doubtful, worker), true
+			switch entry := p.findDownload(version, worker); {
+			case entry == nil || isAbandoned(entry):
+			case p.isStraggling(entry):
+				c.stragglers = append(c.stragglers, worker)
 			default:
 				c.incoming = append(c.incoming, worker)
 			}
@@ -60,22 +51,43 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 	return c
 }
 
-func (c *replicaSummary) addCopy(version *state.Version, worker *state.Worker, isResponsive bool) {
+// isAbandoned reports whether the download is cancelled without waiting for a replacement.
+func isAbandoned(entry *download) bool {
+	worker := entry.destination.worker
+	return isLost(worker) || entry.hasFailed || (worker.Draining && !isUrgent(entry.reason))
+}
+
+func (p *Planner) isStraggling(entry *download) bool {
+	current := entry.destination
+	switch {
+	case entry.isStraggler || current.worker.Liveness != state.Alive || current.health.diskError != "":
+		return true
+	case p.fleet.overdue[current.worker]:
+		return isUrgent(entry.reason)
+	}
+	// A lagging worker that has begun the download needs no further assignment.
+	return current.isLagging && entry.written == 0
+}
+
+func (c *replicaSummary) addCopy(version *state.Version, worker *state.Worker, isReporting bool) {
+	if isLost(worker) {
+		return
+	}
 	if worker.Liveness == state.Alive {
 		c.aliveCount++
 	}
-	if isResponsive {
-		c.responsiveCount++
+	if isReporting {
+		c.reportingCount++
 	}
 	switch {
 	case version.Phase == state.Pending:
 		// Nothing waits for repair_delay before the change is visible.
-		if isResponsive {
+		if isReporting {
 			c.holders = append(c.holders, worker)
 		}
 	case worker.IsMember():
 		c.holders = append(c.holders, worker)
-	case worker.Liveness != state.Dead:
+	default:
 		c.drainingCount++
 	}
 }
@@ -104,10 +116,13 @@ func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []*state.Wo
 		if count < p.getPendingTarget(task) || lacksOperators {
 			return task.change.reason
 		}
+		if count == floor {
+			return getSpareReason(task)
+		}
 		return noReason
 	}
 	switch {
-	case c.responsiveCount+len(incoming) == 0:
+	case c.reportingCount+len(incoming) == 0:
 		return unavailable
 	case c.aliveCount+len(incoming) < min(2, floor):
 		return lastCopy
@@ -121,6 +136,19 @@ func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []*state.Wo
 		return balance
 	}
 	return noReason
+}
+
+// needsOnlySpare reports whether a pending version has all other replicas placed.
+func (p *Planner) needsOnlySpare(task *task, c *replicaSummary) bool {
+	if task.change == nil || len(c.holders)+len(c.incoming) < p.getPendingTarget(task) {
+		return false
+	}
+	return len(listOperators(c.holders, c.incoming)) >= task.version.Floor()
+}
+
+// removeWorker returns a copy of workers without removed.
+func removeWorker(workers []*state.Worker, removed *state.Worker) []*state.Worker {
+	return slices.DeleteFunc(slices.Clone(workers), func(worker *state.Worker) bool { return worker == removed })
 }
 
 // getPendingTarget counts the extra replicas that the current step gives the version.

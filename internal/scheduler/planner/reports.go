@@ -1,9 +1,9 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -55,49 +55,90 @@ func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, l
 		p.sweep.addWorker(worker)
 	}
 	// A report shows no delay while there are no commits, so the highest is kept for a while.
-	if lag.Delay >= current.delay || now >= current.delayUntil {
-		current.delay, current.delayUntil = lag.Delay, now+2*p.settings.SilenceTimeout()
-	}
-	if current.excludedUntil != 0 && now >= current.excludedUntil {
-		current.excludedUntil = 0
-		p.fleet.markStale(current)
-	}
-	if len(report.GetProgress())+len(report.GetFailures()) > 0 {
-		p.observeDownloads(current, report)
-	}
-	p.sampleThroughput(current, report)
-}
-
-func (p *Planner) observeDownloads(current *node, report *pb.WorkerReport) {
-	p.fleet.markStale(current)
-	findReported := func(id uint64) *download {
-		for i := range current.downloads {
-			if entry := &current.downloads[i]; entry.version.ID == id {
-				if replica := entry.version.FindReplica(current.worker); replica != nil && report.GetApplied() >= replica.Since {
-					return entry
-				}
-			}
+	delay := max(lag.Delay-p.settings.Cycle, 0)
+	if delay >= current.delay || now >= current.delayUntil {
+		if delay != current.delay {
+			p.fleet.markStale(current)
 		}
-		return nil
+		current.delay, current.delayUntil = delay, now+2*p.settings.SilenceTimeout()
 	}
+	p.updateHealth(current, truncate(report.GetDiskError()))
 	for _, progress := range report.GetProgress() {
-		if entry := findReported(progress.GetVersion()); entry != nil {
-			entry.received, entry.lastError = min(max(progress.GetReceived(), 0), entry.version.Size), truncate(progress.GetError())
+		if entry := p.findReported(current, progress.GetVersion(), report); entry != nil {
+			p.observeProgress(entry, progress)
 		}
 	}
 	for _, failure := range report.GetFailures() {
-		entry := findReported(failure.GetVersion())
-		if entry == nil || entry.hasFailed {
-			continue
+		if entry := p.findReported(current, failure.GetVersion(), report); entry != nil && !entry.hasFailed {
+			p.observeFailure(entry, failure)
 		}
-		entry.hasFailed, entry.lastError = true, truncate(failure.GetMessage())
-		task := p.getTask(entry.version)
-		if failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT {
-			task.failedOn, task.failureMessage = append(task.failedOn, current.worker), entry.lastError
-		} else {
-			current.excludedUntil = p.now + p.settings.RepairDelay
+	}
+	p.sampleThroughput(current, report)
+	if len(current.downloads) > 0 {
+		p.fleet.markStale(current)
+		p.updateFinishTimes(current)
+	}
+}
+
+// findReported returns nil if the report predates the download's assignment.
+func (p *Planner) findReported(current *node, versionID uint64, report *pb.WorkerReport) *download {
+	entry := current.findDownload(p.state.Version(versionID))
+	if entry == nil {
+		return nil
+	}
+	replica := entry.version.FindReplica(current.worker)
+	if replica == nil || report.GetApplied() < replica.Since {
+		return nil
+	}
+	return entry
+}
+
+func (p *Planner) observeProgress(entry *download, progress *pb.DownloadProgress) {
+	size, written := entry.version.Size, progress.GetReceived()
+	entry.lastError = truncate(progress.GetError())
+	// A worker of an earlier release names no source.
+	if source := progress.GetSource(); source != pb.TransferSource_TRANSFER_SOURCE_UNSPECIFIED {
+		wasLocal := entry.isLocal
+		entry.isLocal = source == pb.TransferSource_TRANSFER_SOURCE_PATCH || source == pb.TransferSource_TRANSFER_SOURCE_LOCAL
+		entry.transferSize = size
+		if entry.isLocal {
+			entry.transferSize, written = min(max(progress.GetTransferSize(), 0), size), progress.GetWritten()
 		}
-		p.markDirty(task)
+		if source != pb.TransferSource_TRANSFER_SOURCE_PEER {
+			p.setSource(entry, nil)
+		}
+		if entry.isLocal != wasLocal {
+			slices.SortStableFunc(entry.destination.downloads, compareDownloads)
+		}
+	}
+	entry.written = min(max(written, 0), size)
+	if !entry.isLocal || entry.written == 0 {
+		return
+	}
+	if entry.buildStartedAt == 0 {
+		entry.buildStartedAt = p.now
+	}
+	if entry.written < size {
+		entry.buildSeconds = (p.now - entry.buildStartedAt).Seconds() * float64(size) / float64(entry.written)
+	}
+}
+
+func (p *Planner) observeFailure(entry *download, failure *pb.DownloadFailure) {
+	current, task := entry.destination, p.getTask(entry.version)
+	entry.hasFailed, entry.lastError = true, truncate(failure.GetMessage())
+	task.failedOn = append(task.failedOn, current.worker)
+	p.markDirty(task)
+	if failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT {
+		task.recordObjectFailure(current.worker, entry.lastError)
+		return
+	}
+	if len(task.objectFailures) == 0 {
+		task.failureMessage = entry.lastError
+	}
+	isAtOrigin := failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS
+	p.recordFailure(current, entry.lastError, isAtOrigin)
+	if !isAtOrigin {
+		current.health.excludedUntil = p.now + p.settings.RepairDelay
 	}
 }
 
@@ -122,18 +163,23 @@ func (p *Planner) sampleThroughput(current *node, report *pb.WorkerReport) {
 	busyTime := time.Duration(report.GetBusyNanoseconds())
 	elapsed, received := busyTime-estimate.busyTime, report.GetReceivedBytes()-estimate.receivedBytes
 	isSameSession := estimate.session == report.GetSession()
-	if isSameSession && elapsed < window {
+	// A local build keeps the worker busy with few bytes.
+	isBuilding := slices.ContainsFunc(current.downloads, func(entry *download) bool { return entry.isLocal })
+	if isSameSession && !isBuilding && elapsed < window {
 		return
 	}
 	estimate.session, estimate.busyTime, estimate.receivedBytes = report.GetSession(), busyTime, report.GetReceivedBytes()
-	if !isSameSession {
+	if !isSameSession || isBuilding {
 		return
 	}
-	budget := current.worker.Spec.GetDownloadBudget()
-	estimate.rate = max(float64(received)/elapsed.Seconds(), budget*stalledShare/2)
+	expectedRate := current.worker.Spec.GetDownloadBudget()
+	if len(current.downloads) > 0 && current.downloads[0].source != nil {
+		expectedRate = min(expectedRate, current.downloads[0].source.getUploadRate())
+	}
+	estimate.rate = max(float64(received)/elapsed.Seconds(), 0)
 	// Small chunks are bound by latency. A low rate means nothing unless some
 	// download has outlasted the sample.
-	isSlow := estimate.rate < budget*slowShare && len(current.downloads) > 0 && p.now-current.downloads[0].assignedAt >= window
+	isSlow := estimate.rate < expectedRate*slowShare && len(current.downloads) > 0 && p.now-current.downloads[0].assignedAt >= window
 	if isSlow {
 		if !estimate.isSlow {
 			estimate.slowCount++
@@ -145,18 +191,10 @@ func (p *Planner) sampleThroughput(current *node, report *pb.WorkerReport) {
 	if isSlow || estimate.isSlow {
 		estimate.isSlow = isSlow
 		p.fleet.markStale(current)
-		p.reviewDownloads(current)
 	}
 }
 
-// isTooSlow reports whether a new download elsewhere would finish much sooner.
-func (p *Planner) isTooSlow(current *node, entry *download) bool {
-	if !current.throughput.isSlow {
-		return false
-	}
-	isStalled := current.throughput.rate < current.worker.Spec.GetDownloadBudget()*stalledShare
-	if nodeprotocol.Precedes(repair, entry.reason) || isStalled {
-		return isStalled
-	}
-	return current.getBacklog(entry.reason) > 2*p.fleet.getTransferTime(entry.version.Size)+p.settings.SilenceTimeout().Seconds()
+// isStalled reports whether the worker's last sample showed next to no progress.
+func (n *node) isStalled() bool {
+	return n.throughput.isSlow && n.throughput.rate < n.worker.Spec.GetDownloadBudget()*stalledShare
 }

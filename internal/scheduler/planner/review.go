@@ -9,10 +9,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
-// maxObjectFailures is the number of downloads that must find the object at fault
-// before its change fails.
-const maxObjectFailures = 3
-
 // review emits every operation that a version needs and that takes no download,
 // and queues the version if it needs downloads.
 func (p *Planner) review(task *task) {
@@ -38,24 +34,30 @@ func (p *Planner) review(task *task) {
 	if version.Phase == state.Visible {
 		p.updateListing(task, &c)
 	}
+	p.markStragglers(task, &c)
 	p.reuseRetiredCopies(task, &c)
 	p.promoteDownloads(task, &c)
 	p.cancelSurplusDownloads(task, &c)
-	p.handleObjectFailures(task, &c)
+	isSuspended := p.handleObjectFailures(task, &c)
 	if task.change != nil {
 		p.updateReadiness(task, &c)
 	}
 
 	reason := p.getDeficit(task, &c, c.incoming)
+	baseChange := findPendingBase(version)
 	switch {
+	case reason != noReason && baseChange != nil:
+		task.queuedAs, task.waitingReason = noReason, fmt.Sprintf("waiting for change %d, which adds the base of its patch", baseChange.ID)
+	case isSuspended:
+		task.queuedAs = noReason
 	case reason != noReason && p.isAdoptionOnly(task):
 		task.queuedAs, task.waitingReason = noReason, migrationReason
 	case reason != noReason:
 		if task.waitingReason == migrationReason {
 			task.waitingReason = ""
 		}
-		p.enqueue(task, reason)
-	case task.change == nil && len(c.incoming)+len(c.doubtful) == 0:
+		p.enqueue(task, &c, reason)
+	case task.change == nil && len(c.incoming)+len(c.stragglers) == 0:
 		p.finishTask(task)
 	default:
 		task.queuedAs, task.waitingReason = noReason, ""
@@ -69,6 +71,9 @@ func (p *Planner) finishTask(task *task) {
 		return
 	}
 	p.setMoveSource(task, nil)
+	if p.fleet.hasSites() && task.version.Phase == state.Visible && !task.isBelowFloor {
+		p.siteMover.addCandidate(task.version)
+	}
 	if !task.isBelowFloor {
 		delete(p.tasks, task.version)
 	}
@@ -81,7 +86,7 @@ func (p *Planner) releaseUselessRecords(task *task) {
 		if worker.Liveness == state.Dead && replicaState != state.Listed {
 			p.emit(task, state.OpForget, worker, noReason)
 		} else if replicaState == state.Assigned {
-			if entry := p.fleet.getNode(worker).findDownload(version); worker.Draining && !isUrgent(version.Replicas[i].Reason) || entry != nil && entry.hasFailed {
+			if entry := p.findDownload(version, worker); entry != nil && isAbandoned(entry) {
 				p.emit(task, state.OpCancel, worker, noReason)
 			}
 		}
@@ -120,7 +125,7 @@ func (p *Planner) updateListing(task *task, c *replicaSummary) {
 		}
 	}
 	// The surplus may be the replacement of an overdue holder.
-	if isListing || c.responsiveCount < c.aliveCount {
+	if isListing || c.reportingCount < c.aliveCount {
 		return
 	}
 	if surplus := p.selectSurplusReplica(task, c); surplus != nil {
@@ -131,26 +136,34 @@ func (p *Planner) updateListing(task *task, c *replicaSummary) {
 func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *state.Worker {
 	version := task.version
 	var selected *state.Worker
-	var selectedScore float64
+	var selectedScore []float64
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
 		if replica.State != state.Listed || !state.CanUnlist(version, worker) || (worker.IsMember() && !isSurplusHolder(version, c, worker)) {
 			continue
 		}
-		// The fill, which is at most about 1, orders workers of the same rank.
-		current := p.fleet.getNode(worker)
-		ranks := []bool{current == task.moveSource, !worker.IsEligible(), worker.Draining, worker.Liveness == state.Dead}
-		score := current.entry.fill
-		for rank, applies := range ranks {
-			if applies {
-				score += float64(int(4) << rank)
-			}
-		}
-		if selected == nil || score > selectedScore {
+		score := p.getSurplusScore(task, c, worker)
+		if selected == nil || slices.Compare(score, selectedScore) > 0 {
 			selected, selectedScore = worker, score
 		}
 	}
 	return selected
+}
+
+// getSurplusScore orders replicas lexicographically. The highest is retired first.
+func (p *Planner) getSurplusScore(task *task, c *replicaSummary, worker *state.Worker) []float64 {
+	current := p.fleet.getNode(worker)
+	spread := p.getSiteSpread(task.version, removeWorker(c.holders, worker))
+	toScore := func(applies bool) float64 {
+		if applies {
+			return 1
+		}
+		return 0
+	}
+	return []float64{
+		toScore(isLost(worker)), toScore(worker.Draining), toScore(!worker.IsEligible()),
+		-float64(spread.misplacedCount), toScore(current == task.moveSource), float64(len(spread.occupied)), current.entry.fill,
+	}
 }
 
 // isSurplusHolder reports whether the other holders meet the target, with no fewer operators.
@@ -158,7 +171,7 @@ func isSurplusHolder(version *state.Version, c *replicaSummary, worker *state.Wo
 	if len(c.holders) <= getTarget(version) {
 		return false
 	}
-	others := slices.DeleteFunc(slices.Clone(c.holders), func(holder *state.Worker) bool { return holder == worker })
+	others := removeWorker(c.holders, worker)
 	return len(listOperators(others)) >= min(version.Floor(), len(listOperators(c.holders)))
 }
 
@@ -199,7 +212,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 // promoteDownloads raises the priority of downloads that have become more urgent.
 func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 	version := task.version
-	if version.Phase != state.Visible || len(c.incoming) == len(task.planned) {
+	if len(c.incoming) == len(task.planned) {
 		return
 	}
 	var downloads []*state.Replica
@@ -215,68 +228,41 @@ func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 	counted := slices.Clone(task.planned)
 	for _, replica := range downloads {
 		if urgency := p.getDeficit(task, c, counted); urgency != noReason && nodeprotocol.Precedes(urgency, replica.Reason) {
-			p.emit(task, state.OpAssign, replica.Worker, urgency)
+			p.emit(task, state.OpAssign, replica.Worker, urgency).SourceWorker = replica.Source
 		}
 		counted = append(counted, replica.Worker)
 	}
 }
 
 // cancelSurplusDownloads cancels each download without which there is no deficit.
-// A doubtful download thus runs on until its replacement is assigned, and a racing one
-// until its replacement is complete.
 func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 	version := task.version
-	if len(c.incoming)+len(c.doubtful) == 0 {
+	if len(c.incoming)+len(c.stragglers) == 0 {
 		return
 	}
-	if reason := p.getDeficit(task, c, c.incoming); reason != noReason && reason != balance {
+	deficit := p.getDeficit(task, c, c.incoming)
+	if deficit != noReason && deficit != balance && !p.needsOnlySpare(task, c) {
 		return
 	}
-	for _, worker := range c.doubtful {
-		if len(c.incoming) == 0 || !slices.Contains(c.racing, worker) {
-			p.emit(task, state.OpCancel, worker, noReason)
-		}
-	}
-	if c.hasSlowDownload {
-		// When the origin is slow for everyone, a replacement gains nothing.
-		task.replacementCount++
-		task.replaceAfter = p.now + p.settings.SilenceTimeout()<<min(task.replacementCount, maxSlowDoublings)
-		p.timers.push(task.replaceAfter, task)
-	}
-	getReceived := func(worker *state.Worker) int64 {
+	p.cancelStragglers(task, c)
+	getWritten := func(worker *state.Worker) int64 {
 		if entry := p.fleet.getNode(worker).findDownload(version); entry != nil {
-			return entry.received
+			return entry.written
 		}
 		return version.Size
 	}
 	leastAdvancedFirst := slices.SortedStableFunc(slices.Values(c.incoming), func(a, b *state.Worker) int {
-		return cmp.Compare(getReceived(a), getReceived(b))
+		return cmp.Compare(getWritten(a), getWritten(b))
 	})
 	for _, worker := range leastAdvancedFirst {
 		replica := version.FindReplica(worker)
 		if replica.State != state.Assigned || (replica.Reason == balance && !p.settings.IsRebalancePaused()) {
 			continue
 		}
-		others := slices.DeleteFunc(slices.Clone(c.incoming), func(other *state.Worker) bool { return other == worker })
+		others := removeWorker(c.incoming, worker)
 		if reason := p.getDeficit(task, c, others); reason == noReason {
 			p.emit(task, state.OpCancel, worker, noReason)
 			c.incoming = others
 		}
 	}
-}
-
-func (p *Planner) handleObjectFailures(task *task, c *replicaSummary) {
-	if len(task.failedOn) < maxObjectFailures {
-		return
-	}
-	version := task.version
-	message := fmt.Sprintf("chunk %d:%d: %s (%d attempts)", version.Start, version.End, task.failureMessage, len(task.failedOn))
-	// A complete copy proves the object right, and other workers can fetch it from there.
-	if task.change != nil && len(c.holders) == 0 {
-		p.failChange(task, message)
-		return
-	}
-	task.failedOn = nil
-	task.waitingReason, task.retryAt = message, p.now+p.settings.RepairDelay
-	p.timers.push(task.retryAt, task)
 }

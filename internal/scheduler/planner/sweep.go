@@ -2,28 +2,28 @@ package planner
 
 import "github.com/fathom-archive/chunksched/internal/scheduler/state"
 
-// sweepQueue holds versions that may need a review. Those of dead and of suspect
+// sweepQueue holds versions that may need a review. Those of lost and of suspect
 // workers come first, because a restart of many workers queues millions that need nothing.
-type sweepQueue struct{ dead, suspect, other []*state.Version }
+type sweepQueue struct{ lost, suspect, other []*state.Version }
 
 func (q *sweepQueue) addVersions(versions ...*state.Version) { q.other = append(q.other, versions...) }
 
 func (q *sweepQueue) addWorker(worker *state.Worker) {
-	switch worker.Liveness {
-	case state.Dead:
-		q.dead = append(q.dead, worker.Versions...)
-	case state.Suspect:
+	switch {
+	case isLost(worker):
+		q.lost = append(q.lost, worker.Versions...)
+	case worker.Liveness == state.Suspect:
 		q.suspect = append(q.suspect, worker.Versions...)
 	default:
 		q.addVersions(worker.Versions...)
 	}
 }
 
-func (q *sweepQueue) getLength() int { return len(q.dead) + len(q.suspect) + len(q.other) }
+func (q *sweepQueue) getLength() int { return len(q.lost) + len(q.suspect) + len(q.other) }
 
 // popVersion returns nil if the queue is empty.
 func (q *sweepQueue) popVersion() (version *state.Version) {
-	for _, queue := range [...]*[]*state.Version{&q.dead, &q.suspect, &q.other} {
+	for _, queue := range [...]*[]*state.Version{&q.lost, &q.suspect, &q.other} {
 		if versions := *queue; len(versions) > 0 {
 			version, versions[0], *queue = versions[0], nil, versions[1:]
 			break

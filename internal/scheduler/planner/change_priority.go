@@ -1,0 +1,85 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// A change's priority follows from its remaining work. One that would occupy much of the
+// fleet, like a burst of appends, yields to repairs and corrections. Its last
+// downloads, for which all the others wait, are as urgent as a correction.
+
+// minLargeReplicas is the number of downloads that is a small change in any fleet.
+const minLargeReplicas = 32
+
+func (p *Planner) classifyChange(current *changeTask) pb.Reason {
+	switch {
+	case current.change.IsBulk():
+		return bulkChange
+	case p.isNearlyPlaced(current):
+		return smallChange
+	default:
+		return largeChange
+	}
+}
+
+// isNearlyPlaced reports whether the unready versions need at most half of the workers.
+func (p *Planner) isNearlyPlaced(current *changeTask) bool {
+	change := current.change
+	versionCount := current.transferShare * float64(int64(len(change.Adds))-current.readyCount)
+	if current.isAppend {
+		versionCount += float64(p.admission.appendCount - 1)
+	}
+	return versionCount*float64(change.Dataset.Replicas) <= float64(max(len(p.fleet.nodes)/2, minLargeReplicas))
+}
+
+// getTransferShare returns the share of the change's bytes that local builds do not save.
+func (p *Planner) getTransferShare(change *state.Change) float64 {
+	var savedBytes int64
+	for _, version := range change.Adds {
+		sources := p.state.FindLocalSources(version)
+		for _, source := range sources[:min(len(sources), version.Floor())] {
+			if hasCurrentFeatures(source.Worker) {
+				savedBytes += version.Size - source.TransferSize
+			}
+		}
+	}
+	return 1 - float64(savedBytes)/float64(max(getFootprint(change), 1))
+}
+
+// updatePriority follows a change of the number of ready versions.
+func (p *Planner) updatePriority(current *changeTask) {
+	if !p.isNearlyPlaced(current) {
+		return
+	}
+	p.grantSparesAfterLosses(current)
+	if current.reason == largeChange {
+		current.reason = smallChange
+		p.reviewUnready(current)
+	}
+}
+
+func (p *Planner) reviewUnready(current *changeTask) {
+	for _, version := range current.change.Adds {
+		if task := p.tasks[version]; task != nil && !task.isReady {
+			p.markDirty(task)
+		}
+	}
+}
+
+// findPendingBase returns the change that adds a base of the version's patch, or nil. The
+// version cannot become visible before that change, and can be patched soon after it.
+func findPendingBase(version *state.Version) *state.Change {
+	if version.Patch == nil || version.Phase != state.Pending {
+		return nil
+	}
+	for _, removed := range state.FindOverlapping(version.Change.Removes, version.Start, version.End) {
+		isBase := removed.Phase == state.Pending && slices.Contains(version.Patch.Bases, removed.SHA256)
+		if isBase && removed.CountEligible(state.Confirmed) < removed.Floor() {
+			return removed.Change
+		}
+	}
+	return nil
+}

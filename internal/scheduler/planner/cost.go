@@ -1,0 +1,167 @@
+package planner
+
+import (
+	"math"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// A replica goes to the worker with the lowest cost, in seconds:
+//
+//	cost = finish time + delay of preempted downloads + price of a later move
+//
+// The finish time is the worker's backlog at the download's priority, plus the transfer
+// at the worker's observed rate. A later move is likely if the worker is fuller than
+// most, or is at the wrong site. A policy weighs the last two terms for each reason:
+// a change hardly waits for a better placement, and a drain waits long.
+
+// policy holds the weights and limits of one reason. Times are in mean transfers: the
+// time that a chunk of the mean size takes at the fleet's mean budget.
+type policy struct {
+	// delayWeight is the cost of delaying such a download by one second.
+	delayWeight float64
+	// fillWeight multiplies the price of a fill above the fleet's typical one.
+	fillWeight float64
+	// freeShare is the share of the free space, as it will be after all pending changes,
+	// that a worker may give to this reason before it counts as full.
+	freeShare float64
+	// sitePrice is the cost of a site other than one that lacks the chunk.
+	sitePrice float64
+	// maxQueue limits a worker's backlog of this reason. The rest waits in the scheduler.
+	maxQueue float64
+	// peerTimeout is the delay that is accepted to download from a peer, not the origin.
+	peerTimeout float64
+}
+
+const reasonCount = int(unavailable) + 1
+
+// policies is explained, with the alternatives that were measured, in journal/finish-time.md.
+var policies = [reasonCount]policy{
+	unavailable: {delayWeight: 1, freeShare: 1},
+	lastCopy:    {delayWeight: 1, freeShare: 1},
+	smallChange: {delayWeight: 1, freeShare: 1, sitePrice: 0.5, maxQueue: 6},
+	repair:      {delayWeight: 0.25, fillWeight: 1, freeShare: 1, sitePrice: 4, maxQueue: 6, peerTimeout: 1.25},
+	largeChange: {delayWeight: 0.25, freeShare: 0.5, sitePrice: 1, maxQueue: 2},
+	drain:       {delayWeight: 0.1, fillWeight: 4, freeShare: 1, sitePrice: 16, maxQueue: 6, peerTimeout: 30},
+	hot:         {delayWeight: 0.1, freeShare: 1, sitePrice: 4, maxQueue: 2},
+	bulkChange:  {delayWeight: 0.1, freeShare: 0.25, sitePrice: 4, maxQueue: 1},
+	balance:     {fillWeight: 4, freeShare: 1, sitePrice: 16, peerTimeout: 30},
+}
+
+const (
+	// typicalFillPrice is the price of a worker of typical fill. It exceeds one transfer,
+	// so a joiner takes a second repair before such a worker takes its first.
+	typicalFillPrice = 1.25
+	// fillStepShare is the difference in fill, as a share of the mean, that changes the
+	// price by typicalFillPrice.
+	fillStepShare = 0.02
+	// maxFillPrice is below the maxQueue of repairs, so a mass repair uses every worker.
+	maxFillPrice = 5
+	// fullWeight multiplies the price of a fill beyond policy.freeShare.
+	fullWeight = 4
+	// tieWeight prefers the emptier of two workers that finish at about the same time.
+	tieWeight = 0.03
+	// overheadCycles is the fixed time of a download, for its request and its fsync.
+	overheadCycles = 0.005
+)
+
+// costModel holds the fleet-wide inputs of the cost. They follow the fleet in steps,
+// because each change reindexes every worker.
+type costModel struct {
+	meanSize float64
+	// transferSeconds is the mean transfer, and at least one cycle.
+	transferSeconds float64
+	overheadSeconds float64
+	// slackSeconds is the time from planning a download to learning of its end, beyond
+	// the transfer itself.
+	slackSeconds float64
+	// typicalFill is the median fill, kept within the band. finalFill is the mean fill
+	// once the pending changes are placed.
+	typicalFill, finalFill, fillStep float64
+}
+
+func (p *Planner) buildCostModel() costModel {
+	f, totals, cycle := &p.fleet, p.state.Totals(), p.settings.Cycle.Seconds()
+	memberCount, capacity := float64(max(f.members.Len(), 1)), float64(max(f.capacity, 1))
+	replicaCount := totals.Count[state.Listed] + p.admission.pendingReplicaCount
+	meanSize := float64(totals.Bytes[state.Listed]+p.admission.pendingBytes) / float64(max(replicaCount, 1))
+	meanFill := f.getMeanFill()
+	median, _ := f.members.GetAt(f.members.Len() / 2)
+	// One chunk is at most one step, or a fleet of small disks would have no typical worker.
+	minFillStep := max(meanSize*memberCount/capacity, math.SmallestNonzeroFloat32)
+	return costModel{
+		meanSize:        meanSize,
+		transferSeconds: max(meanSize*memberCount/f.getTotalRate(), cycle),
+		overheadSeconds: overheadCycles * cycle,
+		slackSeconds:    3 * cycle,
+		typicalFill:     min(max(median.key, meanFill), meanFill*shedRatio),
+		finalFill:       meanFill + float64(p.admission.getUnplacedBytes())/capacity,
+		fillStep:        max(fillStepShare*meanFill, minFillStep),
+	}
+}
+
+// isCloseTo reports whether the two models order workers almost alike.
+func (m *costModel) isCloseTo(other *costModel) bool {
+	const tolerance = 0.1
+	isNear := func(a, b, scale float64) bool { return math.Abs(a-b) <= tolerance*scale }
+	hasSameTimes := isNear(m.meanSize, other.meanSize, m.meanSize) && isNear(m.transferSeconds, other.transferSeconds, m.transferSeconds)
+	hasSameFills := isNear(m.typicalFill, other.typicalFill, m.fillStep) && isNear(m.finalFill, other.finalFill, 4*m.fillStep)
+	return hasSameTimes && hasSameFills && m.slackSeconds == other.slackSeconds
+}
+
+// getRampPrice is typicalFillPrice at the fill pivot, and zero from one step below it.
+func (m *costModel) getRampPrice(fill, pivot float64) float64 {
+	return min(max(typicalFillPrice*(1+(fill-pivot)/m.fillStep), 0), maxFillPrice)
+}
+
+// getFillPrice returns the seconds that a download waits to avoid a worker of this fill.
+func (m *costModel) getFillPrice(reason pb.Reason, fill float64) float64 {
+	weights := &policies[reason]
+	price := tieWeight*fill + weights.fillWeight*m.getRampPrice(fill, m.typicalFill)
+	if weights.freeShare < 1 {
+		fullFill := m.finalFill + weights.freeShare*(1-m.finalFill)
+		price += fullWeight * m.getRampPrice(fill, fullFill+m.fillStep)
+	}
+	return price * m.transferSeconds
+}
+
+// getDuration returns the seconds in which size bytes arrive at rate.
+func (m *costModel) getDuration(size, rate float64) float64 { return size/rate + m.overheadSeconds }
+
+// offer is what one worker would take for one replica.
+type offer struct {
+	node *node
+	// wait precedes the transfer, which takes duration.
+	wait, duration, cost float64
+	// isLocal means that the worker builds the version from its own copies, and receives
+	// only transferSize bytes.
+	isLocal      bool
+	transferSize int64
+}
+
+func (o *offer) getFinishTime() float64 { return o.wait + o.duration }
+
+// getCost is the cost function, but for the site's price.
+func (m *costModel) getCost(reason pb.Reason, candidate *node, wait, duration float64) float64 {
+	return wait + duration + candidate.loads[reason].delayWeight*duration + m.getFillPrice(reason, candidate.entry.fill)
+}
+
+// quoteDownload returns the offer for a whole object.
+func (m *costModel) quoteDownload(reason pb.Reason, candidate *node, size float64) offer {
+	wait, duration := candidate.getWait(reason), m.getDuration(size, candidate.getRate())
+	return offer{node: candidate, wait: wait, duration: duration, cost: m.getCost(reason, candidate, wait, duration), transferSize: int64(size)}
+}
+
+// quoteLocalBuild returns the offer for a patch or for a copy with the same bytes.
+func (m *costModel) quoteLocalBuild(reason pb.Reason, candidate *node, size, transferSize int64) offer {
+	wait, duration := candidate.getLocalWait(reason), m.getBuildDuration(size, transferSize, candidate.getRate())
+	return offer{node: candidate, wait: wait, duration: duration, cost: m.getCost(reason, candidate, wait, duration), isLocal: true, transferSize: transferSize}
+}
+
+// getBuildDuration estimates a local build until its worker reports progress.
+func (m *costModel) getBuildDuration(size, transferSize int64, rate float64) float64 {
+	// A disk copies and hashes at least this fast, and several times faster than its link.
+	const minDiskRate, minDiskSpeedup = 200e6, 4
+	return max(m.getDuration(float64(transferSize), rate), m.getDuration(float64(size), max(minDiskRate, minDiskSpeedup*rate)))
+}

@@ -1,0 +1,176 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// download is the planner's bookkeeping for one assigned replica.
+type download struct {
+	version     *state.Version
+	destination *node
+	// source is the peer that uploads it, or nil.
+	source *node
+	// reason can rise above firstReason, which is that of its assignment.
+	reason, firstReason pb.Reason
+	assignedAt          time.Duration
+	// isLocal and transferSize are as in offer.
+	isLocal      bool
+	transferSize int64
+	// written is the part of the copy that the worker has reported on its disk.
+	written int64
+	// A local build was first seen running at buildStartedAt, and buildSeconds is its
+	// duration at the speed since then. Both are zero until they are known.
+	buildStartedAt time.Duration
+	buildSeconds   float64
+
+	// finishAt is the latest estimate of its end, and dueAt the one on which it was
+	// last preferred to other workers. Both are in seconds of the planner's clock.
+	finishAt, dueAt float64
+	// isStraggler means that another worker was found to finish much sooner.
+	isStraggler bool
+	// lastError is the transient error that the worker is retrying.
+	lastError string
+	hasFailed bool
+}
+
+func (d *download) getRemainingShare() float64 {
+	return 1 - float64(d.written)/float64(max(d.version.Size, 1))
+}
+
+func (d *download) getRemainingBytes() float64 {
+	return d.getRemainingShare() * float64(d.transferSize)
+}
+
+// getRate returns the bytes per second that both ends allow.
+func (d *download) getRate() float64 {
+	if d.source != nil {
+		return min(d.destination.getRate(), d.source.getUploadRate())
+	}
+	return d.destination.getRate()
+}
+
+// getDuration returns the seconds that the whole download takes once it has started.
+func (d *download) getDuration(model *costModel) float64 {
+	if d.isLocal {
+		return max(d.buildSeconds, model.getBuildDuration(d.version.Size, d.transferSize, d.getRate()))
+	}
+	return model.getDuration(float64(d.transferSize), d.getRate())
+}
+
+func (d *download) getRemainingSeconds(model *costModel) float64 {
+	return max(d.getRemainingShare()*d.getDuration(model), model.overheadSeconds)
+}
+
+// compareDownloads orders downloads as a worker does. A stable sort keeps the older first.
+func compareDownloads(a, b *download) int {
+	switch {
+	case a.reason != b.reason || a.isLocal == b.isLocal:
+		return nodeprotocol.ComparePriority(a.reason, b.reason)
+	case a.isLocal:
+		return -1
+	default:
+		return +1
+	}
+}
+
+func (n *node) findDownload(version *state.Version) *download {
+	for _, entry := range n.downloads {
+		if entry.version == version {
+			return entry
+		}
+	}
+	return nil
+}
+
+func (p *Planner) findDownload(version *state.Version, worker *state.Worker) *download {
+	if current := p.fleet.nodes[worker]; current != nil {
+		return current.findDownload(version)
+	}
+	return nil
+}
+
+func (n *node) hasOriginDownload() bool {
+	return slices.ContainsFunc(n.downloads, func(entry *download) bool { return entry.source == nil && entry.transferSize > 0 })
+}
+
+// addDownload queues the download that an offer describes.
+func (p *Planner) addDownload(version *state.Version, reason pb.Reason, accepted *offer, source *node) {
+	current := accepted.node
+	if len(current.downloads) == 0 {
+		current.health.completedAt = p.now
+	}
+	entry := &download{version: version, destination: current, reason: reason, firstReason: reason, assignedAt: p.now, isLocal: accepted.isLocal, transferSize: accepted.transferSize}
+	p.setSource(entry, source)
+	p.copyBytes[reason] += version.Size
+	duration := entry.getDuration(&p.fleet.model)
+	entry.dueAt = p.now.Seconds() + accepted.wait - current.health.getPenalty() + duration
+	entry.finishAt = entry.dueAt
+	current.downloads = append(current.downloads, entry)
+	slices.SortStableFunc(current.downloads, compareDownloads)
+	if !isEmergency(reason) {
+		current.preemptedSeconds[reason] += duration
+	}
+}
+
+// observeDownload brings the bookkeeping in line with an ASSIGNED record.
+func (p *Planner) observeDownload(version *state.Version, replica *state.Replica) {
+	current := p.fleet.getNode(replica.Worker)
+	if entry := current.findDownload(version); entry != nil {
+		entry.reason = replica.Reason
+		slices.SortStableFunc(current.downloads, compareDownloads)
+		return
+	}
+	var source *node
+	if worker := p.state.Worker(replica.Source); worker != nil {
+		source = p.fleet.getNode(worker)
+	}
+	// If it is a local build, the worker's first report says so.
+	quoted := p.fleet.model.quoteDownload(replica.Reason, current, float64(version.Size))
+	p.addDownload(version, replica.Reason, &quoted, source)
+}
+
+func (p *Planner) setSource(entry *download, source *node) {
+	if previous := entry.source; previous != nil {
+		previous.uploads = slices.DeleteFunc(previous.uploads, func(other *download) bool { return other == entry })
+		p.fleet.markStale(previous)
+	}
+	entry.source = source
+	if source != nil {
+		source.uploads = append(source.uploads, entry)
+		p.fleet.markStale(source)
+	}
+}
+
+// pruneDownloads removes the downloads that the state does not hold.
+func (p *Planner) pruneDownloads(current *node) {
+	current.downloads = slices.DeleteFunc(current.downloads, func(entry *download) bool {
+		replica := entry.version.FindReplica(current.worker)
+		if replica != nil && replica.State == state.Assigned {
+			return false
+		}
+		if replica != nil && (replica.State == state.Confirmed || replica.State == state.Listed) {
+			p.recordCompletion(entry)
+		}
+		p.setSource(entry, nil)
+		p.copyBytes[entry.firstReason] -= entry.version.Size
+		return true
+	})
+	if len(current.downloads) == 0 {
+		current.health.overrunSeconds = 0
+	}
+}
+
+func (p *Planner) recordCompletion(entry *download) {
+	current := entry.destination
+	current.health.recordSuccess(entry, p.now)
+	for _, reason := range servingOrder {
+		if nodeprotocol.Precedes(reason, entry.reason) {
+			current.preemptedSeconds[reason] = 0
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package planner
+
+import (
+	"fmt"
+	"time"
+)
+
+// maxFailureDoublings limits how long a worker whose downloads fail goes untried.
+const maxFailureDoublings = 5
+
+// health judges a worker by the outcomes of its downloads.
+type health struct {
+	// diskError is the worker's own report. excludedUntil follows a download's disk error.
+	diskError     string
+	excludedUntil time.Duration
+
+	// completedAt is when it last completed a download, or got one while idle.
+	// overrunSeconds is the time by which its next completion is late.
+	completedAt    time.Duration
+	overrunSeconds float64
+
+	// failureCount downloads in a row have failed or stalled, the last with lastFailure.
+	failureCount int
+	lastFailure  string
+	// failedAtOrigin means that only a download from the origin shows a recovery.
+	failedAtOrigin bool
+	// penalty adds to its expected finish times until penaltyUntil, and has doubled
+	// penaltyCount times. It excludes no worker, because an outage of the origin hits all.
+	penalty, penaltyUntil time.Duration
+	penaltyCount          int
+}
+
+func (h *health) hasDiskFault() bool { return h.excludedUntil != 0 || h.diskError != "" }
+
+// getPenalty returns the seconds that its record adds to a new download's wait.
+func (h *health) getPenalty() float64 { return h.overrunSeconds + h.penalty.Seconds() }
+
+func (h *health) recordSuccess(entry *download, now time.Duration) {
+	h.completedAt, h.overrunSeconds = now, 0
+	isFromOrigin := entry.source == nil && entry.transferSize > 0
+	if isFromOrigin || !h.failedAtOrigin {
+		h.failureCount, h.penalty, h.penaltyCount = 0, 0, 0
+	}
+}
+
+// recordFailure makes the worker the last choice, for a time that doubles with each relapse.
+func (p *Planner) recordFailure(current *node, message string, isAtOrigin bool) {
+	h := &current.health
+	h.failureCount++
+	h.lastFailure, h.failedAtOrigin = message, isAtOrigin
+	if h.penalty > 0 {
+		return
+	}
+	// The penalty exceeds every price and queue of a healthy worker.
+	const penaltyTransfers = 100
+	h.penalty = p.settings.RepairDelay + convertSeconds(penaltyTransfers*p.fleet.model.transferSeconds)
+	h.penaltyUntil = p.now + p.settings.RepairDelay<<min(h.penaltyCount, maxFailureDoublings)
+	h.penaltyCount++
+	p.fleet.markStale(current)
+}
+
+// updateHealth takes a report's disk_error, and ends what has expired.
+func (p *Planner) updateHealth(current *node, diskError string) {
+	h := &current.health
+	if h.diskError != diskError {
+		h.diskError = diskError
+		p.fleet.markStale(current)
+		p.reviewDownloads(current)
+	}
+	if h.excludedUntil != 0 && p.now >= h.excludedUntil {
+		h.excludedUntil = 0
+		p.fleet.markStale(current)
+	}
+	if h.penalty != 0 && p.now >= h.penaltyUntil {
+		h.penalty = 0
+		p.fleet.markStale(current)
+	}
+}
+
+// describeFailures returns "" for a single failure whose penalty has ended.
+func (h *health) describeFailures() string {
+	switch {
+	case h.failureCount > 1:
+		return fmt.Sprintf("its last %d downloads failed: %s", h.failureCount, h.lastFailure)
+	case h.penalty > 0:
+		return "its last download failed: " + h.lastFailure
+	}
+	return ""
+}
+
+// convertSeconds saturates at a year, far below the overflow of a sum of durations.
+func convertSeconds(seconds float64) time.Duration {
+	const maxDuration = 365 * 24 * time.Hour
+	return time.Duration(min(seconds, maxDuration.Seconds()) * float64(time.Second))
+}

@@ -1,0 +1,105 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// A change fails only if workers of several operators find its object at fault, and none
+// has the bytes. Workers that lie fail at once and stay empty, so they would be every
+// version's cheapest destinations. Further attempts therefore go to random workers.
+
+const (
+	// minObjectFailures is the number of attempts before a change can fail, and before
+	// workers are drawn at random.
+	minObjectFailures = 3
+	// maxFailureQuorum is the number of operators that must agree in a large fleet.
+	maxFailureQuorum = 6
+)
+
+// recordObjectFailure keeps repeated attempts of one worker only as far as they count.
+func (t *task) recordObjectFailure(worker *state.Worker, message string) {
+	t.failureMessage = message
+	if len(t.objectFailures) < minObjectFailures || !slices.Contains(t.objectFailures, worker) {
+		t.objectFailures = append(t.objectFailures, worker)
+	}
+}
+
+// getFailureQuorum returns a majority of the members' operators, and at least three if there are three.
+func (p *Planner) getFailureQuorum() int {
+	var operators []string
+	p.fleet.members.Scan(func(item indexItem) bool {
+		if operator := item.node.worker.Operator; !slices.Contains(operators, operator) {
+			operators = append(operators, operator)
+		}
+		return len(operators) < 2*maxFailureQuorum
+	})
+	return min(max(len(operators)/2+1, minObjectFailures), len(operators), maxFailureQuorum)
+}
+
+func (p *Planner) hasCompleteCopy(version *state.Version) bool {
+	for i := range version.Replicas {
+		replicaState := p.getState(version, &version.Replicas[i])
+		isComplete := replicaState == state.Confirmed || replicaState == state.Listed
+		if isComplete && !isLost(version.Replicas[i].Worker) {
+			return true
+		}
+	}
+	return false
+}
+
+// handleObjectFailures reports whether the version gets no further download for now.
+func (p *Planner) handleObjectFailures(task *task, c *replicaSummary) (isSuspended bool) {
+	if len(task.objectFailures) == 0 {
+		return false
+	}
+	version := task.version
+	if task.change != nil && p.hasCompleteCopy(version) {
+		// The object is right, so the fault is those workers'.
+		for _, worker := range task.objectFailures {
+			if current := p.fleet.nodes[worker]; current != nil {
+				p.recordFailure(current, task.failureMessage+", although another worker got the object", true)
+			}
+		}
+		task.objectFailures = nil
+		return false
+	}
+	if len(task.objectFailures) < minObjectFailures || len(listOperators(task.objectFailures)) < p.getFailureQuorum() {
+		return false
+	}
+	message := fmt.Sprintf("chunk %d:%d: %s (%d attempts)", version.Start, version.End, task.failureMessage, len(task.objectFailures))
+	switch {
+	case len(c.incoming) > 0:
+		// That download may yet prove the others wrong.
+	case task.change != nil:
+		p.failChange(task, message)
+	default:
+		task.objectFailures, task.failedOn = nil, nil
+		p.postponeTask(task, message, p.settings.RepairDelay)
+	}
+	return true
+}
+
+// drawOffer returns the offer of a pseudorandom destination whose operator has not
+// reported a failure, if there is one.
+func (p *Planner) drawOffer(r *request) (drawn offer) {
+	f := &p.fleet
+	failedOperators := listOperators(r.failedOn)
+	considerNode := func(item indexItem) bool {
+		candidate := item.node
+		isWitness := candidate.health.penalty == 0 && !slices.Contains(failedOperators, candidate.worker.Operator)
+		if candidate.entry.isDestination && isWitness && p.canHold(r, candidate) {
+			drawn = f.model.quoteDownload(r.reason, candidate, float64(r.version.Size))
+		}
+		return drawn.node == nil
+	}
+	p.drawCount++
+	first, _ := f.usable.GetAt(int(getRank(uint32(r.version.ID)^getRank(p.drawCount)) % uint32(max(f.usable.Len(), 1))))
+	f.usable.Ascend(first, considerNode)
+	if drawn.node == nil {
+		f.usable.Scan(considerNode)
+	}
+	return drawn
+}

@@ -1,0 +1,107 @@
+package planner
+
+import (
+	"math"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// A copy of a visible version comes from a holder, unless that would delay it by more
+// than its policy's peerTimeout. An upload charges the holder's budget, so the planner
+// reserves the interval in which the download is expected to run.
+
+// maxPeerSlowdown limits, in mean transfers, how much longer a slow peer may occupy a destination.
+const maxPeerSlowdown = 4
+
+// getUploadRate returns the bytes per second that it can send to a peer.
+func (n *node) getUploadRate() float64 {
+	// A limit of zero is met only if the worker has restarted with it during an upload.
+	return max(min(n.worker.Spec.GetUploadLimit(), n.getRate()), n.getRate()*stalledShare/2)
+}
+
+func (p *Planner) canUpload(replica *state.Replica) bool {
+	worker := replica.Worker
+	return replica.State == state.Listed && worker.Spec.GetUploadLimit() > 0 && worker.IsEligible() && !p.fleet.overdue[worker]
+}
+
+// getBusySeconds returns the budget, in seconds, that the node has committed to
+// transfers in an interval of the planner's clock.
+func (p *Planner) getBusySeconds(current *node, from, to float64) (busySeconds float64) {
+	for _, transfers := range [...][]*download{current.downloads, current.uploads} {
+		for _, entry := range transfers {
+			startAt := entry.finishAt - entry.getRemainingSeconds(&p.fleet.model)
+			overlap := max(min(to, entry.finishAt)-max(from, startAt), 0)
+			busySeconds += overlap * entry.getRate() / current.getRate()
+		}
+	}
+	return busySeconds
+}
+
+// selectSource returns the nearest holder that is free when the offer starts. Without
+// one, isWorthWaiting means that a holder is only busy; otherwise the source is the origin.
+func (p *Planner) selectSource(version *state.Version, reason pb.Reason, accepted *offer) (source *node, isWorthWaiting bool) {
+	destination, model := accepted.node, &p.fleet.model
+	if p.settings.PreferOrigin || version.Phase != state.Visible || accepted.isLocal || !hasCurrentFeatures(destination.worker) {
+		return nil, false
+	}
+	tolerance, timeout := p.fleet.getTolerance(), policies[reason].peerTimeout
+	maxSlowdown := tolerance + min(timeout, maxPeerSlowdown)*model.transferSeconds
+	startAt, lowestCost := p.now.Seconds()+accepted.wait, math.Inf(1)
+	for i := range version.Replicas {
+		if !p.canUpload(&version.Replicas[i]) {
+			continue
+		}
+		holder := p.fleet.getNode(version.Replicas[i].Worker)
+		uploadSeconds := model.getDuration(float64(version.Size), holder.getUploadRate())
+		if uploadSeconds-accepted.duration > maxSlowdown || holder.health.diskError != "" {
+			continue
+		}
+		duration := max(uploadSeconds, accepted.duration)
+		excessSeconds := p.getBusySeconds(holder, startAt, startAt+duration) + uploadSeconds - duration
+		if excessSeconds > tolerance {
+			isWorthWaiting = true
+			continue
+		}
+		cost := duration + max(excessSeconds, 0)
+		if holder.entry.site != destination.entry.site {
+			cost += tolerance
+		}
+		if cost < lowestCost {
+			source, lowestCost = holder, cost
+		}
+	}
+	return source, isWorthWaiting && source == nil
+}
+
+// findSource returns the peer for a demand, or nil for the origin, unless the demand must wait.
+func (p *Planner) findSource(task *task, reason pb.Reason, accepted *offer) (source *node, mustWait bool) {
+	if p.arePeersSaturated(reason) && p.isWithinOriginBudget(accepted.node) {
+		return nil, false
+	}
+	source, isWorthWaiting := p.selectSource(task.version, reason, accepted)
+	if !isWorthWaiting {
+		return source, false
+	}
+	if task.peerWaitSince == 0 {
+		task.peerWaitSince = p.now
+	}
+	return nil, (p.now - task.peerWaitSince).Seconds() < policies[reason].peerTimeout*p.fleet.model.transferSeconds
+}
+
+// canUseSource applies origin_budget to a download that needs the origin.
+func (p *Planner) canUseSource(accepted *offer, source *node) bool {
+	return source != nil || accepted.transferSize == 0 || p.isWithinOriginBudget(accepted.node)
+}
+
+// arePeersSaturated reports whether uploading everything that waits for this reason
+// would delay it by more than peerTimeout, as in a mass repair.
+func (p *Planner) arePeersSaturated(reason pb.Reason) bool {
+	f := &p.fleet
+	waitingCount := len(p.queues[reason].demands) + len(p.sweep.lost)
+	uploadBytes := float64(waitingCount)*f.model.meanSize + float64(p.copyBytes[reason])
+	return uploadBytes/f.getTotalRate() > f.getTolerance()+policies[reason].peerTimeout*f.model.transferSeconds
+}
+
+// hasCurrentFeatures reports whether the worker's release follows a source and builds locally.
+func hasCurrentFeatures(worker *state.Worker) bool { return worker.Spec.GetFeatureLevel() >= 1 }

@@ -1,0 +1,139 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// minSiteChecksPerCycle is the number of replicas that a scan examines in a cycle. A
+// larger fleet examines one for every four workers.
+const minSiteChecksPerCycle = 256
+
+// siteMover finds the chunks whose replicas are at the wrong sites, as after a fleet
+// gets labels or a lost site returns, and moves them at the lowest priority. It scans
+// the replicas until one whole scan finds none.
+type siteMover struct {
+	// candidates holds the versions whose replicas or quotas have changed. They go first.
+	candidates btree.Map[uint64, *state.Version]
+	// unscanned holds the rest of the current scan, which has reached the replica
+	// nextIndex of its first worker.
+	unscanned []indexItem
+	nextIndex int
+	// hasMisplaced means that another scan must follow.
+	hasMisplaced bool
+	// changeCount is that of the site table at the start of the scan.
+	changeCount uint64
+	nextRunAt   time.Duration
+}
+
+func (m *siteMover) addCandidate(version *state.Version) { m.candidates.Set(version.ID, version) }
+
+func (p *Planner) moveBetweenSites() {
+	m, f := &p.siteMover, &p.fleet
+	if !f.hasSites() || p.now < m.nextRunAt {
+		return
+	}
+	m.nextRunAt = p.now + p.settings.Cycle/2
+	if len(m.unscanned) == 0 && (m.hasMisplaced || m.changeCount != f.sites.changeCount) {
+		m.unscanned, m.hasMisplaced, m.changeCount = f.members.Items(), false, f.sites.changeCount
+	}
+	for range max(minSiteChecksPerCycle, f.members.Len()/4) {
+		if !p.canContinue() {
+			return
+		}
+		version := m.popVersion()
+		if version == nil {
+			return
+		}
+		p.improveSites(version)
+	}
+}
+
+// popVersion returns nil at the end of a scan.
+func (m *siteMover) popVersion() *state.Version {
+	if _, version, found := m.candidates.PopMin(); found {
+		return version
+	}
+	for len(m.unscanned) > 0 {
+		versions := m.unscanned[0].node.worker.Versions
+		if m.nextIndex < len(versions) {
+			m.nextIndex++
+			return versions[m.nextIndex-1]
+		}
+		m.unscanned, m.nextIndex = m.unscanned[1:], 0
+	}
+	return nil
+}
+
+// improveSites starts a move of one misplaced replica of the version, if a worker is idle.
+func (p *Planner) improveSites(version *state.Version) {
+	if version.Phase != state.Visible {
+		return
+	}
+	holders := listHolders(version)
+	spread := p.getSiteSpread(version, holders)
+	if spread.misplacedCount == 0 {
+		return
+	}
+	p.siteMover.hasMisplaced = true
+	if p.tasks[version] != nil || p.getSpareBytes(true) < version.Size {
+		return
+	}
+	source := p.selectMisplacedHolder(version, holders)
+	others := removeWorker(holders, source.worker)
+	r := request{version: version, reason: balance, isHot: version.ExtraReplicas > 0}
+	if operators := listOperators(others); len(operators) < version.Floor() {
+		r.excludedOperators = operators
+	}
+	var destination *node
+	for _, current := range p.fleet.pools {
+		if !slices.Contains(spread.lacking, current.site) && slices.Contains(spread.occupied, current.site) {
+			continue
+		}
+		candidate := current.byCost[balance].findFirst(func(candidate *node) bool { return p.canHold(&r, candidate) && candidate.entry.isAvailable })
+		if candidate == nil || !p.staysInBand(candidate, version.Size) {
+			continue
+		}
+		isImprovement := p.getSiteSpread(version, others, []*state.Worker{candidate.worker}).misplacedCount < spread.misplacedCount
+		if isImprovement && (destination == nil || candidate.entry.fill < destination.entry.fill) {
+			destination = candidate
+		}
+	}
+	if destination != nil {
+		p.startMove(version, source, destination)
+	}
+}
+
+// selectMisplacedHolder returns the holder without which the others are best placed, and the fullest of those.
+func (p *Planner) selectMisplacedHolder(version *state.Version, holders []*state.Worker) (selected *node) {
+	lowestCount := 0
+	for _, worker := range holders {
+		current := p.fleet.getNode(worker)
+		count := p.getSiteSpread(version, removeWorker(holders, worker)).misplacedCount
+		if selected == nil || count < lowestCount || (count == lowestCount && current.entry.fill > selected.entry.fill) {
+			selected, lowestCount = current, count
+		}
+	}
+	return selected
+}
+
+// staysInBand accepts a worker at or below the mean even if one chunk is a large part of its disk.
+func (p *Planner) staysInBand(candidate *node, size int64) bool {
+	meanFill := p.fleet.getMeanFill()
+	return candidate.entry.fill <= meanFill || candidate.entry.fill+candidate.getShare(size) <= meanFill*shedRatio
+}
+
+// listHolders returns the workers of the listed replicas.
+func listHolders(version *state.Version) []*state.Worker {
+	holders := make([]*state.Worker, 0, len(version.Replicas))
+	for _, replica := range version.Replicas {
+		if replica.State == state.Listed {
+			holders = append(holders, replica.Worker)
+		}
+	}
+	return holders
+}

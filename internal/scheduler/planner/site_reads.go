@@ -1,0 +1,187 @@
+package planner
+
+import (
+	"maps"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// minPopularReads is the number of reported reads in one window that justifies a move.
+	minPopularReads = 16
+	// A popular chunk is read 2^popularityMargin times as often as the median one, so
+	// that the noise of a uniform load moves nothing.
+	popularityMargin = 2
+)
+
+// chunkKey identifies a chunk across its corrections.
+type chunkKey struct {
+	dataset *state.Dataset
+	start   int64
+}
+
+func getChunkKey(version *state.Version) chunkKey { return chunkKey{version.Dataset, version.Start} }
+
+// siteReads holds what the gateways of one site read.
+type siteReads struct {
+	// counts holds the reads of the window that began at startedAt, and previousCounts
+	// those of the one before. Only a site too small for every chunk counts.
+	counts, previousCounts map[chunkKey]uint32
+	startedAt              time.Duration
+	// histogram counts the entries of counts by their bit length.
+	histogram [33]int
+	// A chunk is popular from threshold reads in counts, or previousThreshold in previousCounts.
+	threshold, previousThreshold uint32
+	// hotQuotas holds the chunks whose reads take much of a replica here.
+	hotQuotas map[chunkKey]hotQuota
+}
+
+type hotQuota struct {
+	count int
+	// neededAt is when the load last justified count.
+	neededAt time.Duration
+}
+
+// getQuota returns the number of replicas of the version that the site should have.
+func (s *siteReads) getQuota(version *state.Version, holdsEveryChunk bool) int {
+	key := getChunkKey(version)
+	if quota, isHot := s.hotQuotas[key]; isHot {
+		return quota.count
+	}
+	if holdsEveryChunk || s.isPopular(key) {
+		return 1
+	}
+	return 0
+}
+
+func (s *siteReads) isPopular(key chunkKey) bool {
+	return s.counts[key] >= max(s.threshold, minPopularReads) || s.previousCounts[key] >= max(s.previousThreshold, minPopularReads)
+}
+
+// addReads reports whether the chunk's count has reached a power of two at which it is popular.
+func (s *siteReads) addReads(key chunkKey, readCount uint32) bool {
+	const maxCount = 1 << 30
+	before := s.counts[key]
+	after := min(before+min(readCount, maxCount), maxCount)
+	s.counts[key] = after
+	s.histogram[bits.Len32(before)]--
+	s.histogram[bits.Len32(after)]++
+	return after >= s.threshold && bits.Len32(after) > bits.Len32(before)
+}
+
+// findBitLength returns the lowest bit length that at most limit counts exceed.
+func (s *siteReads) findBitLength(limit float64) int {
+	count := 0
+	for length := len(s.histogram) - 1; length > 0; length-- {
+		count += s.histogram[length]
+		if float64(count) > limit {
+			return length
+		}
+	}
+	return 0
+}
+
+// updateThreshold leaves popular chunks at most half of a site that holds coverage of chunkCount chunks.
+func (s *siteReads) updateThreshold(chunkCount, coverage float64) {
+	length := max(s.findBitLength(chunkCount*coverage/2), s.findBitLength(chunkCount/2)+popularityMargin-1)
+	s.threshold = max(uint32(1)<<min(length, 31), minPopularReads)
+}
+
+// countSiteReads adds a gateway's report to its site's counts.
+func (p *Planner) countSiteReads(name string, reads []*pb.VersionReads) {
+	f := &p.fleet
+	current := f.sites.byName[name]
+	if !f.hasSites() || name == "" || current == nil || current.memberCount == 0 {
+		return
+	}
+	s := &current.reads
+	if s.counts == nil || p.now-s.startedAt > coolingDelays*p.settings.RepairDelay {
+		s.previousCounts, s.previousThreshold = s.counts, s.threshold
+		s.counts, s.histogram, s.startedAt = map[chunkKey]uint32{}, [33]int{}, p.now
+	}
+	for _, entry := range reads {
+		version := p.state.Version(entry.GetVersion())
+		if version == nil || version.Phase != state.Visible {
+			continue
+		}
+		coverage := f.getCoverage(current, version.Floor())
+		if coverage == 1 {
+			continue
+		}
+		s.updateThreshold(float64(p.state.Totals().Count[state.Listed])/float64(version.Floor()), coverage)
+		if s.addReads(getChunkKey(version), entry.GetReadCount()) {
+			p.siteMover.addCandidate(version)
+		}
+	}
+}
+
+// updateHotQuotas sizes each site's replicas of the busy versions, whose IDs are sorted,
+// for the reads of its own gateways.
+func (p *Planner) updateHotQuotas(busyIDs []uint64) {
+	if !p.fleet.hasSites() {
+		return
+	}
+	replicaLoad := p.getReplicaLoad()
+	for _, current := range p.fleet.sites.labelled {
+		maps.DeleteFunc(current.reads.hotQuotas, func(_ chunkKey, quota hotQuota) bool {
+			return p.now-quota.neededAt > coolingDelays*p.settings.RepairDelay
+		})
+		for index, rate := range p.sumSiteRates(current, busyIDs) {
+			if version := p.state.Version(busyIDs[index]); version != nil && version.Phase == state.Visible {
+				p.updateHotQuota(current, version, rate/replicaLoad)
+			}
+		}
+	}
+}
+
+// sumSiteRates returns the reads per second at the site for each of the sorted IDs.
+func (p *Planner) sumSiteRates(current *site, versionIDs []uint64) []float64 {
+	rates := make([]float64, len(versionIDs))
+	p.hotspots.samples.Scan(func(_ string, sample readSample) bool {
+		if sample.site != current.name {
+			return true
+		}
+		for _, rate := range sample.rates {
+			if index, found := slices.BinarySearch(versionIDs, rate.version); found {
+				rates[index] += rate.perSecond
+			}
+		}
+		return true
+	})
+	return rates
+}
+
+// updateHotQuota takes a load at the site that needs this many replicas.
+func (p *Planner) updateHotQuota(current *site, version *state.Version, needed float64) {
+	s, key := &current.reads, getChunkKey(version)
+	count := s.hotQuotas[key].count
+	if needed < shrinkShare*float64(max(count-1, 1)) {
+		return
+	}
+	if needed > float64(count) && count < current.memberCount {
+		count = min(int(math.Ceil(needed*growthMargin)), current.memberCount)
+		p.siteMover.addCandidate(version)
+	}
+	if s.hotQuotas == nil {
+		s.hotQuotas = map[chunkKey]hotQuota{}
+	}
+	s.hotQuotas[key] = hotQuota{count, p.now}
+}
+
+// sumHotQuotas returns the replicas that the sites' reads of the version need together.
+func (p *Planner) sumHotQuotas(version *state.Version) int {
+	f, sum, isHot := &p.fleet, 0, false
+	for _, current := range f.sites.labelled {
+		sum += current.reads.getQuota(version, f.getCoverage(current, version.Floor()) == 1)
+		isHot = isHot || current.reads.hotQuotas[getChunkKey(version)].count > 0
+	}
+	if !isHot || !f.hasSites() {
+		return 0
+	}
+	return sum
+}

@@ -1,0 +1,87 @@
+package planner
+
+import (
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// A spare is one download beyond the floor of a pending version. The change is published
+// at the floor, so the loss of one worker does not delay it. There are two cases:
+//
+//   - A correction gets spares from the start, from a credit that departures earn. A fleet
+//     that loses no workers needs none, and pays for none.
+//   - A change that has lost replicas repeatedly gets spares for all its versions. With
+//     replicas on most workers, it might otherwise never have every floor at one time.
+
+const (
+	// spareCreditShare of the bytes of repairs and drains may be spent on spares.
+	spareCreditShare = 0.06
+	// maxCreditDepartures limits the credit to that of this many mean workers.
+	maxCreditDepartures = 20
+	// minLossCount is the number of losses after which a change gets spares.
+	minLossCount = 2
+	// maxSpareLateness is the factor by which a correction's spare may finish after its floor.
+	maxSpareLateness = 1.5
+)
+
+func (p *Planner) earnSpareCredit(size int64) {
+	meanWorkerBytes := float64(p.fleet.activeBytes) / float64(max(p.fleet.members.Len(), 1))
+	p.spareCredit = min(p.spareCredit+spareCreditShare*float64(size), spareCreditShare*maxCreditDepartures*meanWorkerBytes)
+}
+
+// grantSpares decides on the spares of a change that starts. A local build needs none,
+// because it ends long before a spare could.
+func (p *Planner) grantSpares(current *changeTask) {
+	change := current.change
+	isCorrection := current.reason == smallChange && len(change.Removes) > 0 && len(change.Adds) > 0
+	if !isCorrection || float64(change.AddedBytes) > p.spareCredit || len(p.state.FindLocalSources(change.Adds[0])) > 0 {
+		return
+	}
+	p.spareCredit -= float64(change.AddedBytes)
+	current.spareReason = smallChange
+}
+
+// recordLoss notes that a version of the change had its floor, and has lost it.
+func (p *Planner) recordLoss(current *changeTask) {
+	// The reviews after one departure take several steps.
+	if current.lossCount == 0 || p.now-current.lostAt > p.settings.SilenceTimeout() {
+		current.lossCount++
+		current.lostAt = p.now
+	}
+}
+
+// grantSparesAfterLosses is called for a change that is nearly placed.
+func (p *Planner) grantSparesAfterLosses(current *changeTask) {
+	if current.lossCount < minLossCount || current.spareReason != noReason {
+		return
+	}
+	current.spareReason = largeChange
+	if current.change.IsBulk() {
+		current.spareReason = bulkChange
+	}
+	for _, version := range current.change.Adds {
+		p.markDirty(p.getTask(version))
+	}
+}
+
+// getSpareReason returns the reason of a pending version's spare, if it should have one.
+func getSpareReason(task *task) pb.Reason {
+	if task.isSpareRefused {
+		return noReason
+	}
+	return task.change.spareReason
+}
+
+// isSpareUseful refuses a correction's spare that would queue, or finish long after the floor.
+func (p *Planner) isSpareUseful(r *request, incoming []*state.Worker, cheapest *offer) bool {
+	if r.reason != smallChange {
+		return true
+	}
+	var floorSeconds float64
+	for _, worker := range incoming {
+		if entry := p.findDownload(r.version, worker); entry != nil {
+			floorSeconds = max(floorSeconds, entry.finishAt-p.now.Seconds())
+		}
+	}
+	return cheapest.node != nil && p.fleet.isAboutToIdle(cheapest.wait) && cheapest.getFinishTime() <= maxSpareLateness*floorSeconds
+}

@@ -1,0 +1,118 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// Each download has a due time. Once it is expected to miss that, because its worker is
+// slow, stalled or preempted, it is compared with the best other worker, and becomes a
+// straggler if that one is much cheaper. A straggler counts toward no target, so it gets
+// a replacement. If it has made progress, both run until one is complete.
+
+// minReplacementGain is the factor by which a replacement must be cheaper.
+const minReplacementGain = 1.25
+
+// updateFinishTimes estimates the end of each of the worker's downloads after a report.
+func (p *Planner) updateFinishTimes(current *node) {
+	p.updateOverrun(current)
+	finishAt := p.now.Seconds() + current.health.overrunSeconds
+	for _, entry := range current.downloads {
+		finishAt += entry.getRemainingSeconds(&p.fleet.model)
+		entry.finishAt = finishAt
+		if p.isLate(entry) {
+			p.markDirty(p.getTask(entry.version))
+		}
+	}
+}
+
+// updateOverrun does not depend on the progress that the worker claims. Between two
+// completions it can have worked on the first download of each priority. The longer
+// it exceeds that time, the longer it is expected to take still.
+func (p *Planner) updateOverrun(current *node) {
+	allowedSeconds := p.fleet.getTolerance() + current.delay.Seconds()
+	for index, entry := range current.downloads {
+		if index == 0 || compareDownloads(current.downloads[index-1], entry) != 0 {
+			allowedSeconds += entry.getDuration(&p.fleet.model)
+		}
+	}
+	h := &current.health
+	elapsed := p.now - h.completedAt
+	h.overrunSeconds = max(elapsed.Seconds()-allowedSeconds, 0)
+	isStalled := current.isStalled() || h.overrunSeconds > allowedSeconds
+	if isStalled && h.penalty == 0 && elapsed > p.settings.SilenceTimeout() {
+		first := current.downloads[0]
+		p.recordFailure(current, cmp.Or(first.lastError, fmt.Sprintf("nothing was completed in %s", elapsed.Round(time.Second))), false)
+	}
+}
+
+func (p *Planner) isLate(entry *download) bool {
+	return !entry.isStraggler && entry.finishAt > entry.dueAt+p.fleet.getTolerance()
+}
+
+// markStragglers decides on each late download of the version.
+func (p *Planner) markStragglers(task *task, c *replicaSummary) {
+	hasMarked := false
+	for _, worker := range c.incoming {
+		entry := p.findDownload(task.version, worker)
+		if entry == nil || !p.isLate(entry) || p.now < task.replaceAfter {
+			continue
+		}
+		entry.dueAt = entry.finishAt
+		entry.isStraggler = p.hasCheaperReplacement(task, *c, entry)
+		hasMarked = hasMarked || entry.isStraggler
+	}
+	if hasMarked {
+		// When the origin is slow for everyone, a replacement gains nothing.
+		task.replaceAfter = p.now + p.settings.SilenceTimeout()<<min(task.replacementCount, maxSlowDoublings)
+		task.replacementCount++
+		*c = p.classifyReplicas(task)
+	}
+}
+
+func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *download) bool {
+	current, model := entry.destination, &p.fleet.model
+	if entry.reason == balance {
+		// A move is for this destination. It ends only if the worker fails.
+		return current.health.penalty > 0
+	}
+	c.incoming = removeWorker(c.incoming, current.worker)
+	r := p.newRequest(task, &c, entry.reason)
+	replacement := p.findCheapestOffer(&r)
+	if replacement.node == nil {
+		return false
+	}
+	remainingSeconds := entry.finishAt - p.now.Seconds()
+	placementPrice := model.getFillPrice(entry.reason, current.entry.fill) + p.getSitePrice(&r, current.entry.site)
+	// The bytes that it has received would be moved twice, like those of a later move.
+	wastePrice := policies[entry.reason].fillWeight * model.transferSeconds * (1 - entry.getRemainingShare())
+	isSooner := minReplacementGain*replacement.getFinishTime()+model.slackSeconds < remainingSeconds
+	return isSooner && replacement.cost+wastePrice < remainingSeconds+placementPrice
+}
+
+// cancelStragglers is called once their replacements are assigned. It keeps those that
+// may still finish first, up to the floor, until the replacements are complete.
+func (p *Planner) cancelStragglers(task *task, c *replicaSummary) {
+	var entries []*download
+	for _, worker := range c.stragglers {
+		entries = append(entries, p.findDownload(task.version, worker))
+	}
+	slices.SortStableFunc(entries, func(a, b *download) int { return cmp.Compare(a.finishAt, b.finishAt) })
+	keptCount := 0
+	for _, entry := range entries {
+		if len(c.incoming) > 0 && keptCount < task.version.Floor() && p.canFinishFirst(entry) {
+			keptCount++
+			continue
+		}
+		p.emit(task, state.OpCancel, entry.destination.worker, noReason)
+	}
+}
+
+func (p *Planner) canFinishFirst(entry *download) bool {
+	worker := entry.destination.worker
+	return worker.Liveness == state.Alive && (entry.written > 0 || entry.isLocal || p.fleet.overdue[worker])
+}
