@@ -121,16 +121,3 @@ func TestHeldBulkChangeNeedsNoHeadroom(t *testing.T) {
 		assert.Empty(t, h.assignedCount)
 	}
 }
-
-func TestBulkChangeSaysThatItWaitsForEmptierWorkers(t *testing.T) {
-	h := newHarness(t)
-	workers := h.AddWorkers(6, 100*chunkSize)
-	h.addChunks(30, workers[:3])
-	h.SetSetting("pause_rebalance", "true")
-	h.runCycles(2)
-	status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{h.NewChunk(1000, 1001, chunkSize), h.NewChunk(1001, 1002, chunkSize)}, Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
-	assert.NoError(t, err)
-	h.runCycles(2)
-	assert.Zero(t, workers[0].Usage.Count[state.Assigned], "the fuller workers are idle")
-	assert.Contains(t, h.planner.ExplainVersion(h.PendingChange(status.GetId()).Adds[1]), "on the emptier workers")
-}

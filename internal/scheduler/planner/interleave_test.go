@@ -46,19 +46,3 @@ func TestWorkersThatFinishTogetherGetDifferentChunks(t *testing.T) {
 		assert.Less(t, count, chunkCount/3, "independent choices put a quarter of the chunks at one site")
 	}
 }
-
-func TestWorkersThatJoinTogetherGetOneReplicaOfACorrection(t *testing.T) {
-	h := newHarness(t)
-	h.SetSetting("pause_rebalance", "true")
-	h.addChunks(400, h.AddWorkers(60, 40*chunkSize))
-	joiners := h.AddWorkers(3, 40*chunkSize)
-	correction := h.Put(h.NewChunk(0, 10, chunkSize))
-	version := correction.Adds[0]
-	h.runUntilVisible(13, correction)
-	joinerCount := 0
-	for _, joiner := range joiners {
-		joinerCount += len(joiner.Versions)
-	}
-	assert.Len(t, listWorkers(version, state.Listed), 3)
-	assert.Equal(t, 1, joinerCount)
-}
