@@ -1,11 +1,14 @@
-# Prometheus alert rules. They expect one job for all nodes of a cluster. Only the
-# leader exports the cluster's gauges, so `max by (job)` keeps an alert's labels
-# through a failover. The durations suit the default settings.
+# Prometheus alert rules. They expect one job for all nodes of a cluster, and their
+# durations suit the default settings. Only the leader exports the cluster's gauges. So
+# `max by (job)` keeps an alert's labels through a failover, and `last_over_time` keeps
+# it pending or firing while there is no leader.
 groups:
   - name: chunksched
     rules:
       - alert: ChunkschedChunksUnavailable
-        expr: max by (job) (chunksched_unavailable_chunks) > 0
+        expr: >-
+          (max by (job) (chunksched_unavailable_chunks)
+          or max by (job) (last_over_time(chunksched_unavailable_chunks[10m]))) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -14,7 +17,9 @@ groups:
 
       # Under churn some chunks are always below their floor, so this rule takes a share.
       - alert: ChunkschedChunksBelowFloor
-        expr: max by (job) (chunksched_chunks_below_floor / chunksched_visible_chunks) > 0.02
+        expr: >-
+          (max by (job) (chunksched_chunks_below_floor / chunksched_visible_chunks)
+          or max by (job) (last_over_time(chunksched_chunks_below_floor[10m]) / last_over_time(chunksched_visible_chunks[10m]))) > 0.02
         for: 15m
         labels: {severity: critical}
         annotations:
@@ -22,7 +27,9 @@ groups:
           runbook: docs/operations.md#chunkschedchunksbelowfloor
 
       - alert: ChunkschedRepairStuck
-        expr: max by (job) (chunksched_chunks_below_floor) > 0
+        expr: >-
+          (max by (job) (chunksched_chunks_below_floor)
+          or max by (job) (last_over_time(chunksched_chunks_below_floor[10m]))) > 0
         for: 3h
         labels: {severity: warning}
         annotations:
@@ -30,15 +37,21 @@ groups:
           runbook: docs/operations.md#chunkschedrepairstuck
 
       - alert: ChunkschedMassFailure
-        expr: max by (job) (chunksched_mass_failure) == 1
+        expr: >-
+          (max by (job) (chunksched_mass_failure)
+          or max by (job) (last_over_time(chunksched_mass_failure[10m]))) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Over a third of the workers are silent, and only last copies are repaired"
           runbook: docs/operations.md#chunkschedmassfailure
 
+      # A job whose schedulers have all vanished keeps its own alert for a week.
       - alert: ChunkschedNoLeader
-        expr: max by (job) (chunksched_scheduler_leader) == 0 or absent(chunksched_scheduler_leader)
+        expr: >-
+          group by (job) (present_over_time(chunksched_scheduler_leader[7d]))
+          unless max by (job) (chunksched_scheduler_leader) == 1
+          or absent_over_time(chunksched_scheduler_leader[7d])
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -54,7 +67,9 @@ groups:
           runbook: docs/operations.md#chunkschedschedulerdown
 
       - alert: ChunkschedWatermarkStalled
-        expr: max by (job) (chunksched_watermark_age_seconds) > 60
+        expr: >-
+          (max by (job) (chunksched_watermark_age_seconds)
+          or max by (job) (last_over_time(chunksched_watermark_age_seconds[10m]))) > 60
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -62,7 +77,9 @@ groups:
           runbook: docs/operations.md#chunkschedwatermarkstalled
 
       - alert: ChunkschedChangeDelayed
-        expr: max by (job) (chunksched_oldest_change_seconds) > 1800
+        expr: >-
+          (max by (job) (chunksched_oldest_change_seconds)
+          or max by (job) (last_over_time(chunksched_oldest_change_seconds[10m]))) > 1800
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -70,7 +87,9 @@ groups:
           runbook: docs/operations.md#chunkschedchangedelayed
 
       - alert: ChunkschedDiskFull
-        expr: max by (job) (chunksched_used_bytes / (chunksched_capacity_bytes > 0)) > 0.9
+        expr: >-
+          (max by (job) (chunksched_used_bytes / (chunksched_capacity_bytes > 0))
+          or max by (job) (last_over_time(chunksched_used_bytes[10m]) / (last_over_time(chunksched_capacity_bytes[10m]) > 0))) > 0.9
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -78,12 +97,54 @@ groups:
           runbook: docs/operations.md#chunkscheddiskfull
 
       - alert: ChunkschedPaused
-        expr: max by (job, switch) (chunksched_paused) == 1
+        expr: >-
+          (max by (job, switch) (chunksched_paused)
+          or max by (job, switch) (last_over_time(chunksched_paused[10m]))) == 1
         for: 6h
         labels: {severity: warning}
         annotations:
           summary: "The switch {{ $labels.switch }} has been paused for 6 hours"
           runbook: docs/operations.md#chunkschedpaused
+
+      - alert: ChunkschedWorkerFaulty
+        expr: >-
+          (max by (job, worker) (chunksched_faulty_worker)
+          or (max by (job, worker) (last_over_time(chunksched_faulty_worker[10m])) unless on (job) chunksched_visible_chunks)) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Worker {{ $labels.worker }} is faulty"
+          runbook: docs/operations.md#chunkschedworkerfaulty
+
+      - alert: ChunkschedOriginObjectWrong
+        expr: >-
+          (max by (job) (chunksched_wrong_objects)
+          or max by (job) (last_over_time(chunksched_wrong_objects[10m]))) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The origin's object is missing or wrong for {{ $value }} versions"
+          runbook: docs/operations.md#chunkschedoriginobjectwrong
+
+      - alert: ChunkschedGatewaySilent
+        expr: >-
+          (max by (job, gateway) (chunksched_silent_gateway)
+          or (max by (job, gateway) (last_over_time(chunksched_silent_gateway[10m])) unless on (job) chunksched_visible_chunks)) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.gateway }} has stopped reporting"
+          runbook: docs/operations.md#chunkschedgatewaysilent
+
+      - alert: ChunkschedNoGateway
+        expr: >-
+          (max by (job) (chunksched_gateways)
+          or max by (job) (last_over_time(chunksched_gateways[10m]))) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway is in contact"
+          runbook: docs/operations.md#chunkschednogateway
 
       # Renewal starts with 60 days left.
       - alert: ChunkschedCertificateExpiring

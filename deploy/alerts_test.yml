@@ -46,6 +46,10 @@ tests:
       - {series: 'chunksched_paused{job="c",switch="rebalance"}', values: 0x400}
       - {series: 'chunksched_certificate_expiry_timestamp_seconds{job="c"}', values: 2505600x400}
       - {series: 'chunksched_gateway_stale{job="c"}', values: 1x400}
+      - {series: 'chunksched_faulty_worker{job="c",worker="w"}', values: _x5 1x395}
+      - {series: 'chunksched_wrong_objects{job="c"}', values: 0x5 1x395}
+      - {series: 'chunksched_silent_gateway{job="c",gateway="g"}', values: _x5 1x395}
+      - {series: 'chunksched_gateways{job="c"}', values: 1x5 0x395}
       - {series: 'chunksched_gateway_requests_total{job="c",code="ok"}', values: 0+1000x400}
       - {series: 'chunksched_gateway_requests_total{job="c",code="chunk_unavailable"}', values: 0+2x400}
     promql_expr_test:
@@ -72,6 +76,10 @@ tests:
           - {labels: '{alertname="ChunkschedDiskFull"}', value: 1}
           - {labels: '{alertname="ChunkschedPaused"}', value: 1}
           - {labels: '{alertname="ChunkschedCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="ChunkschedWorkerFaulty"}', value: 1}
+          - {labels: '{alertname="ChunkschedOriginObjectWrong"}', value: 1}
+          - {labels: '{alertname="ChunkschedGatewaySilent"}', value: 1}
+          - {labels: '{alertname="ChunkschedNoGateway"}', value: 1}
           - {labels: '{alertname="ChunkschedGatewayStale"}', value: 1}
           - {labels: '{alertname="ChunkschedQueriesFailing"}', value: 1}
 
@@ -101,4 +109,31 @@ tests:
         exp_samples: [{labels: 'ALERTS{alertname="ChunkschedNoLeader",alertstate="firing",job="c",severity="critical"}', value: 1}]
       - expr: ALERTS{alertstate="firing"}
         eval_time: 9m
-        exp_samples: [{labels: 'ALERTS{alertname="ChunkschedNoLeader",alertstate="firing",severity="critical"}', value: 1}]
+        exp_samples: [{labels: 'ALERTS{alertname="ChunkschedNoLeader",alertstate="firing",job="c",severity="critical"}', value: 1}]
+
+  - name: one cluster of two vanishes
+    interval: 1m
+    input_series:
+      - {series: 'chunksched_scheduler_leader{job="c"}', values: 1x20}
+      - {series: 'chunksched_scheduler_leader{job="d"}', values: 1x5 stale}
+    promql_expr_test:
+      - expr: sum by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="ChunkschedNoLeader",job="d"}', value: 1}]
+
+  - name: an evaluation without a leader keeps alerts firing, and a recovery ends them
+    interval: 1m
+    input_series:
+      - {series: 'chunksched_scheduler_leader{job="c"}', values: 1x19 0 1x9}
+      - {series: 'chunksched_visible_chunks{job="c"}', values: 100x19 stale 100x9}
+      - {series: 'chunksched_chunks_below_floor{job="c"}', values: 5x19 stale 5x3 0x5}
+      - {series: 'chunksched_faulty_worker{job="c",worker="w"}', values: 1x19 stale 1x3 stale}
+    promql_expr_test:
+      - expr: sum by (alertname) (count_over_time(ALERTS{alertstate="firing"}[4m30s]))
+        eval_time: 23m
+        exp_samples:
+          - {labels: '{alertname="ChunkschedChunksBelowFloor"}', value: 5}
+          - {labels: '{alertname="ChunkschedWorkerFaulty"}', value: 5}
+      - expr: ALERTS
+        eval_time: 26m
+        exp_samples: []

@@ -4,9 +4,8 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 	"github.com/spf13/cobra"
-
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const migratingSetting = "migrating"
@@ -38,7 +37,7 @@ Run it once every worker has started. It is refused while an adoption is in prog
 			return err
 		}
 		if migration := status.Migration; migration != nil && !migration.AdoptionFinished && !*isForced {
-			return fmt.Errorf("the migration cannot finish yet: %s. Wait for `chunksched status` to show that adoption has finished, or pass --force", describeMigration(migration))
+			return fmt.Errorf("the migration cannot finish yet: %s. Wait for `chunksched status` to show that adoption has finished, or pass --force", describe.FormatMigration(migration))
 		}
 		return setMigrating(call, false, "the migration has finished: missing copies are downloaded, and deletions and rebalancing follow their pause switches")
 	})
@@ -50,17 +49,4 @@ func setMigrating(call invocation, isMigrating bool, message string) error {
 		return err
 	}
 	return call.print(map[string]bool{migratingSetting: isMigrating}, func(output table) { output.addLine("%s", message) })
-}
-
-func describeMigration(migration *pb.MigrationStatus) string {
-	workers := formatCount(int(migration.AdoptingWorkers), "worker")
-	switch {
-	case migration.AdoptingWorkers == 0:
-		return "no worker has started with --adopt"
-	case !migration.AdoptionFinished:
-		return fmt.Sprintf("adoption is in progress, with %d of %s still searching for files and %s being adopted",
-			migration.SearchingWorkers, workers, formatCount(int(migration.AdoptingChunks), "chunk"))
-	}
-	return fmt.Sprintf("adoption has finished on %s, with too few copies of %s; once every worker has started, run 'chunksched migration finish'",
-		workers, formatCount(int(migration.IncompleteChunks), "chunk"))
 }

@@ -56,7 +56,7 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	output.addField("downloads", "%d", status.Downloads)
 	output.addField("paused", "%s", paused)
 	if status.Migration != nil {
-		output.addField("migration", "%s", describeMigration(status.Migration))
+		output.addField("migration", "%s", describe.FormatMigration(status.Migration))
 	}
 	for _, warning := range describe.ListWarnings(status) {
 		output.addField("warning", "%s", warning)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -99,4 +101,18 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 		warnings = append(warnings, fmt.Sprintf("the origin's object is missing or wrong for versions %v, so only workers hold their bytes; publish them again", versions))
 	}
 	return warnings
+}
+
+// FormatMigration says what a migration is waiting for.
+func FormatMigration(migration *pb.MigrationStatus) string {
+	workers := english.Plural(int(migration.AdoptingWorkers), "worker", "")
+	switch {
+	case migration.AdoptingWorkers == 0:
+		return "no worker has started with --adopt"
+	case !migration.AdoptionFinished:
+		return fmt.Sprintf("adoption is in progress, with %d of %s still searching for files and %s being adopted",
+			migration.SearchingWorkers, workers, english.Plural(int(migration.AdoptingChunks), "chunk", ""))
+	}
+	return fmt.Sprintf("adoption has finished on %s, with too few copies of %s; once every worker has started, run 'chunksched migration finish'",
+		workers, english.Plural(int(migration.IncompleteChunks), "chunk", ""))
 }

@@ -4,26 +4,33 @@ import (
 	"fmt"
 	"html/template"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fathom-archive/chunksched/internal/base/enumname"
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 var templateFunctions = template.FuncMap{
-	"size":     units.FormatSize,
-	"count":    formatCount,
-	"percent":  formatPercent,
-	"ratio":    getRatio[int64],
-	"join":     strings.Join,
-	"rate":     func(bytesPerSecond float64) string { return units.FormatSize(int64(bytesPerSecond*3600)) + "/h" },
-	"duration": formatSeconds,
-	"enum":     formatEnum,
-	"isBulk":   func(change *pb.Change) bool { return change.GetPriority() == pb.ChangePriority_CHANGE_PRIORITY_BULK },
+	"size":           units.FormatSize,
+	"count":          formatCount,
+	"percent":        formatPercent,
+	"ratio":          getRatio[int64],
+	"join":           strings.Join,
+	"rate":           func(bytesPerSecond float64) string { return units.FormatSize(int64(bytesPerSecond*3600)) + "/h" },
+	"duration":       describe.FormatSeconds,
+	"warnings":       describe.ListWarnings,
+	"repair":         describe.FormatRepair,
+	"migration":      describe.FormatMigration,
+	"submissionTime": describe.FormatSubmissionTime,
+	"changeDuration": describe.FormatChangeDuration,
+	"ranges":         describe.FormatRanges,
+	"outcome":        describe.FormatOutcome,
+	"enum":           formatEnum,
+	"isBulk":         func(change *pb.Change) bool { return change.GetPriority() == pb.ChangePriority_CHANGE_PRIORITY_BULK },
 }
 
 func formatCount(value any) (string, error) {
@@ -41,14 +48,6 @@ func formatCount(value any) (string, error) {
 }
 
 func formatPercent(ratio float64) string { return fmt.Sprintf("%.0f%%", 100*ratio) }
-
-func formatSeconds(seconds float64) string {
-	duration := time.Duration(seconds * float64(time.Second))
-	if duration < time.Minute {
-		return duration.Round(100 * time.Millisecond).String()
-	}
-	return duration.Round(time.Second).String()
-}
 
 // formatEnum returns the words of a value's name, or "" for the unspecified value.
 func formatEnum(value protoreflect.Enum) string {

@@ -33,6 +33,7 @@ type Source interface {
 	ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error)
 	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
 	ListDatasets(context.Context, *pb.ListDatasetsRequest) (*pb.ListDatasetsResponse, error)
+	ListChunks(context.Context, *pb.ListChunksRequest) (*pb.ListChunksResponse, error)
 	ExplainChunk(context.Context, *pb.ExplainChunkRequest) (*pb.ExplainChunkResponse, error)
 }
 
@@ -64,6 +65,7 @@ func NewHandler(source Source) http.Handler {
 	}
 	addPage("{$}", "overview", loadOverview)
 	addPage("workers", "workers", loadWorkers)
+	addPage("changes", "changes", loadChanges)
 	addPage("chunk", "chunk", loadChunk)
 	mux.HandleFunc("GET "+PathPrefix+"style.css", serveStyleSheet)
 	return addSecurityHeaders(mux)

@@ -17,11 +17,15 @@ const (
 type overviewPage struct {
 	Status *pb.GetStatusResponse
 	// Changes holds the oldest pending changes.
-	Changes    []*pb.Change
-	Conditions []conditionCount
-	Grid       fleetGrid
-	Histogram  fillHistogram
-	Budget     budgetSummary
+	Changes []*pb.Change
+	// EndedChanges holds the newest of the changes that have ended.
+	EndedChanges []*pb.Change
+	// ChunksBelowFloor holds the first of them, unavailable ones first.
+	ChunksBelowFloor []*pb.ChunkInfo
+	Conditions       []conditionCount
+	Grid             fleetGrid
+	Histogram        fillHistogram
+	Budget           budgetSummary
 	// LaggingNodes holds the first of the LaggingNodeCount lagging nodes, furthest behind first.
 	LaggingNodes     []laggingNode
 	LaggingNodeCount int
@@ -59,6 +63,14 @@ func loadOverview(source Source, request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	recent, err := source.ListChanges(ctx, &pb.ListChangesRequest{Limit: changesPerPage})
+	if err != nil {
+		return nil, err
+	}
+	belowFloor, err := source.ListChunks(ctx, &pb.ListChunksRequest{BelowFloor: true, Limit: maxChangeRows})
+	if err != nil {
+		return nil, err
+	}
 	status, err := source.GetStatus(ctx, &pb.GetStatusRequest{})
 	if err != nil {
 		return nil, err
@@ -67,6 +79,7 @@ func loadOverview(source Source, request *http.Request) (any, error) {
 	laggingNodes := listLaggingNodes(workers, nodes.GetGateways(), status.GetSnapshot())
 	return &overviewPage{
 		Status: status, Changes: changes.GetChanges(), Conditions: countConditions(workers),
+		EndedChanges: truncateRows(slices.DeleteFunc(slices.Clone(recent.GetChanges()), isPending), maxChangeRows), ChunksBelowFloor: belowFloor.GetChunks(),
 		Grid: buildGrid(workers), Histogram: buildHistogram(workers), Budget: summarizeBudget(workers),
 		LaggingNodes: truncateRows(laggingNodes, maxSummaryRows), LaggingNodeCount: len(laggingNodes),
 	}, nil
@@ -94,7 +107,7 @@ func listLaggingNodes(workers []worker, gateways []*pb.GatewayInfo, snapshot uin
 		}
 	}
 	for _, gateway := range gateways {
-		if gateway.GetLagging() {
+		if gateway.GetLagging() && !gateway.GetSilent() {
 			addNode(gateway.GetName(), false, gateway.GetApplied())
 		}
 	}

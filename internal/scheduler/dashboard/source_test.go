@@ -20,12 +20,14 @@ const (
 
 // mockSource answers from fixed messages, or with err.
 type mockSource struct {
-	status      *pb.GetStatusResponse
-	nodes       *pb.ListNodesResponse
-	changes     []*pb.Change
-	dataset     string
-	explanation *pb.ExplainChunkResponse
-	err         error
+	status       *pb.GetStatusResponse
+	nodes        *pb.ListNodesResponse
+	changes      []*pb.Change
+	endedChanges []*pb.Change
+	belowFloor   []*pb.ChunkInfo
+	dataset      string
+	explanation  *pb.ExplainChunkResponse
+	err          error
 }
 
 func (m *mockSource) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
@@ -36,7 +38,14 @@ func (m *mockSource) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListN
 	return m.nodes, m.err
 }
 
-func (m *mockSource) ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+func (m *mockSource) ListChunks(context.Context, *pb.ListChunksRequest) (*pb.ListChunksResponse, error) {
+	return &pb.ListChunksResponse{Chunks: m.belowFloor}, m.err
+}
+
+func (m *mockSource) ListChanges(_ context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+	if !request.GetOldestPending() {
+		return &pb.ListChangesResponse{Changes: m.endedChanges}, m.err
+	}
 	return &pb.ListChangesResponse{Changes: m.changes}, m.err
 }
 
@@ -135,6 +144,11 @@ func generateMarkupFleet() *mockSource {
 	worker.Name, worker.Operator, worker.Spec.Address, worker.Spec.SoftwareVersion, worker.Status.ProbeError = markup, markup, markup, markup, markup
 	worker.Lagging, worker.DownloadCount, worker.DownloadRate = true, 1, 1
 	m.dataset, m.nodes.Gateways[0].Name, m.changes[0].Dataset, m.changes[0].WaitingReason = markup, markup, markup, markup
+	m.endedChanges = []*pb.Change{{Id: 7, State: pb.ChangeState_CHANGE_STATE_FAILED, Dataset: markup, Author: markup, Error: markup}}
+	m.belowFloor = []*pb.ChunkInfo{{Dataset: markup, WaitingReason: markup}}
+	m.status.Sites, m.status.SilentGateways = []*pb.SiteInfo{{Name: markup}}, []string{markup}
+	m.status.FaultyWorkers = []*pb.WorkerProblem{{Name: markup, Reason: markup}}
+	worker.Spec.Site, worker.Problem = markup, markup
 	version := m.explanation.Versions[0]
 	version.Chunk.Url, version.WaitingReason = markup, markup
 	version.Replicas[0].Worker, version.Replicas[0].Operator, version.Replicas[0].WaitingReason = markup, markup, markup

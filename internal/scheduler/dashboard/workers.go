@@ -19,6 +19,7 @@ const maxWorkerRows = 500
 const (
 	conditionDead        = "dead"
 	conditionSuspect     = "suspect"
+	conditionFaulty      = "faulty"
 	conditionUnreachable = "unreachable"
 	conditionStarting    = "starting"
 	conditionLagging     = "lagging"
@@ -26,7 +27,7 @@ const (
 	conditionHealthy     = "healthy"
 )
 
-var conditions = []string{conditionHealthy, conditionDraining, conditionLagging, conditionStarting, conditionUnreachable, conditionSuspect, conditionDead}
+var conditions = []string{conditionHealthy, conditionDraining, conditionLagging, conditionStarting, conditionUnreachable, conditionFaulty, conditionSuspect, conditionDead}
 
 // worker is a pb.WorkerInfo with derived values.
 type worker struct {
@@ -60,6 +61,8 @@ func getCondition(info *pb.WorkerInfo) string {
 		return conditionDead
 	case status.GetLiveness() == pb.Liveness_LIVENESS_SUSPECT:
 		return conditionSuspect
+	case info.GetProblem() != "":
+		return conditionFaulty
 	case !status.GetReachable() && status.GetProbeError() != "":
 		return conditionUnreachable
 	case !status.GetReachable() || !status.GetReconciled():
@@ -81,7 +84,7 @@ var workerOrders = map[string]func(a, b worker) int{
 }
 
 type workersPage struct {
-	// Name selects one worker. Search selects a part of a name or operator.
+	// Name selects one worker. Search selects a part of a name, operator or site.
 	Name, Search, Condition, Order string
 	Conditions, Orders             []string
 	MatchCount                     int
@@ -112,7 +115,7 @@ func loadWorkers(source Source, request *http.Request) (any, error) {
 
 func (p *workersPage) isMatch(candidate worker) bool {
 	return (p.Name == "" || p.Name == candidate.GetName()) && (p.Condition == "" || p.Condition == candidate.Condition) &&
-		strings.Contains(strings.ToLower(candidate.GetName()+"\n"+candidate.GetOperator()), strings.ToLower(p.Search))
+		strings.Contains(strings.ToLower(candidate.GetName()+"\n"+candidate.GetOperator()+"\n"+candidate.GetSpec().GetSite()), strings.ToLower(p.Search))
 }
 
 func truncateRows[Row any](rows []Row, limit int) []Row { return rows[:min(len(rows), limit)] }

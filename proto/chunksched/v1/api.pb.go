@@ -690,9 +690,7 @@ type CreateUploadRequest struct {
 	Sha256  string                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// Objects are never replaced, so content whose object is wrong gets another URL:
 	// that of the next generation. The first is 0.
-	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The object is a patch.
-	Patch         bool `protobuf:"varint,5,opt,name=patch,proto3" json:"patch,omitempty"`
+	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,13 +751,6 @@ func (x *CreateUploadRequest) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
-}
-
-func (x *CreateUploadRequest) GetPatch() bool {
-	if x != nil {
-		return x.Patch
-	}
-	return false
 }
 
 type CreateUploadResponse struct {
@@ -3786,15 +3777,14 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"nextCursor\"4\n" +
 	"\fOriginObject\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\x91\x01\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"{\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\tR\x06sha256\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\x12\x14\n" +
-	"\x05patch\x18\x05 \x01(\bR\x05patch\"\xb9\x01\n" +
+	"generation\"\xb9\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
