@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
@@ -25,17 +26,8 @@ const (
 	maxDrainBytes = 64 << 10
 )
 
-// readTarget is the part of a chunk that a Reader asks for.
-type readTarget struct {
-	// suffix selects the worker's endpoint. It is empty for bytes.
-	suffix string
-	// [from, to) are byte offsets if suffix is empty, and otherwise keys.
-	from, to int64
-	engine   *EngineRequest
-}
-
-// attempt is one request to one worker. It runs on the Reader's goroutine or
-// in a backgroundRun, which sets the result fields and then passes it to the Reader.
+// attempt is one request to one worker. It runs on the stream's goroutine or
+// in a backgroundRun, which sets the result fields and then passes it to the stream.
 type attempt struct {
 	worker  *Worker
 	index   int
@@ -44,9 +36,13 @@ type attempt struct {
 	staleQuery *Query
 	// contentRange is the expected Content-Range, or empty if request has no Range.
 	contentRange string
-	// remaining is the expected length of the answer, or negative if unknown.
-	remaining int64
-	// run is nil while the attempt is on the Reader's goroutine, to which it and cancelled belong.
+	// rangeSize is the length of that range.
+	rangeSize int64
+	// root is nil if the answer is unproven.
+	root *proof.Root
+	// repeatedSize is the number of leading bytes of the answer that the stream has already returned.
+	repeatedSize int64
+	// run is nil while the attempt is on the stream's goroutine, to which it and cancelled belong.
 	run       *backgroundRun
 	cancelled bool
 
@@ -59,35 +55,6 @@ type attempt struct {
 	// errors, and detail describes the failure.
 	cause  error
 	detail string
-	// dialErr is nil unless a dial failed.
-	dialErr *workerclient.DialError
-}
-
-// newAttempt asks for the answer from the Reader's offset on.
-func (r *Reader) newAttempt(index int, worker *Worker) *attempt {
-	target := &r.target
-	a := &attempt{worker: worker, index: index, remaining: r.size - r.offset, request: httpcodec.Request{Method: http.MethodGet}}
-	if r.query.stale {
-		a.staleQuery = r.query
-	}
-	uri := append(append(make([]byte, 0, 128), workerapi.GetVersionPath(r.chunk.Version)...), target.suffix...)
-	if target.suffix == "" {
-		byteRange := strconv.FormatInt(target.from+r.offset, 10) + "-" + strconv.FormatInt(target.to-1, 10)
-		a.request.Fields = []httpcodec.Field{{Name: "Range", Value: "bytes=" + byteRange}}
-		a.contentRange = "bytes " + byteRange + "/" + strconv.FormatInt(r.chunk.Size, 10)
-	} else {
-		uri = strconv.AppendInt(append(uri, "?"+workerapi.FromParameter+"="...), target.from, 10)
-		uri = strconv.AppendInt(append(uri, "&"+workerapi.ToParameter+"="...), target.to, 10)
-		if r.offset > 0 {
-			uri = strconv.AppendInt(append(uri, "&"+workerapi.SkipParameter+"="...), r.offset, 10)
-		}
-	}
-	if engine := target.engine; engine != nil {
-		a.request.Method, a.request.Body = http.MethodPost, engine.Body
-		a.request.Fields = []httpcodec.Field{{Name: "Content-Type", Value: engine.ContentType}, {Name: "Accept", Value: engine.Accept}}
-	}
-	a.request.URI = string(uri)
-	return a
 }
 
 func (a *attempt) sendRequest(connection *workerclient.Connection) error {
@@ -150,10 +117,10 @@ func (a *attempt) checkResponse() bool {
 	a.outcome, a.cause = gatewaycore.Missing, ErrUnavailable
 	switch {
 	case response.StatusCode != expectedStatus:
-		a.outcome, a.cause = classifyStatus(response.StatusCode)
+		a.outcome, a.cause = a.classifyStatus()
 		a.detail = "status " + strconv.Itoa(response.StatusCode)
-	case a.remaining >= 0 && response.ContentLength != a.remaining:
-		a.detail = fmt.Sprintf("Content-Length is %d, expected %d", response.ContentLength, a.remaining)
+	case a.contentRange != "" && response.ContentLength != a.rangeSize:
+		a.detail = fmt.Sprintf("Content-Length is %d, expected %d", response.ContentLength, a.rangeSize)
 	case response.ContentRange != a.contentRange:
 		a.detail = fmt.Sprintf("Content-Range is %q, expected %q", response.ContentRange, a.contentRange)
 	case response.ContentLength < 0 && (a.request.Method != http.MethodPost || !response.IsChunked):
@@ -180,23 +147,25 @@ func (a *attempt) releaseConnection() {
 	a.connection, a.response = nil, nil
 }
 
-func classifyStatus(status int) (outcome gatewaycore.Outcome, cause error) {
-	switch status {
-	case workerapi.StatusReplaced:
-		return gatewaycore.Rejected, ErrReplaced
-	case workerapi.StatusNotRows:
-		return gatewaycore.Rejected, ErrNotRows
-	case http.StatusBadRequest:
-		return gatewaycore.Rejected, ErrRejected
-	case workerapi.StatusOverloaded:
+// classifyStatus treats a status that cannot apply to the request as a plain refusal.
+func (a *attempt) classifyStatus() (outcome gatewaycore.Outcome, cause error) {
+	status, isEngine := a.response.StatusCode, a.request.Method == http.MethodPost
+	switch {
+	case status == workerapi.StatusOverloaded:
 		return gatewaycore.Overloaded, ErrOverloaded
-	case workerapi.StatusNoEngine:
-		return gatewaycore.Missing, ErrNoEngine
-	case http.StatusBadGateway:
+	case status == http.StatusServiceUnavailable:
+		return gatewaycore.Broken, ErrUnavailable
+	case status == workerapi.StatusReplaced && a.staleQuery != nil:
+		return gatewaycore.Rejected, ErrReplaced
+	case status == workerapi.StatusNotRows:
+		return gatewaycore.Missing, ErrNotRows
+	case status == workerapi.StatusNoEngine && isEngine:
+		return gatewaycore.Rejected, ErrNoEngine
+	case status == http.StatusBadRequest && isEngine:
+		return gatewaycore.Missing, ErrRejected
+	case status == http.StatusBadGateway && isEngine:
 		// Not Broken: a query that crashes every engine must not eject the workers.
 		return gatewaycore.Missing, ErrEngineFailed
-	case http.StatusServiceUnavailable:
-		return gatewaycore.Broken, ErrUnavailable
 	}
 	return gatewaycore.Missing, ErrUnavailable
 }

@@ -36,12 +36,13 @@ func TestPartialAnswerMustHaveTheRequestedRange(t *testing.T) {
 		writer.WriteHeader(http.StatusPartialContent)
 		_, _ = io.WriteString(writer, "four")
 	})
-	reader := &Reader{query: new(Query), chunk: &Chunk{Size: 100}, target: readTarget{from: 10, to: 16}, offset: 2, size: 6}
+	stream := &replicaStream{chunk: &Chunk{Size: 100}, target: readTarget{from: 10, to: 16}, offset: 2}
 	for value, expected := range map[string]gatewaycore.Outcome{
 		"bytes 12-15/100": gatewaycore.Succeeded, "bytes 10-13/100": gatewaycore.Missing, "bytes 12-15/99": gatewaycore.Missing, "": gatewaycore.Missing,
 	} {
 		contentRange.Store(value)
-		started := reader.newAttempt(0, worker)
+		started := newProbe(worker)
+		stream.buildBytesRequest(started)
 		require.True(t, started.runExchange(t.Context(), pool))
 		started.releaseConnection()
 		assert.Equal(t, expected, started.outcome, "Content-Range %q", value)

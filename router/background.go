@@ -16,8 +16,6 @@ type attemptGroup struct {
 	// connectTimeout is the time for which a dial that times out is repeated. Dials are shared,
 	// so those to all replicas can time out together, while a read can still wait for a repair.
 	connectTimeout time.Duration
-	spacing        *sendSpacing
-	pacing         readPacing
 	// results is unbuffered. Whoever receives an attempt must release its connection.
 	results chan *attempt
 }
@@ -58,11 +56,7 @@ func (b *backgroundRun) requestConnection() {
 
 // TakeConnection implements workerclient.Receiver.
 func (b *backgroundRun) TakeConnection(connection *workerclient.Connection) bool {
-	if b.needed.Err() != nil || !b.pacing.tryContinue(b) {
-		return false
-	}
-	if delay := b.spacing.reserveSend(b.startedAt); delay > 0 {
-		time.AfterFunc(delay, b.requestConnection)
+	if b.needed.Err() != nil {
 		return false
 	}
 	go func() { b.finishExchange(b.attempt.sendRequest(connection)) }()
@@ -70,10 +64,9 @@ func (b *backgroundRun) TakeConnection(connection *workerclient.Connection) bool
 }
 
 // HandleDialError implements workerclient.Receiver.
-func (b *backgroundRun) HandleDialError(err *workerclient.DialError) {
+func (b *backgroundRun) HandleDialError(err error) {
 	go func() {
 		b.attempt.setFailure(gatewaycore.Unreachable, err)
-		b.attempt.dialErr = err
 		b.deliverResult()
 	}()
 }
@@ -120,7 +113,9 @@ func (b *backgroundRun) deliverResult() {
 
 // cancelAfter sends no further request, and interrupts one that has been sent after gracePeriod.
 func (b *backgroundRun) cancelAfter(gracePeriod time.Duration) {
-	if b.abandon(); b.pool.RemoveWaiter(&b.waiter) || gracePeriod == 0 {
+	b.abandon()
+	wasQueued := b.pool.RemoveWaiter(&b.waiter)
+	if wasQueued || gracePeriod == 0 {
 		b.abort()
 		return
 	}
@@ -130,7 +125,7 @@ func (b *backgroundRun) cancelAfter(gracePeriod time.Duration) {
 // runExchange completes an attempt that belongs to no read. If ctx ends first, it
 // returns false, and the caller must not use the attempt again.
 func (a *attempt) runExchange(ctx context.Context, pool *workerclient.Pool) bool {
-	group := &attemptGroup{pool: pool, spacing: newSendSpacing(0), results: make(chan *attempt)}
+	group := &attemptGroup{pool: pool, results: make(chan *attempt)}
 	run := group.startRun(a)
 	select {
 	case <-group.results:

@@ -9,6 +9,8 @@ import (
 var (
 	// ErrNotReady means that the router has not yet confirmed a current snapshot.
 	ErrNotReady = errors.New("the gateway is starting")
+	// ErrIsolated means that the router alone has lost the schedulers. It still answers queries, as stale.
+	ErrIsolated = errors.New("the gateway is cut off from the schedulers, which workers still reach")
 	// ErrSnapshotBehind means that the requested snapshot has not arrived in time.
 	ErrSnapshotBehind = errors.New("the gateway is behind the requested snapshot")
 	// ErrUnavailable means that every replica was tried and none served the read.
@@ -21,9 +23,11 @@ var (
 	ErrNotRows = errors.New("the chunk has no rows")
 	// ErrNoEngine means that no replica has a query engine.
 	ErrNoEngine = errors.New("the chunk's replicas have no query engine")
-	// ErrEngineFailed means that the engines failed, or one failed after its first byte.
+	// ErrEngineFailed means that no engine completed the answer.
 	ErrEngineFailed = errors.New("the query engine failed")
-	// ErrRejected means that a worker or its engine refused the request as invalid.
+	// ErrNoAgreement means that no two operators' engines gave the same answer.
+	ErrNoAgreement = errors.New("no two operators agree on the answer")
+	// ErrRejected means that the request is invalid, or that the engines refused it as such.
 	ErrRejected = errors.New("the request was rejected")
 	// ErrQueryTimeout means that the query ran longer than the setting max_query_duration.
 	ErrQueryTimeout = errors.New("the query exceeded max_query_duration")

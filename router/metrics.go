@@ -26,6 +26,7 @@ type metrics struct {
 	outcomes          [len(outcomeLabels)]prometheus.Counter
 	fullHandshakes    prometheus.Counter
 	resumedHandshakes prometheus.Counter
+	invalidProofs     prometheus.Counter
 	resumes           prometheus.Counter
 	restarts          prometheus.Counter
 	reconnects        prometheus.Counter
@@ -47,7 +48,8 @@ func (r *Router) newMetrics() (*metrics, error) {
 	m := &metrics{
 		fullHandshakes:    handshakes.WithLabelValues("false"),
 		resumedHandshakes: handshakes.WithLabelValues("true"),
-		resumes:           addCounters("read_resumes_total", "Answers of workers that broke, stalled or were too slow in mid-stream.").WithLabelValues(),
+		invalidProofs:     addCounters("invalid_proofs_total", "Answers of workers that failed verification.").WithLabelValues(),
+		resumes:           addCounters("read_resumes_total", "Answers of workers that broke, stalled, failed verification or were too slow in mid-stream.").WithLabelValues(),
 		restarts:          addCounters("query_restarts_total", "Queries restarted on a newer snapshot, because no replica of a replaced version answered.").WithLabelValues(),
 		reconnects:        addCounters("scheduler_switches_total", "Streams abandoned after lost contact or an invalid update.").WithLabelValues(),
 	}
@@ -80,4 +82,11 @@ func (r *Router) newMetrics() (*metrics, error) {
 		return nil, fmt.Errorf("register the router's metrics: %w", err)
 	}
 	return m, nil
+}
+
+func (r *Router) logInvalidProof(worker *Worker, chunk *Chunk, err error) {
+	r.metrics.invalidProofs.Inc()
+	r.invalidProofLog.Do(func() {
+		r.logger.Warn("a worker's answer failed verification", "worker", worker.Name, "version", chunk.Version, "error", err)
+	})
 }

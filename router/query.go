@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
@@ -37,7 +38,8 @@ func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
 		settings := r.selector.Snapshot().Settings()
 		waitCtx, cancel := context.WithTimeout(ctx, settings.Cycle+max(settings.HeartbeatInterval, controlstream.MinPingInterval))
 		defer cancel()
-		if _, err := r.WaitForSnapshot(waitCtx, minSnapshot); err != nil && ctx.Err() != nil {
+		_, err := r.WaitForSnapshot(waitCtx, minSnapshot)
+		if err != nil && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 		view = r.published.Load()
@@ -61,8 +63,9 @@ func (r *Router) MaxQueryDuration() time.Duration {
 func (q *Query) Snapshot() *Snapshot { return q.snapshot }
 
 // IsStale reports whether, at Pin, the router could not tell that the snapshot
-// had been the newest within the grace window. Reads of a stale query fail with
-// ErrReplaced if the worker knows that it had not, and that the version is replaced.
+// had been the newest within the grace window, or knew itself to be cut off from the
+// schedulers. Reads of a stale query fail with ErrReplaced
+// if the worker knows that it had not, and that the version is replaced.
 func (q *Query) IsStale() bool { return q.stale }
 
 func (q *Query) describeStaleness() workerapi.StaleQuery {
@@ -81,7 +84,7 @@ func (q *Query) Backdate(queueTime time.Duration) {
 func (q *Query) Deadline() time.Time { return q.router.startedAt.Add(q.deadline) }
 
 func (q *Query) newReadRequest(chunk *Chunk) gatewaycore.ReadRequest {
-	return gatewaycore.ReadRequest{Snapshot: q.snapshot, Chunk: chunk, Deadline: q.deadline, Seed: rand.Uint64()}
+	return gatewaycore.ReadRequest{Snapshot: q.snapshot, Chunk: chunk, Deadline: q.deadline, Seed: rand.Uint64(), Stale: q.stale}
 }
 
 // RankReplicas returns the workers that hold a chunk of the pinned snapshot, in
@@ -100,40 +103,9 @@ func (q *Query) checkChunk(chunk *Chunk) error {
 	if chunk == nil {
 		return fmt.Errorf("%w: chunk is nil", ErrRejected)
 	}
-	for _, id := range chunk.Replicas {
-		if q.snapshot.Worker(id) == nil {
-			return fmt.Errorf("%w: version %d does not come from the pinned snapshot %d", ErrRejected, chunk.Version, q.snapshot.Number())
-		}
+	hasUnknownReplica := slices.ContainsFunc(chunk.Replicas, func(id uint32) bool { return q.snapshot.Worker(id) == nil })
+	if hasUnknownReplica || q.snapshot.Dataset(chunk.Dataset()) == nil {
+		return fmt.Errorf("%w: version %d does not come from the pinned snapshot %d", ErrRejected, chunk.Version, q.snapshot.Number())
 	}
 	return nil
-}
-
-// OpenBytes opens length bytes of a chunk of the pinned snapshot, from offset on.
-// Like the other Open methods, it returns once a worker has started to answer,
-// and ctx also governs the Reader.
-func (q *Query) OpenBytes(ctx context.Context, chunk *Chunk, offset, length int64) (*Reader, error) {
-	if chunk != nil && (offset < 0 || length <= 0 || length > chunk.Size-offset) {
-		return nil, fmt.Errorf("%w: offset %d and length %d are not a range within the %d bytes of version %d", ErrRejected, offset, length, chunk.Size, chunk.Version)
-	}
-	return q.openReader(ctx, chunk, readTarget{from: offset, to: offset + length})
-}
-
-// OpenRows opens the rows of a JSON Lines chunk whose keys are in [from, to).
-func (q *Query) OpenRows(ctx context.Context, chunk *Chunk, from, to int64) (*Reader, error) {
-	return q.openReader(ctx, chunk, readTarget{suffix: workerapi.RowsSuffix, from: from, to: to})
-}
-
-// EngineRequest is what a worker passes to its query engine.
-type EngineRequest struct {
-	Body []byte
-	// ContentType and Accept are optional HTTP header values.
-	ContentType, Accept string
-}
-
-// OpenEngine opens the answer of a worker's engine for the keys [from, to) of a
-// chunk. The request may run on several replicas, so it must have no side
-// effects. Engines need not be deterministic, so an answer that breaks after its
-// first byte is not resumed: Read fails with ErrEngineFailed.
-func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, request EngineRequest) (*Reader, error) {
-	return q.openReader(ctx, chunk, readTarget{suffix: workerapi.QuerySuffix, from: from, to: to, engine: &request})
 }

@@ -39,9 +39,8 @@ func startProxy(t *testing.T, address string, isUp *atomic.Bool) string {
 	return listener.Addr().String()
 }
 
-func TestReconnectEndsTheBackoffOfWaitingReads(t *testing.T) {
-	// The first backoff lasts over a minute.
-	r := startRouter(t, map[string]string{"heartbeat_interval": "10h", "repair_delay": "100h", "grace_window": "100h"}, router.Config{})
+func TestWaitingReadUsesAWorkerThatReturns(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "20s"}, router.Config{})
 	var isUp atomic.Bool
 	delta := new(pb.SnapshotDelta)
 	for index, worker := range r.cluster.Workers {

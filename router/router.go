@@ -3,7 +3,8 @@
 // A Router joins with a gateway token and subscribes to routing snapshots. Each
 // query calls Pin, looks chunks up in the pinned snapshot, and opens them. The
 // Reader of a chunk chooses a replica, hedges and fails over, also in
-// mid-stream, and returns io.EOF only after the complete answer.
+// mid-stream, and returns io.EOF only after the complete answer. It verifies bytes
+// and rows against the chunk's root before it returns them.
 package router
 
 import (
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
@@ -33,9 +35,10 @@ type (
 	// Dataset is a dataset in one snapshot, with the fields Name, KeyField and Replicas.
 	Dataset = snapshot.Dataset
 	// Chunk is an immutable chunk version, with the fields Version, Start, End,
-	// Size, Replicas, VisibleFrom and ReplacedAt.
+	// Size, Format, SHA256, Root, Replicas, VisibleFrom and ReplacedAt.
 	Chunk = snapshot.Chunk
-	// Worker is a worker in one snapshot, with the fields ID, Name, Address and Liveness.
+	// Worker is a worker in one snapshot, with the fields ID, Name, Address,
+	// Operator, Site, Liveness and Quarantined.
 	Worker = snapshot.Worker
 )
 
@@ -53,8 +56,10 @@ type Config struct {
 	// MaxIdleConnections limits the pool of connections to all workers. Zero
 	// selects DefaultMaxIdleConnections.
 	MaxIdleConnections int
-	// Pacer may be nil.
-	Pacer Pacer
+	// Site is the region of this gateway. Reads prefer the workers that have the same. It may be empty.
+	Site string
+	// Pacer is ignored.
+	Pacer any
 	// Registerer, if not nil, receives the router's metrics.
 	Registerer prometheus.Registerer
 	// Logger may be nil, for slog.Default.
@@ -70,7 +75,9 @@ type Router struct {
 	selector  *gatewaycore.Selector
 	pool      *workerclient.Pool
 	metrics   *metrics
-	reads     readCounters
+	reads     readCounter
+	// invalidProofLog limits the log messages that a worker can cause.
+	invalidProofLog rate.Sometimes
 	// published is the only state that a query reads from the control stream.
 	published atomic.Pointer[publishedView]
 
@@ -96,8 +103,8 @@ func New(config Config) (*Router, error) {
 	if config.MaxIdleConnections < 0 {
 		return nil, fmt.Errorf("invalid limit of %d idle connections: expected a positive number", config.MaxIdleConnections)
 	}
-	r := &Router{config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now()}
-	r.core = gatewaycore.New(gatewaycore.Config{Seed: rand.Uint64()}, (*subscription)(r), 0)
+	r := &Router{config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(), invalidProofLog: rate.Sometimes{Interval: time.Second}}
+	r.core = gatewaycore.New(gatewaycore.Config{Seed: rand.Uint64(), Site: config.Site}, (*subscription)(r), 0)
 	r.selector = r.core.Selector()
 	r.published.Store(&publishedView{r.core.View(), make(chan struct{})})
 	r.pool = workerclient.NewPool(cmp.Or(config.MaxIdleConnections, DefaultMaxIdleConnections), r.dialWorker)
@@ -155,14 +162,22 @@ func (r *Router) Run(ctx context.Context) error {
 	return nil
 }
 
-// CheckReady returns nil once Pin succeeds, and until then an error that matches
-// ErrNotReady. A stale router stays ready, so that a scheduler outage stops no query.
+// CheckReady tells a load balancer whether to send queries. Until Pin succeeds, it fails
+// with ErrNotReady. It fails with ErrIsolated, while Pin still succeeds, if other gateways
+// can have newer snapshots. An outage of all schedulers leaves a router ready.
 func (r *Router) CheckReady() error {
-	if r.published.Load().Snapshot != nil {
-		return nil
+	view := r.published.Load()
+	switch {
+	case view.Snapshot == nil:
+		return errNoSnapshot
+	case view.Isolated:
+		return ErrIsolated
 	}
-	return errNoSnapshot
+	return nil
 }
+
+// ClusterID returns the ID of the router's cluster, or "" until Pin succeeds.
+func (r *Router) ClusterID() string { return r.published.Load().ClusterID }
 
 // WaitForSnapshot returns the router's snapshot as soon as it is ready and its
 // number is at least minNumber. To follow snapshots, call it again with the

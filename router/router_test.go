@@ -112,7 +112,7 @@ func TestSlowCallerIsNotAStall(t *testing.T) {
 	time.Sleep(1500 * time.Millisecond)
 	remaining, err := io.Copy(io.Discard, reader)
 	require.NoError(t, err)
-	assert.Equal(t, reader.Size()-100, remaining)
+	assert.EqualValues(t, 5000*fakecluster.RowSize-100, remaining)
 	assert.Zero(t, r.getCounter("read_resumes_total", ""))
 }
 

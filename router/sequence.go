@@ -10,24 +10,6 @@ import (
 // bytes wait in socket buffers, under TCP flow control.
 const readAheadChunks = 4
 
-// firstOpenKey is the context key that gives the later opens of a sequence its first *pendingOpen.
-type firstOpenKey struct{}
-
-// deferReadAhead delays an open of OpenInOrder during a backlog, until its first chunk is open.
-// It would hold a connection idle for that long.
-func (r *Router) deferReadAhead(ctx context.Context) error {
-	if !r.hasBacklog() {
-		return nil
-	}
-	if first, isReadAhead := ctx.Value(firstOpenKey{}).(*pendingOpen); isReadAhead {
-		select {
-		case <-first.done:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
-}
-
 // OpenFunc opens one chunk, normally with an Open method of a Query.
 type OpenFunc func(ctx context.Context, chunk *Chunk) (*Reader, error)
 
@@ -50,7 +32,7 @@ type readAhead struct {
 }
 
 // OpenInOrder yields a Reader for each chunk, exactly once and in order, and
-// opens a few chunks ahead concurrently; in a backlog, only once the first is open.
+// opens a few chunks ahead concurrently.
 // It closes each Reader when the loop body returns.
 // An error is the last value. A chunk that was unavailable or
 // overloaded before the loop reached it is opened a second time.
@@ -72,7 +54,8 @@ func OpenInOrder(ctx context.Context, chunks iter.Seq[*Chunk], open OpenFunc) it
 		case len(window.queue) == 0:
 			window.yieldReader(open(ctx, previous))
 		default:
-			for running := window.addChunk(previous); running && len(window.queue) > 0; {
+			running := window.addChunk(previous)
+			for running && len(window.queue) > 0 {
 				running = window.yieldOldest()
 			}
 		}
@@ -83,11 +66,10 @@ func OpenInOrder(ctx context.Context, chunks iter.Seq[*Chunk], open OpenFunc) it
 // Like the yield methods, it returns false once the iteration has ended.
 func (w *readAhead) addChunk(chunk *Chunk) bool {
 	pending := &pendingOpen{chunk: chunk, done: make(chan struct{})}
-	ctx, open := w.ctx, w.open
 	if w.cancel == nil {
-		ctx, w.cancel = context.WithCancel(ctx)
-		w.ctx = context.WithValue(ctx, firstOpenKey{}, pending)
+		w.ctx, w.cancel = context.WithCancel(w.ctx)
 	}
+	ctx, open := w.ctx, w.open
 	go func() {
 		defer close(pending.done)
 		pending.reader, pending.err = open(ctx, chunk)
@@ -125,7 +107,8 @@ func (w *readAhead) closeRemaining() {
 		w.cancel()
 	}
 	for _, pending := range w.queue {
-		if <-pending.done; pending.err == nil {
+		<-pending.done
+		if pending.err == nil {
 			pending.reader.Close()
 		}
 	}

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -31,6 +30,9 @@ func (s *subscription) publishView() {
 	previous, view := s.published.Load(), s.core.View()
 	if view == previous.View {
 		return
+	}
+	if view.Isolated && !previous.Isolated {
+		s.logger.Error("marking answers as stale", "reason", ErrIsolated)
 	}
 	if view.Snapshot == previous.Snapshot {
 		s.published.Store(&publishedView{view, previous.replaced})
@@ -89,30 +91,31 @@ func (s *subscription) Reconnect(reason error) {
 // Probe implements gatewaycore.Output.
 func (s *subscription) Probe(worker *Worker) {
 	s.probes.Go(func() {
-		isReachable := (*Router)(s).probeWorker(s.runCtx, worker)
-		s.handleEvent(func(now time.Duration) { s.core.ProbeFinished(worker.ID, isReachable, now) })
+		isReachable, header := (*Router)(s).probeWorker(s.runCtx, worker)
+		contactAge, err := time.ParseDuration(header)
+		s.handleEvent(func(now time.Duration) {
+			s.core.ProbeFinished(worker.ID, isReachable, now)
+			if err == nil {
+				s.core.ObserveWorkerContact(worker.ID, contactAge)
+			}
+		})
 	})
 }
 
-// readCounters counts reads by version between events of the core. The shard is
-// random, so that the readers of one hot version do not share a lock.
-type readCounters [16]struct {
+// readCounter counts reads by version between events of the core.
+type readCounter struct {
 	mutex   sync.Mutex
 	counter gatewaycore.ReadCounter
-	_       [48]byte // fills the cache line
 }
 
-func (c *readCounters) countRead(version uint64) {
-	shard := &c[rand.N(len(c))]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	shard.counter.Add(version, 1)
+func (c *readCounter) countRead(version uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.counter.Add(version, 1)
 }
 
-func (c *readCounters) drainCounts(add func(version uint64, readCount uint32)) {
-	for index := range c {
-		c[index].mutex.Lock()
-		c[index].counter.Drain(add)
-		c[index].mutex.Unlock()
-	}
+func (c *readCounter) drainCounts(add func(version uint64, readCount uint32)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.counter.Drain(add)
 }

@@ -18,8 +18,6 @@ const (
 	sweepInterval = 10 * time.Second
 	// dialSilenceTimeouts limits a dial.
 	dialSilenceTimeouts = 2
-	// backlogWaiterCount is the threshold of hasBacklog.
-	backlogWaiterCount = 128
 )
 
 func getTarget(worker *Worker) workerclient.Target {
@@ -28,12 +26,9 @@ func getTarget(worker *Worker) workerclient.Target {
 
 func (r *Router) isConnected(worker *Worker) bool { return r.pool.IsConnected(getTarget(worker)) }
 
-// hasBacklog reports whether many reads are waiting for connections to workers.
-func (r *Router) hasBacklog() bool { return r.pool.WaiterCount() >= backlogWaiterCount }
-
 // newProbe returns an attempt that asks for the worker's health endpoint.
 func newProbe(worker *Worker) *attempt {
-	return &attempt{worker: worker, remaining: -1, request: httpcodec.Request{Method: http.MethodGet, URI: workerapi.ProbePath}}
+	return &attempt{worker: worker, request: httpcodec.Request{Method: http.MethodGet, URI: workerapi.ProbePath}}
 }
 
 func (r *Router) dialWorker(target workerclient.Target) (*workerclient.Connection, error) {
@@ -72,15 +67,17 @@ func (r *Router) deleteObsoleteSessions() {
 	r.credentials.DeleteSessions(pki.RoleWorker, func(name string) bool { return !isMember[name] })
 }
 
-// probeWorker reports whether the worker answers its health endpoint.
-func (r *Router) probeWorker(ctx context.Context, worker *Worker) bool {
+// probeWorker reports whether the worker answers its health endpoint, and returns its
+// workerapi.ContactAgeHeader, if any.
+func (r *Router) probeWorker(ctx context.Context, worker *Worker) (isReachable bool, contactAge string) {
 	ctx, cancel := context.WithTimeout(ctx, r.selector.Snapshot().Settings().SilenceTimeout())
 	defer cancel()
 	probe := newProbe(worker)
-	if !probe.runExchange(ctx, r.pool) {
-		return false
+	hasFinished := probe.runExchange(ctx, r.pool)
+	if !hasFinished || probe.response == nil {
+		return false, ""
 	}
 	defer probe.releaseConnection()
 	probe.drainBody(ctx)
-	return probe.response != nil && probe.response.StatusCode == http.StatusOK
+	return probe.response.StatusCode == http.StatusOK, probe.connection.GetField(workerapi.ContactAgeHeader)
 }

@@ -78,6 +78,9 @@ func (r *Read) isReplaced() bool {
 func (r *Read) addCandidates(source *snapshot.Snapshot, chunk *snapshot.Chunk) {
 	for _, id := range chunk.Replicas {
 		worker := source.Worker(id)
+		if r.request.Operator != "" && worker.Operator != r.request.Operator {
+			continue
+		}
 		index := slices.IndexFunc(r.candidates, func(entry candidate) bool { return entry.worker.Name == worker.Name })
 		if index < 0 {
 			r.candidates = append(r.candidates, candidate{worker: worker})
@@ -103,7 +106,8 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 		if chosen == nil || entryTier < chosenTier {
 			chosen, chosenTier, totalWeight = entry, entryTier, weight
 		} else if entryTier == chosenTier {
-			if totalWeight += weight; r.drawFraction()*totalWeight < weight {
+			totalWeight += weight
+			if r.drawFraction()*totalWeight < weight {
 				chosen = entry
 			}
 		}
@@ -114,10 +118,13 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 // RankReplicas returns the replicas in the order in which a read would try them.
 func (s *Selector) RankReplicas(request ReadRequest, now time.Duration) (workers []*snapshot.Worker) {
 	r := s.newRead(request, nil)
-	for next, _ := r.chooseCandidate(now); next != nil; next, _ = r.chooseCandidate(now) {
+	for {
+		next, _ := r.chooseCandidate(now)
+		if next == nil {
+			return workers
+		}
 		workers, next.state = append(workers, next.worker), candidateExcluded
 	}
-	return workers
 }
 
 // drawFraction returns a uniform number in [0, 1).

@@ -17,6 +17,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
@@ -42,8 +43,8 @@ type Output interface {
 	Send(message *pb.GatewayMessage)
 	// Reconnect closes the current stream and opens one to another scheduler.
 	Reconnect(reason error)
-	// Probe requests the health endpoint of an ejected worker. The driver answers
-	// with Core.ProbeFinished, within the silence timeout.
+	// Probe requests the health endpoint of a worker. The driver answers with
+	// Core.ProbeFinished, within the silence timeout, and with Core.ObserveWorkerContact.
 	Probe(worker *snapshot.Worker)
 }
 
@@ -52,6 +53,8 @@ type Config struct {
 	// Seed must differ between starts of a gateway. It selects the report
 	// sequence numbers, so that no acknowledgement of an earlier process matches.
 	Seed uint64
+	// Site is the region of the gateway, whose workers its reads prefer. It may be empty.
+	Site string
 	// Apply replaces Snapshot.Apply if set. A driver of many cores memoizes it.
 	Apply func(base *snapshot.Snapshot, delta *pb.SnapshotDelta) (*snapshot.Snapshot, error)
 }
@@ -59,10 +62,13 @@ type Config struct {
 // View is what a query pins at its start.
 type View struct {
 	// Snapshot is nil until the start rule allows the gateway to serve.
-	Snapshot *snapshot.Snapshot
+	Snapshot  *snapshot.Snapshot
+	ClusterID string
 	// FreshUntil is the last time at which Snapshot is known to have been the
 	// newest within the grace window.
 	FreshUntil time.Duration
+	// Isolated means that workers are in contact with the schedulers, and the gateway is not.
+	Isolated bool
 }
 
 // IsStale reports whether a query that starts at now is stale.
@@ -84,6 +90,7 @@ type Core struct {
 	// transfer is the full snapshot being received, or nil.
 	transfer  *snapshot.Snapshot
 	freshness freshness
+	isolation isolation
 
 	connected      bool
 	welcomed       bool
@@ -109,9 +116,10 @@ func New(config Config, output Output, now time.Duration) *Core {
 	}
 	empty := snapshot.Empty()
 	return &Core{
-		output: output, apply: config.Apply, selector: NewSelector(empty),
+		output: output, apply: config.Apply, selector: NewSelector(empty, config.Site),
 		settings: empty.Settings(), current: empty, head: empty,
 		freshness: newFreshness(config.Seed), reportedAt: now, earlyReportAt: timeline.Never, readsStartedAt: now,
+		isolation: isolation{random: rand.New(rand.NewPCG(config.Seed, 0)), roundEndsAt: timeline.Never, isInContact: map[uint32]bool{}},
 	}
 }
 
@@ -126,7 +134,10 @@ func (c *Core) View() View {
 	if !c.freshness.started {
 		return View{FreshUntil: unknownTime}
 	}
-	return View{Snapshot: c.current, FreshUntil: c.freshness.newestAt + c.current.Settings().GraceWindow}
+	if c.isolation.isOutdated {
+		return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: unknownTime, Isolated: c.isolation.isIsolated()}
+	}
+	return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: c.freshness.newestAt + c.current.Settings().GraceWindow}
 }
 
 // StreamOpened starts the handshake on a new stream.
@@ -229,7 +240,7 @@ func (c *Core) receiveDelta(delta *pb.SnapshotDelta, now time.Duration) error {
 		c.head = snapshot.Empty()
 		return err
 	}
-	c.contactAt = now
+	c.recordContact(false, now)
 	if delta.Full {
 		c.acknowledgedAt = now
 	}
@@ -259,8 +270,9 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	if err := c.checkSource(heartbeat.GetNumber()); err != nil {
 		return err
 	}
-	c.contactAt = now
-	if c.freshness.recordAcknowledgement(heartbeat.GetAcknowledgedSequence(), heartbeat.GetNumber(), c.current.Number()) {
+	c.recordContact(heartbeat.GetNumber() <= c.current.Number(), now)
+	isAcknowledged := c.freshness.recordAcknowledgement(heartbeat.GetAcknowledgedSequence(), heartbeat.GetNumber(), c.current.Number())
+	if isAcknowledged {
 		c.acknowledgedAt, c.contactBackoff = now, 0
 	}
 	if heartbeat.GetReportNow() {
@@ -279,7 +291,7 @@ func (c *Core) getContactDeadline() time.Duration {
 
 // NextDeadline returns the time at which Tick is next due.
 func (c *Core) NextDeadline() time.Duration {
-	return min(c.getReportDeadline(), c.getContactDeadline())
+	return min(c.getReportDeadline(), c.getContactDeadline(), c.isolation.roundEndsAt)
 }
 
 // Tick runs the timers that are due.
@@ -288,6 +300,9 @@ func (c *Core) Tick(now time.Duration) {
 		c.contactBackoff = min(c.contactBackoff+1, maxContactBackoff)
 		c.reconnect(fmt.Errorf("lost contact: the scheduler's last barrier was %s ago and its last acknowledgement %s ago",
 			(now - c.contactAt).Round(time.Millisecond), (now - c.acknowledgedAt).Round(time.Millisecond)))
+	}
+	if now >= c.isolation.roundEndsAt {
+		c.advanceIsolationRound(now)
 	}
 	if now >= c.getReportDeadline() {
 		c.sendReport(now)

@@ -2,8 +2,8 @@ package core
 
 import (
 	"cmp"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
@@ -14,105 +14,116 @@ const (
 	// maxProbeBackoff limits how often repeated ejections double the time to the
 	// next probe. It bounds the reads lost to a worker that passes probes but fails reads.
 	maxProbeBackoff = 4
-	// sweepRounds is the number of probe rounds between sweeps of one health shard.
-	sweepRounds = 64
+	// sweepRounds is the number of probe rounds between two sweeps of the health records.
+	sweepRounds = 1024
 )
 
-// ejection is a worker that reads try last, until a probe or a read succeeds.
+// ejection is a worker that reads try last, until it has no fault and a probe or a read succeeds.
 type ejection struct {
 	id uint32
 	// unreachable is true if the last connection attempt or probe failed.
 	unreachable bool
 	probeAt     time.Duration
+	// fault is nil, or is reported until faultExpiresAt.
+	fault          *pb.WorkerFault
+	faultExpiresAt time.Duration
 }
 
-// ejectionList is locked before a health shard.
-type ejectionList struct {
-	mutex sync.Mutex
-	// entries are sorted by ID. They are exactly the workers whose health has ejected set.
-	entries    []ejection
-	roundCount int
-}
-
-func (l *ejectionList) findEntry(id uint32) (int, bool) {
-	return slices.BinarySearchFunc(l.entries, id, func(entry ejection, id uint32) int { return cmp.Compare(entry.id, id) })
+func (s *Selector) findEjection(id uint32) (int, bool) {
+	return slices.BinarySearchFunc(s.ejections, id, func(entry ejection, id uint32) int { return cmp.Compare(entry.id, id) })
 }
 
 // EjectedCount returns the number of ejected workers.
 func (s *Selector) EjectedCount() int {
-	s.ejections.mutex.Lock()
-	defer s.ejections.mutex.Unlock()
-	return len(s.ejections.entries)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.ejections)
 }
 
-func (s *Selector) ejectWorker(id uint32, unreachable bool, now time.Duration) {
-	list := &s.ejections
-	list.mutex.Lock()
-	defer list.mutex.Unlock()
-	index, found := list.findEntry(id)
-	if found {
-		list.entries[index].unreachable = list.entries[index].unreachable || unreachable
-		return
-	}
-	entry := ejection{id: id, unreachable: unreachable, probeAt: now}
-	s.updateHealth(id, func(health workerHealth) workerHealth {
-		if !unreachable {
-			entry.probeAt += s.getHeartbeatInterval() << health.ejectionCount
-		}
+// ejectWorker returns the worker's ejection, which it adds if necessary. It requires the mutex.
+func (s *Selector) ejectWorker(id uint32, now time.Duration) *ejection {
+	index, found := s.findEjection(id)
+	if !found {
+		health := s.workers[id]
+		s.ejections = slices.Insert(s.ejections, index, ejection{id: id, probeAt: now + s.getHeartbeatInterval()<<health.ejectionCount})
 		health.ejected, health.ejectionCount = true, min(health.ejectionCount+1, maxProbeBackoff)
-		return health
-	})
-	list.entries = slices.Insert(list.entries, index, entry)
-}
-
-func (s *Selector) readmitWorker(id uint32) {
-	list := &s.ejections
-	list.mutex.Lock()
-	defer list.mutex.Unlock()
-	if index, found := list.findEntry(id); found {
-		list.entries = slices.Delete(list.entries, index, index+1)
-		s.clearEjection(id)
+		s.workers[id] = health
 	}
+	return &s.ejections[index]
 }
 
-func (s *Selector) clearEjection(id uint32) {
-	s.updateHealth(id, func(health workerHealth) workerHealth {
-		health.ejected, health.latency = false, 0
-		return health
-	})
+// recordUnreachable also discards the worker's refusals: the reads that a crash breaks are no fault.
+func (s *Selector) recordUnreachable(id uint32, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	health := s.workers[id]
+	health.refusals = refusalScore{}
+	s.workers[id] = health
+	entry := s.ejectWorker(id, now)
+	if !entry.unreachable {
+		entry.unreachable, entry.probeAt = true, now
+	}
 }
 
 // ProbeFinished records the result of Output.Probe.
 func (s *Selector) ProbeFinished(id uint32, reachable bool) {
-	if reachable {
-		s.readmitWorker(id)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, found := s.findEjection(id)
+	if !found {
 		return
 	}
-	list := &s.ejections
-	list.mutex.Lock()
-	defer list.mutex.Unlock()
-	if index, found := list.findEntry(id); found {
-		list.entries[index].unreachable = true
+	s.ejections[index].unreachable = !reachable
+	if reachable && s.ejections[index].fault == nil {
+		s.ejections = slices.Delete(s.ejections, index, index+1)
+		health := s.workers[id]
+		health.ejected, health.latency = false, 0
+		s.workers[id] = health
 	}
 }
 
-// startProbes probes the ejected workers that are due, and returns the unreachable ones.
-func (s *Selector) startProbes(probe func(*snapshot.Worker), now time.Duration) (unreachable []uint32) {
-	newest, list := s.newest.Load(), &s.ejections
-	list.mutex.Lock()
-	defer list.mutex.Unlock()
-	if list.roundCount++; list.roundCount%sweepRounds == 0 {
-		s.forgetRemovedWorkers(list.roundCount / sweepRounds % shardCount)
-	}
-	remaining := list.entries[:0]
-	for _, entry := range list.entries {
+// forgetEjections discards all observations of the ejected workers that isSelected accepts.
+// It requires the mutex.
+func (s *Selector) forgetEjections(isSelected func(ejection) bool) {
+	s.ejections = slices.DeleteFunc(s.ejections, func(entry ejection) bool {
+		if !isSelected(entry) {
+			return false
+		}
+		s.workers[entry.id] = workerHealth{pendingCount: s.workers[entry.id].pendingCount}
+		return true
+	})
+}
+
+// forgetRecoveredWorkers ensures that a report which follows the end of a worker's
+// death or quarantine holds no evidence from before it.
+func (s *Selector) forgetRecoveredWorkers(previous, newest *snapshot.Snapshot) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.forgetEjections(func(entry ejection) bool {
+		before, after := previous.Worker(entry.id), newest.Worker(entry.id)
+		if before == nil || after == nil {
+			return true
+		}
+		hasReturned := before.Liveness == pb.Liveness_LIVENESS_DEAD && after.Liveness != pb.Liveness_LIVENESS_DEAD
+		isReleased := before.Quarantined && !after.Quarantined
+		// A restore reassigns the IDs.
+		return hasReturned || isReleased || before.Name != after.Name
+	})
+}
+
+// startProbes probes the ejected workers that are due, and returns the unreachable and the faulty ones.
+func (s *Selector) startProbes(probe func(*snapshot.Worker), now time.Duration) (unreachable []uint32, faults []*pb.WorkerFault) {
+	newest := s.newest.Load()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.forgetRemovedWorkers(newest, now)
+	for index := range s.ejections {
+		entry := &s.ejections[index]
+		if now >= entry.faultExpiresAt {
+			entry.fault = nil
+		}
 		if now >= entry.probeAt {
-			worker := newest.Worker(entry.id)
-			if worker == nil || newest.IsRevoked(worker.Name) {
-				s.clearEjection(entry.id)
-				continue
-			}
-			interval := newest.Settings().HeartbeatInterval
+			worker, interval := newest.Worker(entry.id), newest.Settings().HeartbeatInterval
 			if worker.Liveness == pb.Liveness_LIVENESS_DEAD {
 				interval <<= maxProbeBackoff
 			}
@@ -122,8 +133,26 @@ func (s *Selector) startProbes(probe func(*snapshot.Worker), now time.Duration) 
 		if entry.unreachable {
 			unreachable = append(unreachable, entry.id)
 		}
-		remaining = append(remaining, entry)
+		if entry.fault != nil {
+			faults = append(faults, entry.fault)
+		}
 	}
-	list.entries = remaining
-	return unreachable
+	return unreachable, faults
+}
+
+// forgetRemovedWorkers leaves no probe due for a worker that newest lacks or revokes.
+func (s *Selector) forgetRemovedWorkers(newest *snapshot.Snapshot, now time.Duration) {
+	s.forgetEjections(func(entry ejection) bool {
+		if now < entry.probeAt {
+			return false
+		}
+		worker := newest.Worker(entry.id)
+		return worker == nil || newest.IsRevoked(worker.Name)
+	})
+	s.probeRoundCount++
+	if s.probeRoundCount%sweepRounds == 0 {
+		maps.DeleteFunc(s.workers, func(id uint32, health workerHealth) bool {
+			return health.pendingCount == 0 && !health.ejected && newest.Worker(id) == nil
+		})
+	}
 }

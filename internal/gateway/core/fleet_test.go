@@ -88,7 +88,7 @@ func TestReadsPreferReplicasAtTheGatewaysSite(t *testing.T) {
 	const warmupReads, measuredReads, roundTrip = 10000, 10000, 80 * time.Millisecond
 	isRemote := func(id uint32) bool { return id%5 < 3 }
 	fleet := buildFleet(t, 500, 2000)
-	random, selector := rand.New(rand.NewPCG(7, 7)), gatewaycore.NewSelector(fleet)
+	random, selector := rand.New(rand.NewPCG(7, 7)), gatewaycore.NewSelector(fleet, "")
 	avoidableCount, attemptCount := 0, 0
 	for index := range warmupReads + measuredReads {
 		now, seed := time.Duration(index)*time.Millisecond, random.Uint64()
@@ -122,7 +122,7 @@ func (discardOutput) FailRead(error)                                            
 
 func BenchmarkRead(b *testing.B) {
 	fleet := buildFleet(b, 2000, 2000)
-	selector := gatewaycore.NewSelector(fleet)
+	selector := gatewaycore.NewSelector(fleet, "")
 	var goroutineCount atomic.Uint64
 	b.ResetTimer()
 	b.RunParallel(func(iterations *testing.PB) {

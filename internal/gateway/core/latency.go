@@ -74,30 +74,3 @@ func (h *latencyHistogram) refreshQuantiles() {
 		}
 	}
 }
-
-const (
-	// A hedge costs hedgeCost and a read earns hedgeCredit, which limits hedges
-	// to 9% of the reads, after a burst of hedgeBurst.
-	hedgeCost   = 100
-	hedgeCredit = 9
-	hedgeBurst  = 32
-)
-
-// hedgeBudget is a token bucket that reads refill. The zero value is full.
-type hedgeBudget struct {
-	debt atomic.Int64
-}
-
-func (b *hedgeBudget) creditRead() {
-	if b.debt.Load() > 0 {
-		b.debt.Add(-hedgeCredit)
-	}
-}
-
-func (b *hedgeBudget) takeHedge() bool {
-	if b.debt.Load() >= hedgeBurst*hedgeCost {
-		return false
-	}
-	b.debt.Add(hedgeCost)
-	return true
-}

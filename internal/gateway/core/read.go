@@ -1,93 +1,30 @@
 package core
 
 import (
-	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// retryHeartbeats is the number of heartbeat intervals for which a read starts new
-// rounds after transient failures.
-const retryHeartbeats = 3
-
-// MaxRestarts bounds the restarts of one query, whose chunks may be corrected repeatedly.
-const MaxRestarts = 3
-
-// Outcome is the result of an attempt, known at the first byte of the answer.
-type Outcome uint8
 
 const (
-	// Succeeded means that the worker is sending the answer.
-	Succeeded Outcome = iota
-	// Unreachable means that no connection could be established.
-	Unreachable
-	// Broken means that the connection or the worker failed during the attempt.
-	Broken
-	// Overloaded means that the worker asks for a later retry.
-	Overloaded
-	// Missing means that this worker cannot serve the request, and another may.
-	Missing
-	// Rejected means that no worker will serve the request.
-	Rejected
+	// retryHeartbeats is the number of heartbeat intervals for which a read starts new
+	// rounds after transient failures.
+	retryHeartbeats = 3
+	// The wait before a round doubles maxBackoffDoublings times, up to half a heartbeat interval.
+	maxBackoffDoublings = 7
+	// maxStallDoublings limits the growth of the stall timeout.
+	maxStallDoublings = 3
+	// bypassHedgeDelays makes the bypass delay grow with the fleet's latency, so that
+	// general overload does not multiply the reads.
+	bypassHedgeDelays = 4
 )
-
-// AttemptKind is why an attempt was started.
-type AttemptKind uint8
-
-const (
-	// FirstAttempt starts a read.
-	FirstAttempt AttemptKind = iota
-	// RetryAttempt follows a failure.
-	RetryAttempt
-	// HedgeAttempt runs beside a slow attempt, within the hedge budget.
-	HedgeAttempt
-	// BypassAttempt runs beside a hung attempt, regardless of the budget.
-	BypassAttempt
-)
-
-// The errors of ReadOutput.FailRead.
-var (
-	ErrNoReplica = errors.New("no replica could serve the read")
-	ErrRejected  = errors.New("a worker rejected the read")
-	ErrDeadline  = errors.New("the query deadline passed")
-	ErrRestart   = errors.New("the query restarts on the newest snapshot")
-)
-
-// ReadOutput receives the actions of a Read. Its methods must not block or call back.
-type ReadOutput interface {
-	// StartAttempt sends the request to the worker. The driver answers with
-	// AttemptFinished. Attempts are numbered from zero.
-	StartAttempt(attempt int, worker *snapshot.Worker, kind AttemptKind)
-	// CancelAttempt abandons an attempt. A late answer to it is ignored.
-	CancelAttempt(attempt int)
-	// TryRestart reports whether the query can start again on the newest snapshot,
-	// which has replaced the version. If so, FailRead follows with ErrRestart.
-	TryRestart() bool
-	// FailRead ends the read. No attempt is pending.
-	FailRead(err error)
-}
-
-// ReadRequest describes a read of one chunk version.
-type ReadRequest struct {
-	// Snapshot is the query's pinned snapshot, and Chunk one of its versions.
-	Snapshot *snapshot.Snapshot
-	Chunk    *snapshot.Chunk
-	// Deadline is the end of the query.
-	Deadline time.Duration
-	// Seed determines the random choices.
-	Seed uint64
-	// Engine marks a request whose duration says nothing about the worker. It is
-	// not hedged, has no attempt timeout, and gives no latency sample.
-	Engine bool
-	// IsConnected, if not nil, makes the read prefer the replicas that need no handshake.
-	IsConnected func(*snapshot.Worker) bool
-}
 
 // Read is the state machine of one chunk read. It tries every replica before it
-// fails, and at most one attempt succeeds between calls of Resume.
+// fails, and at most one attempt succeeds between calls of FailTransfer.
 type Read struct {
 	selector *Selector
 	output   ReadOutput
@@ -107,9 +44,14 @@ type Read struct {
 	// sampleBytes of its answer have taken sampleTime since the last throughput sample.
 	sampleBytes int64
 	sampleTime  time.Duration
+	// A slow winner, of which there have been replacementCount, is kept until replaceableAt.
+	replaceableAt    time.Duration
+	replacementCount int
 
 	// Each timer is Never unless it is running.
 	hedgeAt, bypassAt, retryAt time.Duration
+	// remoteHedgeAt is the earliest time for a hedge at another site.
+	remoteHedgeAt time.Duration
 	// failingSince is the first transient failure since the last progress, or Never.
 	failingSince time.Duration
 	roundCount   int
@@ -139,12 +81,14 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		r.failRead(ErrDeadline)
 		return
 	}
-	if next, _ := r.chooseCandidate(now); next != nil {
+	next, _ := r.chooseCandidate(now)
+	if next != nil {
 		r.startAttempt(next, kind, now)
 		return
 	}
+	r.exhausted = true
 	// No repair will come for a replaced version.
-	if r.exhausted = true; r.isReplaced() && r.output.TryRestart() {
+	if r.isReplaced() && r.output.TryRestart() {
 		r.failRead(ErrRestart)
 		return
 	}
@@ -156,13 +100,27 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	}
 	switch {
 	case r.hasCandidate(candidateFailed) && now-r.failingSince < retryPeriod:
-		if r.retryAt == timeline.Never {
-			backoff := r.selector.getHeartbeatInterval() / 256 << min(r.roundCount, 6)
-			r.retryAt = now + backoff/2 + time.Duration(r.drawFraction()*float64(backoff))
-		}
-	case !isWaiting:
+		r.scheduleRound(now)
+	case isWaiting:
+	case slices.ContainsFunc(r.candidates, func(entry candidate) bool { return entry.failure == Rejected }):
+		r.failRead(ErrRejected)
+	default:
 		r.failRead(ErrNoReplica)
 	}
+}
+
+// scheduleRound waits longest if the budget is empty, so that the reads that pile up
+// in an outage do not saturate the gateway with retries.
+func (r *Read) scheduleRound(now time.Duration) {
+	if r.retryAt != timeline.Never {
+		return
+	}
+	backoff := r.selector.getHeartbeatInterval() / 2
+	isEarly := r.roundCount < maxBackoffDoublings && r.selector.budget.takeToken()
+	if isEarly {
+		backoff >>= maxBackoffDoublings - r.roundCount
+	}
+	r.retryAt = now + backoff/2 + time.Duration(r.drawFraction()*float64(backoff))
 }
 
 // discountPause extends the retry period by the time for which a timer has been overdue.
@@ -196,9 +154,8 @@ func (r *Read) startAttempt(entry *candidate, kind AttemptKind, now time.Duratio
 	if r.request.Engine {
 		r.bypassAt = now + retryHeartbeats*heartbeat
 	} else {
-		// The bypass delay grows with the fleet's latency, so that general
-		// overload does not multiply the reads.
-		r.hedgeAt, r.bypassAt = now+hedgeDelay, now+min(max(4*hedgeDelay, r.selector.MinBypassDelay()), retryHeartbeats*heartbeat)
+		bypassDelay := min(max(bypassHedgeDelays*hedgeDelay, heartbeat/minBypassDivisor), retryHeartbeats*heartbeat)
+		r.hedgeAt, r.bypassAt, r.remoteHedgeAt = now+hedgeDelay, now+bypassDelay, now+heartbeat/remoteHedgeDivisor
 	}
 	r.output.StartAttempt(entry.attempt, entry.worker, kind)
 }
@@ -213,17 +170,13 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 		}
 		entry.state = candidateReady
 		r.selector.addPending(entry.worker.ID, -1)
-		switch outcome {
-		case Succeeded:
+		if outcome == Succeeded {
 			r.acceptWinner(index, now)
 			return true
-		case Rejected:
-			r.failRead(ErrRejected)
-		default:
-			r.discountPause(now)
-			r.recordFailure(entry, outcome, 0, now)
-			r.continueRead(RetryAttempt, now)
 		}
+		r.discountPause(now)
+		r.recordFailure(entry, outcome, 0, now)
+		r.continueRead(RetryAttempt, now)
 		break
 	}
 	return false
@@ -232,12 +185,9 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 func (r *Read) acceptWinner(index int, now time.Duration) {
 	r.winner, r.sampleBytes, r.sampleTime = index, 0, 0
 	winner := &r.candidates[index]
-	var latency time.Duration
 	if !r.request.Engine {
-		latency = max(now-winner.startedAt, 1)
-		r.selector.latencies.addSample(latency)
+		r.selector.recordLatency(winner.worker.ID, max(now-winner.startedAt, 1), now)
 	}
-	r.selector.recordSuccess(winner.worker.ID, latency, now)
 	for _, entry := range r.candidates {
 		if entry.state == candidatePending && entry.attempt < winner.attempt {
 			r.selector.recordFailedAttempt(entry.worker.ID, now-entry.startedAt, now)
@@ -249,11 +199,15 @@ func (r *Read) acceptWinner(index int, now time.Duration) {
 func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now time.Duration) {
 	entry.state, entry.failure = candidateFailed, outcome
 	switch outcome {
-	case Missing:
+	case InvalidProof:
+		entry.state = candidateExcluded
+		r.selector.recordFault(entry.worker.ID, r.request.Chunk.Version, pb.WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF, now)
+		return
+	case Missing, Rejected:
 		entry.state = candidateExcluded
 		return
 	case Unreachable:
-		r.selector.ejectWorker(entry.worker.ID, true, now)
+		r.selector.recordUnreachable(entry.worker.ID, now)
 	case Overloaded:
 		r.selector.recordOverload(entry.worker.ID, now)
 	default:
@@ -262,22 +216,25 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 	r.failingSince = min(r.failingSince, now)
 }
 
-// Resume continues on another replica after the winner's answer broke or
-// stalled. progressed says whether that answer delivered any bytes; without
+// Resume is FailTransfer with the outcome Broken.
+func (r *Read) Resume(progressed bool, now time.Duration) { r.FailTransfer(Broken, progressed, now) }
+
+// FailTransfer continues on another replica after the winner's answer has failed
+// with outcome. progressed says whether that answer delivered any bytes; without
 // progress the retry period keeps running, so a read cannot loop forever.
-func (r *Read) Resume(progressed bool, now time.Duration) {
+func (r *Read) FailTransfer(outcome Outcome, progressed bool, now time.Duration) {
 	r.active = true
 	if progressed {
 		r.failingSince, r.roundCount = timeline.Never, 0
 	}
-	r.recordFailure(&r.candidates[r.winner], Broken, 0, now)
+	r.recordFailure(&r.candidates[r.winner], outcome, 0, now)
 	r.continueRead(RetryAttempt, now)
 }
 
 // StallTimeout returns how long the driver waits for more bytes of the winner's
-// answer before it calls Resume. It doubles with each round without progress.
+// answer before it calls FailTransfer. It doubles with each round without progress.
 func (r *Read) StallTimeout() time.Duration {
-	return r.selector.getHeartbeatInterval() << min(r.roundCount, 3)
+	return r.selector.getHeartbeatInterval() << min(r.roundCount, maxStallDoublings)
 }
 
 // Cancel abandons all pending attempts and stops the timers.
@@ -353,9 +310,20 @@ func (r *Read) Tick(now time.Duration) {
 		r.hedgeAt, r.bypassAt = timeline.Never, timeline.Never
 		r.continueRead(BypassAttempt, now)
 	case now >= r.hedgeAt:
-		r.hedgeAt = timeline.Never
-		if next, nextTier := r.chooseCandidate(now); next != nil && nextTier == tierHealthy && r.selector.budget.takeHedge() {
-			r.startAttempt(next, HedgeAttempt, now)
-		}
+		r.startHedge(now)
+	}
+}
+
+// startHedge waits longer before it goes to another site. An answer from there takes a
+// long round trip, within which an ordinary local delay has ended.
+func (r *Read) startHedge(now time.Duration) {
+	r.hedgeAt = timeline.Never
+	next, nextTier := r.chooseCandidate(now)
+	switch {
+	case next == nil || nextTier > tierHealthyRemote:
+	case nextTier == tierHealthyRemote && now < r.remoteHedgeAt:
+		r.hedgeAt = r.remoteHedgeAt
+	case r.selector.budget.takeToken():
+		r.startAttempt(next, HedgeAttempt, now)
 	}
 }

@@ -117,6 +117,7 @@ func (h *readHarness) runToEnd(chooseReply func(recordedAttempt) reply) int {
 		if h.now = nextAt; next < 0 {
 			h.Tick(h.now)
 		} else if h.finish(next, replies[next].outcome) {
+			h.Complete(h.now)
 			return next
 		}
 	}
@@ -138,22 +139,22 @@ func TestReplicaOrderAndRevocation(t *testing.T) {
 		Chunks:  []*pb.RoutingChunk{{Version: 1, Dataset: "events", End: 1, VisibleFrom: 1, Replicas: []uint32{2, 4}}},
 	})
 	for seed := range uint64(20) {
-		h := startRead(gatewaycore.NewSelector(newest), pinned, seed, 0)
+		h := startRead(gatewaycore.NewSelector(newest, ""), pinned, seed, 0)
 		h.runToEnd(func(recordedAttempt) reply { return reply{outcome: gatewaycore.Missing} })
 		require.Equal(t, []uint32{4, 2, 1}, h.listWorkerIDs())
 		require.ErrorIs(t, h.err, gatewaycore.ErrNoReplica)
 	}
 }
 
-func TestRejectionAndDeadlineEndRead(t *testing.T) {
+func TestRejectionByAllReplicasAndDeadlineEndRead(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
-	rejected := startRead(gatewaycore.NewSelector(fleet), fleet, 0, 0)
-	rejected.finishLast(gatewaycore.Rejected)
+	rejected := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 0, 0)
+	rejected.runToEnd(func(recordedAttempt) reply { return reply{outcome: gatewaycore.Rejected} })
 	require.ErrorIs(t, rejected.err, gatewaycore.ErrRejected)
-	assert.Len(t, rejected.attempts, 1)
+	assert.Len(t, rejected.attempts, 3)
 
 	deadline := newRequest(fleet, 0).Deadline
-	late := startRead(gatewaycore.NewSelector(fleet), fleet, 0, deadline-time.Second)
+	late := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 0, deadline-time.Second)
 	late.runToEnd(func(recordedAttempt) reply { return reply{delay: timeline.Never} })
 	require.ErrorIs(t, late.err, gatewaycore.ErrDeadline)
 	assert.Equal(t, deadline, late.now)
@@ -161,7 +162,7 @@ func TestRejectionAndDeadlineEndRead(t *testing.T) {
 
 func TestHungReplicaIsBypassedWithoutBudget(t *testing.T) {
 	fleet := buildFleet(t, 1000, 1000)
-	selector := gatewaycore.NewSelector(fleet)
+	selector := gatewaycore.NewSelector(fleet, "")
 	kindCounts := map[gatewaycore.AttemptKind]int{}
 	for seed := range uint64(500) {
 		h := startRead(selector, fleet, seed, 0)
@@ -183,7 +184,7 @@ func TestHungReplicaIsBypassedWithoutBudget(t *testing.T) {
 // The time spent on a hung replica must not use up the retries of the others.
 func TestRetriesContinueBesideHungAttempt(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
-	h := startRead(gatewaycore.NewSelector(fleet), fleet, 0, 0)
+	h := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 0, 0)
 	h.runToEnd(func(attempt recordedAttempt) reply {
 		switch {
 		case attempt.worker.ID == 1:
@@ -198,7 +199,7 @@ func TestRetriesContinueBesideHungAttempt(t *testing.T) {
 
 func TestReadOfHungReplicasUsesOneThatIsListedLater(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
-	selector := gatewaycore.NewSelector(fleet)
+	selector := gatewaycore.NewSelector(fleet, "")
 	h := startRead(selector, fleet, 0, 0)
 	listedAt := 8*heartbeatInterval + heartbeatInterval/10
 	h.advanceTo(listedAt)
@@ -228,7 +229,7 @@ func TestReadOfReplacedVersionRestartsOnlyWhenExhausted(t *testing.T) {
 	}})
 	for _, canRestart := range []bool{true, false} {
 		for _, correctedAt := range []time.Duration{0, 5 * heartbeatInterval} {
-			selector := gatewaycore.NewSelector(fleet)
+			selector := gatewaycore.NewSelector(fleet, "")
 			h := startRead(selector, fleet, 0, 0)
 			h.canRestart = canRestart
 			h.advanceTo(correctedAt)
@@ -250,9 +251,9 @@ func TestReadOfReplacedVersionRestartsOnlyWhenExhausted(t *testing.T) {
 func TestResumeWithoutProgressEnds(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
 	for _, progressed := range []bool{true, false} {
-		h := startRead(gatewaycore.NewSelector(fleet), fleet, 0, 0)
+		h := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 0, 0)
 		for h.now < time.Minute && h.runToEnd(func(recordedAttempt) reply { return reply{delay: time.Second} }) >= 0 {
-			h.Resume(progressed, h.now)
+			h.FailTransfer(gatewaycore.Broken, progressed, h.now)
 		}
 		assert.Equal(t, progressed, h.err == nil)
 		assert.ElementsMatch(t, []uint32{1, 2, 3}, h.listWorkerIDs()[:3])
@@ -264,12 +265,12 @@ func TestReadFailsOnlyAfterEveryReplica(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
 	replies := rapid.Custom(func(t *rapid.T) reply {
 		return reply{
-			outcome: gatewaycore.Outcome(rapid.IntRange(int(gatewaycore.Succeeded), int(gatewaycore.Missing)).Draw(t, "outcome")),
+			outcome: gatewaycore.Outcome(rapid.IntRange(int(gatewaycore.Succeeded), int(gatewaycore.InvalidProof)).Draw(t, "outcome")),
 			delay:   rapid.SampledFrom([]time.Duration{0, time.Millisecond, time.Second, 10 * heartbeatInterval, timeline.Never}).Draw(t, "delay"),
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		selector, now := gatewaycore.NewSelector(fleet), time.Duration(0)
+		selector, now := gatewaycore.NewSelector(fleet, ""), time.Duration(0)
 		for seed := range uint64(40) {
 			byWorker := rapid.SliceOfN(replies, 3, 3).Draw(t, "replies")
 			h := startRead(selector, fleet, seed, now)
@@ -289,7 +290,7 @@ func TestReadFailsOnlyAfterEveryReplica(t *testing.T) {
 
 func TestChoiceAvoidsBusyReplicas(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
-	selector := gatewaycore.NewSelector(fleet)
+	selector := gatewaycore.NewSelector(fleet, "")
 	firstChoices := map[uint32]int{}
 	for seed := range uint64(3000) {
 		h := startRead(selector, fleet, seed, 0)

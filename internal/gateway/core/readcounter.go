@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -16,11 +17,15 @@ const maxCountedVersions = 1024
 // version that stays in the upper half. The zero value is ready for use.
 type ReadCounter struct {
 	counts map[uint64]uint32
+	// tieSeed orders versions with equal counts. It changes with each report, so that
+	// the sum of many reports favors no version.
+	tieSeed uint64
 }
 
 type versionCount struct {
 	version uint64
 	count   uint32
+	tieRank uint32
 }
 
 // Add counts readCount reads of the version.
@@ -48,27 +53,28 @@ func (r *ReadCounter) Drain(add func(version uint64, readCount uint32)) {
 func (r *ReadCounter) sortByCount() []versionCount {
 	entries := make([]versionCount, 0, len(r.counts))
 	for version, count := range r.counts {
-		entries = append(entries, versionCount{version, count})
+		entries = append(entries, versionCount{version, count, uint32(rand.NewPCG(r.tieSeed, version).Uint64())})
 	}
 	slices.SortFunc(entries, func(a, b versionCount) int {
-		return cmp.Or(cmp.Compare(b.count, a.count), cmp.Compare(a.version, b.version))
+		return cmp.Or(cmp.Compare(b.count, a.count), cmp.Compare(a.tieRank, b.tieRank), cmp.Compare(a.version, b.version))
 	})
 	return entries
 }
 
-// findHottest returns the first version of takeHottest, or zero.
+// findHottest returns the lowest of the most read versions, or zero.
 func (r *ReadCounter) findHottest() uint64 {
 	var hottest versionCount
 	for version, count := range r.counts {
 		if count > hottest.count || count == hottest.count && version < hottest.version {
-			hottest = versionCount{version, count}
+			hottest = versionCount{version: version, count: count}
 		}
 	}
 	return hottest.version
 }
 
 // takeHottest returns the most read versions, and resets the counter.
-func (r *ReadCounter) takeHottest(limit int) []*pb.VersionReads {
+func (r *ReadCounter) takeHottest(limit int, tieSeed uint64) []*pb.VersionReads {
+	r.tieSeed = tieSeed
 	if len(r.counts) == 0 {
 		return nil
 	}

@@ -12,7 +12,7 @@ import (
 
 const (
 	// hotVersionCount is the number of versions in a report.
-	hotVersionCount = 16
+	hotVersionCount = 64
 	// hotWindowHeartbeats is the usual counting window, in heartbeat intervals. A
 	// shorter one turns bursts into surplus replicas (journal/data-path.md).
 	hotWindowHeartbeats = 2
@@ -41,7 +41,8 @@ func (c *Core) CountReads(version uint64, readCount uint32) { c.reads.Add(versio
 // suspect until a report omits it, so a successful probe advances the next report.
 func (c *Core) ProbeFinished(id uint32, isReachable bool, now time.Duration) {
 	c.selector.ProbeFinished(id, isReachable)
-	if _, wasReported := slices.BinarySearch(c.reportedUnreachable, id); wasReported && isReachable {
+	_, wasReported := slices.BinarySearch(c.reportedUnreachable, id)
+	if wasReported && isReachable {
 		c.earlyReportAt = min(c.earlyReportAt, now+c.settings.HeartbeatInterval/maxReportsPerHeartbeat)
 	}
 }
@@ -53,7 +54,8 @@ func (c *Core) getReportDeadline() time.Duration {
 // sendReport also starts the probes that are due, which continue without a stream.
 func (c *Core) sendReport(now time.Duration) {
 	c.reportedAt, c.earlyReportAt = now, timeline.Never
-	c.reportedUnreachable = c.selector.startProbes(c.output.Probe, now)
+	unreachable, faults := c.selector.startProbes(c.output.Probe, now)
+	c.reportedUnreachable = unreachable
 	if !c.connected {
 		return
 	}
@@ -61,11 +63,13 @@ func (c *Core) sendReport(now time.Duration) {
 		Sequence:           c.freshness.recordReport(now, c.settings.GraceWindow),
 		Applied:            c.current.Number(),
 		BarrierRequested:   c.View().IsStale(now),
-		UnreachableWorkers: c.reportedUnreachable,
+		UnreachableWorkers: unreachable,
+		WorkerFaults:       faults,
+		Site:               c.selector.site,
 	}
 	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {
 		c.leadingVersions = [2]uint64{c.reads.findHottest(), c.leadingVersions[0]}
-		report.HotVersions, report.HotWindow = c.reads.takeHottest(hotVersionCount), durationpb.New(window)
+		report.HotVersions, report.HotWindow = c.reads.takeHottest(hotVersionCount, report.Sequence), durationpb.New(window)
 		c.readsStartedAt = now
 	}
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Report{Report: report}})

@@ -10,12 +10,16 @@ import (
 )
 
 const (
-	shardCount = 64
 	// ejectionFailureCount is the number of consecutive failed or overtaken attempts that ejects a worker.
 	ejectionFailureCount = 3
 	// sampleLifetimeHeartbeats is the age at which a worker's latency is
 	// forgotten, so that one that was slow regains its share of the reads.
 	sampleLifetimeHeartbeats = 60
+
+	// These divide the heartbeat interval. The comments give the results for its default.
+	initialHedgeDivisor = 20 // 100 ms, until latencies have been measured
+	remoteHedgeDivisor  = 20 // 100 ms, about a round trip between sites
+	minBypassDivisor    = 4  // 500 ms without an answer counts as a hang
 )
 
 // tier orders replicas: a read tries a higher tier only after every lower one.
@@ -23,7 +27,10 @@ type tier int
 
 const (
 	tierHealthy tier = iota
-	tierDoubtful
+	tierHealthyRemote
+	// tierUnhealthy holds suspect, ejected and quarantined workers.
+	tierUnhealthy
+	tierUnhealthyRemote
 	tierDead
 )
 
@@ -31,42 +38,47 @@ const (
 type workerHealth struct {
 	// latency is a moving average of the time to first byte, last updated at sampledAt.
 	latency, sampledAt time.Duration
+	// Until reachableUntil, a read that the worker has served outweighs the leader's
+	// suspicion, which may only mean that its site is cut off from the schedulers.
+	reachableUntil time.Duration
+	refusals       refusalScore
 	// pendingCount is the number of attempts without an answer yet.
 	pendingCount int32
 	failureCount uint8
-	// ejectionCount is the number of ejections since the last successful read.
+	// ejectionCount is the number of ejections since the last complete answer.
 	ejectionCount uint8
 	ejected       bool
 }
 
-type healthShard struct {
-	mutex   sync.Mutex
-	workers map[uint32]workerHealth
-	_       [48]byte // fills the cache line
-}
-
 // Selector holds what all reads of a gateway share: the newest snapshot, each
-// worker's health, the latency distribution and the hedge budget. It is safe for
-// concurrent use, and a read of a healthy worker takes no global lock.
+// worker's health, the latency distribution and the retry budget. It is safe for
+// concurrent use.
 type Selector struct {
+	site       string
 	newest     atomic.Pointer[snapshot.Snapshot]
-	shards     [shardCount]healthShard
 	latencies  latencyHistogram
 	throughput throughputAverage
-	budget     hedgeBudget
-	ejections  ejectionList
+	budget     retryBudget
+
+	mutex   sync.Mutex
+	workers map[uint32]workerHealth
+	// ejections are sorted by ID. They are exactly the workers whose health has ejected set.
+	ejections       []ejection
+	probeRoundCount int
 }
 
-// NewSelector returns a selector without observations.
-func NewSelector(newest *snapshot.Snapshot) *Selector {
-	s := new(Selector)
-	s.SetSnapshot(newest)
+// NewSelector returns a selector without observations. site may be empty.
+func NewSelector(newest *snapshot.Snapshot, site string) *Selector {
+	s := &Selector{site: site, workers: map[uint32]workerHealth{}}
+	s.newest.Store(newest)
 	return s
 }
 
 // SetSnapshot sets the snapshot that gives settings, addresses, liveness,
 // revocations and further replicas to all reads.
-func (s *Selector) SetSnapshot(newest *snapshot.Snapshot) { s.newest.Store(newest) }
+func (s *Selector) SetSnapshot(newest *snapshot.Snapshot) {
+	s.forgetRecoveredWorkers(s.newest.Swap(newest), newest)
+}
 
 // Snapshot returns the snapshot of the last SetSnapshot.
 func (s *Selector) Snapshot() *snapshot.Snapshot { return s.newest.Load() }
@@ -80,48 +92,54 @@ func (s *Selector) HedgeDelay() time.Duration {
 	if delay := s.latencies.hedgeDelay.Load(); delay > 0 {
 		return time.Duration(delay)
 	}
-	return s.getHeartbeatInterval() / 20
+	return s.getHeartbeatInterval() / initialHedgeDivisor
 }
 
-// MinBypassDelay returns the shortest time without an answer after which a worker counts as hung.
-func (s *Selector) MinBypassDelay() time.Duration { return s.getHeartbeatInterval() / 4 }
-
-// updateHealth replaces the worker's health by the result of update, which runs under the shard's lock.
-func (s *Selector) updateHealth(id uint32, update func(workerHealth) workerHealth) {
-	shard := &s.shards[id%shardCount]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	if shard.workers == nil {
-		shard.workers = map[uint32]workerHealth{}
-	}
-	shard.workers[id] = update(shard.workers[id])
+// isRemote is false unless both sites are known. Latency alone then steers the reads.
+func (s *Selector) isRemote(worker *snapshot.Worker) bool {
+	return s.site != "" && worker.Site != "" && worker.Site != s.site
 }
 
 // rateWorker returns the worker's tier, and its weight in a random choice within that tier.
 func (s *Selector) rateWorker(worker *snapshot.Worker, now time.Duration) (tier, float64) {
-	shard := &s.shards[worker.ID%shardCount]
-	shard.mutex.Lock()
-	health := shard.workers[worker.ID]
-	shard.mutex.Unlock()
+	s.mutex.Lock()
+	health := s.workers[worker.ID]
+	s.mutex.Unlock()
 
 	// Workers at or below the baseline count as equal: preferring the fastest
 	// would send all reads of a hot chunk to one replica.
-	cost := float64(health.pendingCount + 1)
-	if baseline := time.Duration(s.latencies.baseline.Load()); baseline > 0 && health.latency > baseline && s.hasRecentSample(health, now) {
+	cost, baseline := float64(health.pendingCount+1), time.Duration(s.latencies.baseline.Load())
+	if baseline > 0 && health.latency > baseline && s.hasRecentSample(health, now) {
 		cost *= float64(health.latency) / float64(baseline)
 	}
-	weight := 1 / (cost * cost)
+	return s.getTier(worker, health, now), 1 / (cost * cost)
+}
+
+func (s *Selector) getTier(worker *snapshot.Worker, health workerHealth, now time.Duration) tier {
+	isSuspect := worker.Liveness == pb.Liveness_LIVENESS_SUSPECT && now >= health.reachableUntil
+	isUnhealthy, isRemote := isSuspect || health.ejected || worker.Quarantined, s.isRemote(worker)
 	switch {
 	case worker.Liveness == pb.Liveness_LIVENESS_DEAD:
-		return tierDead, weight
-	case worker.Liveness == pb.Liveness_LIVENESS_SUSPECT || health.ejected:
-		return tierDoubtful, weight
+		return tierDead
+	case isUnhealthy && isRemote:
+		return tierUnhealthyRemote
+	case isUnhealthy:
+		return tierUnhealthy
+	case isRemote:
+		return tierHealthyRemote
 	}
-	return tierHealthy, weight
+	return tierHealthy
 }
 
 func (s *Selector) hasRecentSample(health workerHealth, now time.Duration) bool {
 	return health.latency > 0 && now-health.sampledAt < sampleLifetimeHeartbeats*s.getHeartbeatInterval()
+}
+
+// updateHealth replaces the worker's health by the result of update, which runs under the mutex.
+func (s *Selector) updateHealth(id uint32, update func(workerHealth) workerHealth) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.workers[id] = update(s.workers[id])
 }
 
 func (s *Selector) addPending(id uint32, change int32) {
@@ -131,24 +149,29 @@ func (s *Selector) addPending(id uint32, change int32) {
 	})
 }
 
-// recordSuccess records an answer. latency is zero if it is not comparable with other reads.
-func (s *Selector) recordSuccess(id uint32, latency, now time.Duration) {
+func (s *Selector) recordLatency(id uint32, latency, now time.Duration) {
+	s.latencies.addSample(latency)
+	s.updateHealth(id, func(health workerHealth) workerHealth {
+		if s.hasRecentSample(health, now) {
+			latency = (latency + health.latency) / 2
+		}
+		health.latency, health.sampledAt = latency, now
+		return health
+	})
+}
+
+// recordCompletion records a whole answer. A header alone shows nothing about the worker.
+func (s *Selector) recordCompletion(id uint32, now time.Duration) {
 	wasEjected := false
 	s.updateHealth(id, func(health workerHealth) workerHealth {
 		wasEjected = health.ejected
 		health.failureCount, health.ejectionCount = 0, 0
-		if latency > 0 {
-			if s.hasRecentSample(health, now) {
-				health.latency += (latency - health.latency) / 2
-			} else {
-				health.latency = latency
-			}
-			health.sampledAt = now
-		}
+		health.reachableUntil = now + s.getHeartbeatInterval()
+		health.refusals.recordCompletion()
 		return health
 	})
 	if wasEjected {
-		s.readmitWorker(id)
+		s.ProbeFinished(id, true)
 	}
 }
 
@@ -171,18 +194,8 @@ func (s *Selector) recordFailedAttempt(id uint32, elapsed, now time.Duration) {
 		return health
 	})
 	if isOutlier {
-		s.ejectWorker(id, false, now)
-	}
-}
-
-// forgetRemovedWorkers frees the health of idle workers that the newest snapshot does not have.
-func (s *Selector) forgetRemovedWorkers(shardIndex int) {
-	newest, shard := s.newest.Load(), &s.shards[shardIndex]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	for id, health := range shard.workers {
-		if health.pendingCount == 0 && !health.ejected && newest.Worker(id) == nil {
-			delete(shard.workers, id)
-		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.ejectWorker(id, now)
 	}
 }

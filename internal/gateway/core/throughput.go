@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -12,30 +13,36 @@ const (
 	// slowdownFactor is how much faster another replica must promise to be before
 	// a read leaves a worker in mid-stream.
 	slowdownFactor = 4
-	// defaultThroughput is the typical bytes per second until a transfer is measured.
-	defaultThroughput = 1 << 20
+	// minExpectedThroughput is the least that an unmeasured replica is expected to send, in
+	// bytes per second, so that slow workers cannot make themselves the standard.
+	minExpectedThroughput = 1 << 20
 	// sampleSize is the number of bytes after which a transfer's throughput is
 	// sampled, unless half a heartbeat interval of waiting comes first.
 	sampleSize = 4 << 20
 	// Each sample moves the typical throughput by 1/throughputSamples of their distance.
 	throughputSamples = 32
+	// maxReplacementDoublings limits the growth of the time between two replacements in one read.
+	maxReplacementDoublings = 5
 )
 
 // throughputAverage is a moving geometric mean, which one outlier cannot drag
 // far. Concurrent updates may lose a sample.
 type throughputAverage struct {
-	// logRatioBits is the logarithm of the mean over defaultThroughput.
+	// logRatioBits is the logarithm of the mean over minExpectedThroughput.
 	logRatioBits atomic.Uint64
 }
 
 func (a *throughputAverage) getMean() float64 {
-	return defaultThroughput * math.Exp(math.Float64frombits(a.logRatioBits.Load()))
+	return minExpectedThroughput * math.Exp(math.Float64frombits(a.logRatioBits.Load()))
 }
 
 func (a *throughputAverage) addSample(throughput float64) {
 	mean := math.Float64frombits(a.logRatioBits.Load())
-	a.logRatioBits.Store(math.Float64bits(mean + (math.Log(throughput/defaultThroughput)-mean)/throughputSamples))
+	a.logRatioBits.Store(math.Float64bits(mean + (math.Log(throughput/minExpectedThroughput)-mean)/throughputSamples))
 }
+
+// CountBufferedBytes records bytes of the winner's answer for which the driver did not wait.
+func (r *Read) CountBufferedBytes(byteCount int) { r.sampleBytes += int64(byteCount) }
 
 // ObserveTransfer records that the driver waited for byteCount bytes of the
 // winner's answer, of which remaining are still to come. It returns true if the
@@ -55,37 +62,48 @@ func (r *Read) ObserveTransfer(byteCount int, waited time.Duration, remaining in
 	r.sampleBytes, r.sampleTime = 0, 0
 	r.candidates[r.winner].throughput = throughput
 	// A new request does not pay for an answer that ends within another window.
-	isSlow := isWindowFull && float64(remaining) > throughput*window.Seconds() && r.findFasterCandidate(now) != nil
+	isWorthReplacing := isWindowFull && float64(remaining) > throughput*window.Seconds()
+	isSlow := isWorthReplacing && now >= r.replaceableAt && r.findFasterCandidate(now) != nil
 	r.selector.throughput.addSample(throughput)
-	return isSlow && r.selector.budget.takeHedge()
+	return isSlow
 }
 
-// findFasterCandidate returns the healthy replica with the highest expected
-// throughput, if that is slowdownFactor times the winner's.
-func (r *Read) findFasterCandidate(now time.Duration) (fastest *candidate) {
+// findFasterCandidate considers the replicas that are expected to have slowdownFactor
+// times the winner's throughput. It returns the fastest of the lowest tier, or nil.
+func (r *Read) findFasterCandidate(now time.Duration) (best *candidate) {
 	r.refreshCandidates()
-	highest := slowdownFactor * r.candidates[r.winner].throughput
+	required := slowdownFactor * r.candidates[r.winner].throughput
+	typical := max(r.selector.throughput.getMean(), minExpectedThroughput)
+	bestTier, bestThroughput := tierDead, math.Inf(1)
 	for index := range r.candidates {
 		entry := &r.candidates[index]
-		expected := entry.throughput
-		if expected == 0 {
-			expected = r.selector.throughput.getMean()
+		expected := cmp.Or(entry.throughput, typical)
+		if entry.state == candidateExcluded || expected <= required {
+			continue
 		}
-		if entryTier, _ := r.selector.rateWorker(entry.worker, now); entry.state == candidateReady && entryTier == tierHealthy && expected > highest {
-			fastest, highest = entry, expected
+		entryTier, _ := r.selector.rateWorker(entry.worker, now)
+		if entryTier < bestTier || entryTier == bestTier && expected > bestThroughput {
+			best, bestTier, bestThroughput = entry, entryTier, expected
 		}
 	}
-	return fastest
+	return best
 }
 
-// ReplaceSlowWinner continues on a faster replica. The slow one stays a
-// candidate, so the read returns to it if the others fail.
+// ReplaceSlowWinner continues on a faster replica. The slow one stays a candidate, so
+// the read returns to it if the others fail or hang. A replacement ends one transfer for
+// each that it starts, so it needs no token: an empty budget must not bind a read to a trickle.
 func (r *Read) ReplaceSlowWinner(now time.Duration) {
 	r.active, r.failingSince, r.roundCount = true, timeline.Never, 0
+	r.replaceableAt = now + r.selector.getHeartbeatInterval()/2<<min(r.replacementCount, maxReplacementDoublings)
+	r.replacementCount++
 	r.selector.recordOverload(r.candidates[r.winner].worker.ID, now)
-	if faster := r.findFasterCandidate(now); faster != nil {
-		r.startAttempt(faster, HedgeAttempt, now)
-	} else {
+	r.selector.recordFailedAttempt(r.candidates[r.winner].worker.ID, 0, now)
+	faster := r.findFasterCandidate(now)
+	if faster == nil {
 		r.continueRead(RetryAttempt, now)
+		return
 	}
+	r.startAttempt(faster, HedgeAttempt, now)
+	// A hedge goes to whoever sends a header first, which may be the slow worker.
+	r.hedgeAt = timeline.Never
 }

@@ -14,7 +14,7 @@ import (
 // the order of their first attempts. It returns the throughput of each attempt.
 func streamAnswer(t *testing.T, throughputs ...int) (history []int) {
 	fleet := buildFleet(t, 3, 1)
-	h := startRead(gatewaycore.NewSelector(fleet), fleet, 1, 0)
+	h := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 1, 0)
 	byWorker := map[uint32]int{}
 	for h.now < 100*time.Second {
 		worker := h.attempts[len(h.attempts)-1].worker.ID
@@ -42,7 +42,7 @@ func TestSlowWinnerIsReplacedWithoutOscillation(t *testing.T) {
 
 func TestReadReturnsToSlowWorkerIfOthersFail(t *testing.T) {
 	fleet := buildFleet(t, 3, 1)
-	h := startRead(gatewaycore.NewSelector(fleet), fleet, 1, 0)
+	h := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 1, 0)
 	h.finishLast(gatewaycore.Succeeded)
 	slow := h.attempts[0].worker
 	assert.False(t, h.ObserveTransfer(100, time.Minute, 1, h.now), "the answer is nearly complete")

@@ -4,6 +4,7 @@ package fakecluster
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -28,8 +30,8 @@ const RowSize = 64
 // Cluster is one scheduler and three workers, each of which holds every version.
 type Cluster struct {
 	Workers []*Worker
-	// Silent makes the scheduler send no heartbeats.
-	Silent atomic.Bool
+	// Silent makes the scheduler send no heartbeats to any node, and CutOff none to gateways.
+	Silent, CutOff atomic.Bool
 	// LastReport is the newest report of any gateway.
 	LastReport atomic.Pointer[pb.GatewayReport]
 
@@ -47,7 +49,14 @@ type Cluster struct {
 }
 
 // New starts a cluster that runs until the test ends. overrides are cluster settings.
-func New(t testing.TB, overrides map[string]string) *Cluster {
+func New(t testing.TB, overrides map[string]string) *Cluster { return startCluster(t, overrides, true) }
+
+// NewUpgrading starts a cluster that does not require proofs yet, and whose workers have feature level 0.
+func NewUpgrading(t testing.TB, overrides map[string]string) *Cluster {
+	return startCluster(t, overrides, false)
+}
+
+func startCluster(t testing.TB, overrides map[string]string, areProofsRequired bool) *Cluster {
 	values := map[string]string{"cycle": "100ms", "heartbeat_interval": "200ms"}
 	maps.Copy(values, overrides)
 	clusterSettings, err := settings.Default().With(values)
@@ -55,11 +64,11 @@ func New(t testing.TB, overrides map[string]string) *Cluster {
 
 	c := &Cluster{t: t, identities: pkitest.New(t), streams: map[chan *pb.GatewayUpdate]bool{}}
 	c.current.Store(snapshot.Empty())
-	delta := &pb.SnapshotDelta{Settings: clusterSettings.ToProto(), Datasets: []*pb.Dataset{{Name: Dataset, Replicas: 3, KeyField: "key"}}}
+	delta := &pb.SnapshotDelta{Settings: clusterSettings.ToProto(), Datasets: []*pb.Dataset{{Name: Dataset, Replicas: 3, KeyField: "key"}}, ProofsRequired: areProofsRequired}
 	for id := uint32(1); id <= 3; id++ {
 		worker := c.startWorker(fmt.Sprint("worker-", id))
 		c.Workers = append(c.Workers, worker)
-		delta.Workers = append(delta.Workers, &pb.RoutingWorker{Id: id, Name: worker.Name, Address: worker.Address, Liveness: pb.Liveness_LIVENESS_ALIVE})
+		delta.Workers = append(delta.Workers, &pb.RoutingWorker{Id: id, Name: worker.Name, Address: worker.Address, Operator: fmt.Sprint("operator-", id), Liveness: pb.Liveness_LIVENESS_ALIVE})
 	}
 	c.Publish(delta)
 	c.startScheduler()
@@ -81,6 +90,7 @@ func (c *Cluster) Publish(delta *pb.SnapshotDelta) uint64 {
 	defer c.mutex.Unlock()
 	delta.Base = c.Snapshot().Number()
 	delta.Number = delta.Base + 1
+	delta.ProofsRequired = delta.ProofsRequired || c.Snapshot().AreProofsRequired()
 	next, err := c.Snapshot().Advance(delta)
 	require.NoError(c.t, err)
 	c.current.Store(next)
@@ -99,14 +109,15 @@ func (c *Cluster) PutChunks(bounds ...int64) uint64 {
 	for old := range current.Chunks(Dataset, bounds[0], bounds[len(bounds)-1]) {
 		delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{
 			Version: old.Version, Dataset: Dataset, Start: old.Start, End: old.End, Size: old.Size,
-			Replicas: old.Replicas, VisibleFrom: old.VisibleFrom, ReplacedAt: number,
+			Replicas: old.Replicas, VisibleFrom: old.VisibleFrom, ReplacedAt: number, Sha256: old.SHA256[:], Root: old.Root[:], Format: old.Format,
 		})
 	}
 	for index, end := range bounds[1:] {
 		delta.LastVersion++
+		stored := c.getContent(delta.LastVersion, bounds[index], end)
 		delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{
 			Version: delta.LastVersion, Dataset: Dataset, Start: bounds[index], End: end, Size: (end - bounds[index]) * RowSize,
-			Replicas: []uint32{1, 2, 3}, VisibleFrom: number,
+			Replicas: []uint32{1, 2, 3}, VisibleFrom: number, Sha256: stored.sha256[:], Root: stored.root[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES,
 		})
 	}
 	return c.Publish(delta)
@@ -114,25 +125,39 @@ func (c *Cluster) PutChunks(bounds ...int64) uint64 {
 
 // FormatRows returns the rows of a version with keys in [from, to). Every key has one row.
 func FormatRows(version uint64, from, to int64) []byte {
-	var rows bytes.Buffer
+	var text bytes.Buffer
 	for key := from; key < to; key++ {
-		fmt.Fprintf(&rows, "%-*s\n", RowSize-1, fmt.Sprintf(`{"key":%d,"version":%d}`, key, version))
+		fmt.Fprintf(&text, "%-*s}\n", RowSize-len("}\n"), fmt.Sprintf(`{"key":%d,"version":%d`, key, version))
 	}
-	return rows.Bytes()
+	return text.Bytes()
 }
 
-func (c *Cluster) getContent(chunk *snapshot.Chunk) []byte {
-	stored, found := c.contents.Load(chunk.Version)
+// content is a stored copy.
+type content struct {
+	data, tree []byte
+	root       proof.Root
+	sha256     [sha256.Size]byte
+}
+
+func newContent(data []byte) *content {
+	var builder proof.Builder
+	_, _ = builder.Write(data)
+	root, tree := builder.Finish()
+	return &content{data, tree, root, sha256.Sum256(data)}
+}
+
+func (c *Cluster) getContent(version uint64, start, end int64) *content {
+	stored, found := c.contents.Load(version)
 	if !found {
-		stored, _ = c.contents.LoadOrStore(chunk.Version, FormatRows(chunk.Version, chunk.Start, chunk.End))
+		stored, _ = c.contents.LoadOrStore(version, newContent(FormatRows(version, start, end)))
 	}
-	return stored.([]byte)
+	return stored.(*content)
 }
 
 // GenerateContents generates the bytes of all versions now, instead of at their first read.
 func (c *Cluster) GenerateContents() {
 	for chunk := range c.Snapshot().Versions() {
-		c.getContent(chunk)
+		c.getContent(chunk.Version, chunk.Start, chunk.End)
 	}
 }
 

@@ -2,6 +2,7 @@ package fakecluster
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -28,6 +30,11 @@ type Fault struct {
 	Stall bool
 	// TrickleInterval, if not zero, precedes each byte of the body.
 	TrickleInterval time.Duration
+	// Alter, if not nil, modifies a copy of the chunk's bytes, from which the worker then
+	// builds its tree and its answer. For an engine, it modifies the answer.
+	Alter func(data []byte) []byte
+	// These omit rows at either end of a rows answer, whose proof remains valid.
+	DroppedFirstRows, DroppedLastRows int64
 }
 
 // Worker implements package workerapi for the versions of the newest snapshot.
@@ -46,7 +53,7 @@ type Worker struct {
 func (c *Cluster) startWorker(name string) *Worker {
 	worker := &Worker{Name: name, cluster: c}
 	mux := http.NewServeMux()
-	mux.HandleFunc(workerapi.ProbePath, func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc(workerapi.ProbePath, worker.serveProbe)
 	mux.HandleFunc(workerapi.VersionPrefix+"{version}", worker.serveRead)
 	mux.HandleFunc(workerapi.VersionPrefix+"{version}/{operation}", worker.serveRead)
 	worker.Address = pkitest.Serve(c.t, c.identities.Issue(pki.RoleWorker, name).ServerTLS(pki.RoleGateway), mux)
@@ -58,6 +65,14 @@ func (c *Cluster) SetFaults(choose func(worker *Worker, version uint64) Fault) {
 	for _, worker := range c.Workers {
 		worker.chooseFault.Store(new(func(version uint64) Fault { return choose(worker, version) }))
 	}
+}
+
+func (w *Worker) serveProbe(writer http.ResponseWriter, _ *http.Request) {
+	var contactAge time.Duration
+	if w.cluster.Silent.Load() {
+		contactAge = time.Hour
+	}
+	writer.Header().Set(workerapi.ContactAgeHeader, contactAge.String())
 }
 
 func (w *Worker) serveRead(writer http.ResponseWriter, request *http.Request) {
@@ -89,25 +104,41 @@ func (w *Worker) serveRead(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (w *Worker) serveChunk(writer http.ResponseWriter, request *http.Request, chunk *snapshot.Chunk, body []byte) {
-	content, parameters := w.cluster.getContent(chunk), request.URL.Query()
+func (w *Worker) serveChunk(writer *faultyWriter, request *http.Request, chunk *snapshot.Chunk, body []byte) {
+	parameters, fault, suffix := request.URL.Query(), writer.fault, "/"+request.PathValue("operation")
 	getParameter := func(name string) int64 {
 		value, _ := strconv.ParseInt(parameters.Get(name), 10, 64)
 		return value
 	}
 	from, to := getParameter(workerapi.FromParameter), getParameter(workerapi.ToParameter)
-	switch "/" + request.PathValue("operation") {
+	stored := w.cluster.getContent(chunk.Version, chunk.Start, chunk.End)
+	if suffix == workerapi.QuerySuffix {
+		stored = &content{data: fmt.Appendf(nil, "%d %d %d %s\n", chunk.Version, from, to, body)}
+	}
+	if fault.Alter != nil {
+		stored = newContent(fault.Alter(bytes.Clone(stored.data)))
+	}
+	rowsStart, rowsEnd := (from+fault.DroppedFirstRows-chunk.Start)*RowSize, (to-fault.DroppedLastRows-chunk.Start)*RowSize
+	data, tree := bytes.NewReader(stored.data), bytes.NewReader(stored.tree)
+	var answer bytes.Buffer
+	switch suffix {
+	case workerapi.ProofSuffix:
+		_ = proof.Encode(&answer, data, tree, data.Size(), getParameter(workerapi.StartParameter), getParameter(workerapi.EndParameter))
+	case workerapi.RowsProofSuffix:
+		start := cmp.Or(getParameter(workerapi.StartParameter), max(0, rowsStart-RowSize-1))
+		_ = proof.EncodeWithRange(&answer, data, tree, data.Size(), start, min(data.Size(), rowsEnd+RowSize))
 	case workerapi.RowsSuffix:
-		rows := content[(from-chunk.Start)*RowSize+getParameter(workerapi.SkipParameter) : (to-chunk.Start)*RowSize]
-		writer.Header().Set("Content-Type", "application/x-ndjson")
-		writer.Header().Set("Content-Length", strconv.Itoa(len(rows)))
-		_, _ = writer.Write(rows)
+		answer.Write(stored.data[rowsStart+getParameter(workerapi.SkipParameter) : rowsEnd])
 	case workerapi.QuerySuffix:
 		writer.Header().Set("Content-Type", request.Header.Get("Accept"))
-		fmt.Fprintf(writer, "%d %d %d %s\n", chunk.Version, from, to, body)
+		_, _ = writer.Write(stored.data)
+		return
 	default:
-		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+		http.ServeContent(writer, request, "", time.Time{}, data)
+		return
 	}
+	writer.Header().Set("Content-Length", strconv.Itoa(answer.Len()))
+	_, _ = writer.Write(answer.Bytes())
 }
 
 // faultyWriter counts Fault.BreakAfter down.

@@ -18,9 +18,9 @@ func (c channelReceiver) TakeConnection(connection *Connection) bool {
 	return true
 }
 
-func (c channelReceiver) HandleDialError(err *DialError) { c <- acquireResult{err: err} }
+func (c channelReceiver) HandleDialError(err error) { c <- acquireResult{err: err} }
 
-// Acquire is the blocking form of AddWaiter. It fails with a *DialError or the error of ctx.
+// Acquire is the blocking form of AddWaiter. It fails with the error of a dial or the error of ctx.
 func (p *Pool) Acquire(ctx context.Context, target Target, rank time.Duration) (*Connection, error) {
 	results := make(channelReceiver, 1)
 	waiter := &Waiter{Receiver: results, Rank: rank}

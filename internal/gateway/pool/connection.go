@@ -139,6 +139,9 @@ func (c *Connection) AwaitHeaderOrLoss() error {
 // ReadResponse parses that header. The result is valid until Release.
 func (c *Connection) ReadResponse() (*httpcodec.Response, error) { return c.codec.DecodeHeader() }
 
+// GetField returns a field of the response header, or "".
+func (c *Connection) GetField(name string) string { return string(c.codec.GetField(name)) }
+
 // HasBufferedBody reports whether the next Read is certain not to block.
 func (c *Connection) HasBufferedBody() bool { return c.codec.HasBufferedBody() }
 

@@ -2,7 +2,6 @@ package pool
 
 import (
 	"cmp"
-	"context"
 	"time"
 )
 
@@ -25,17 +24,6 @@ const (
 	initialHandshakeDuration = time.Second
 )
 
-// DialError is the failure of a dial, which all callers that waited for it receive.
-type DialError struct {
-	error
-	// Reconnected ends when a later dial to the worker succeeds.
-	Reconnected context.Context
-	// IsShared means that other callers failed too, so further dials are likely.
-	IsShared bool
-}
-
-func (e *DialError) Unwrap() error { return e.error }
-
 // dialState decides when the waiters of one worker get another dial.
 type dialState struct {
 	dialCount int
@@ -47,10 +35,9 @@ type dialState struct {
 	handshakeDuration, exchangeDuration time.Duration
 	// roundTrip is the shortest sample, or zero.
 	roundTrip time.Duration
-	// reconnected is not nil from a failed dial until a successful one, which calls signalReconnect.
-	reconnected     context.Context
-	signalReconnect context.CancelFunc
-	hasTimer        bool
+	// isUnreachable is true from a failed dial until a successful one.
+	isUnreachable bool
+	hasTimer      bool
 }
 
 // startDials dials at most once for each waiter, as far as the limits allow.
@@ -64,7 +51,7 @@ func (p *Pool) startDials(worker *workerPool) {
 		if !worker.isConnected() {
 			worker.progressAt, worker.handshakeDuration, worker.exchangeDuration = now, initialHandshakeDuration, 0
 		}
-		if worker.reconnected == nil {
+		if !worker.isUnreachable {
 			p.budget.chargeDial(now)
 		}
 		worker.dialedAt = now
@@ -78,7 +65,7 @@ func (p *Pool) mayDial(worker *workerPool, now time.Time) bool {
 	switch {
 	case p.dialCounts[worker.target.Address] == maxDialsPerAddress:
 		return false
-	case worker.reconnected != nil:
+	case worker.isUnreachable:
 		return now.Sub(worker.dialedAt) >= redialInterval
 	case !worker.isConnected():
 		return true
@@ -107,10 +94,12 @@ func (p *Pool) runDial(worker *workerPool, startedAt time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	worker.dialCount--
-	if p.dialCounts[worker.target.Address]--; p.dialCounts[worker.target.Address] == 0 {
+	p.dialCounts[worker.target.Address]--
+	if p.dialCounts[worker.target.Address] == 0 {
 		delete(p.dialCounts, worker.target.Address)
 	}
-	if now := time.Now(); err != nil {
+	now := time.Now()
+	if err != nil {
 		worker.recordFailure(err, startedAt, now)
 	} else {
 		connection.pool, connection.worker = p, worker
@@ -124,20 +113,14 @@ func (p *Pool) runDial(worker *workerPool, startedAt time.Time) {
 func (w *workerPool) recordHandshake(connection *Connection, now time.Time) {
 	w.handshakeDuration, w.succeededAt = connection.handshakeDuration, now
 	w.roundTrip = min(cmp.Or(w.roundTrip, connection.roundTrip), connection.roundTrip)
-	if w.reconnected != nil {
-		// It starts a goroutine for each watcher, which must not delay the pool.
-		go w.signalReconnect()
-		w.reconnected, w.signalReconnect = nil, nil
-	}
+	w.isUnreachable = false
 }
 
 // recordFailure fails every waiter, unless the worker has answered since the dial started.
 func (w *workerPool) recordFailure(err error, startedAt, now time.Time) {
-	if w.failedAt = now; w.reconnected == nil {
-		w.reconnected, w.signalReconnect = context.WithCancel(context.Background())
-	}
+	w.failedAt, w.isUnreachable = now, true
 	if w.succeededAt.After(startedAt) {
 		return
 	}
-	w.failWaiters(&DialError{err, w.reconnected, len(w.waiters) > 1}, now)
+	w.failWaiters(err, now)
 }

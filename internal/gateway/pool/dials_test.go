@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
@@ -114,13 +113,7 @@ func TestWaitersShareAFailedDial(t *testing.T) {
 		callers.Wait()
 		assert.LessOrEqual(t, p.dialCount.Load(), int64(maxDialsPerAddress+1+time.Second/redialInterval))
 
-		var failure *DialError
-		_, err := p.Acquire(t.Context(), newTarget(0), 0)
-		require.ErrorAs(t, err, &failure)
-		p.CloseExpired(time.Minute)
-		require.NoError(t, failure.Reconnected.Err())
 		p.isDown.Store(false)
 		p.runExchanges(1, 1, roundTrip)
-		assert.Error(t, failure.Reconnected.Err())
 	})
 }

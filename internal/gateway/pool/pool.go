@@ -125,7 +125,8 @@ func (p *Pool) putLocked(connection *Connection, now time.Time) {
 	}
 	connection.idleSince, connection.idleElement = now, p.idle.PushFront(connection)
 	connection.mayBeClosed = true
-	if worker.idle = append(worker.idle, connection); len(worker.idle) > maxIdlePerWorker {
+	worker.idle = append(worker.idle, connection)
+	if len(worker.idle) > maxIdlePerWorker {
 		p.closeOldest(worker)
 	} else if p.idle.Len() > p.maxIdle {
 		p.closeOldest(p.idle.Back().Value.(*Connection).worker)

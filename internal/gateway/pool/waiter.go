@@ -13,7 +13,7 @@ import (
 type Receiver interface {
 	// TakeConnection may return false to leave the connection to the next waiter.
 	TakeConnection(*Connection) bool
-	HandleDialError(*DialError)
+	HandleDialError(error)
 }
 
 // Waiter is an entry in a worker's queue for connections. It needs no goroutine,
@@ -111,7 +111,7 @@ func (w *workerPool) offerConnection(connection *Connection) bool {
 	return false
 }
 
-func (w *workerPool) failWaiters(failure *DialError, now time.Time) {
+func (w *workerPool) failWaiters(failure error, now time.Time) {
 	cause, isNetError := errors.AsType[net.Error](failure)
 	isTimeout := isNetError && cause.Timeout()
 	for _, waiter := range slices.Clone(w.waiters) {

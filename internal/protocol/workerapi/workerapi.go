@@ -36,6 +36,12 @@ const (
 	SkipParameter = "skip"
 )
 
+// The media types of bytes and rows.
+const (
+	BytesContentType = "application/octet-stream"
+	RowsContentType  = "application/x-ndjson"
+)
+
 // ContactAgeHeader is the time since the worker's last heartbeat from a scheduler, in
 // the syntax of time.ParseDuration.
 const ContactAgeHeader = "Chunksched-Contact-Age"

@@ -13,8 +13,8 @@ import (
 
 // Header values that all responses share.
 var (
-	bytesContentType = []string{"application/octet-stream"}
-	rowsContentType  = []string{"application/x-ndjson"}
+	bytesContentType = []string{workerapi.BytesContentType}
+	rowsContentType  = []string{workerapi.RowsContentType}
 )
 
 // serveBytes does not use http.ServeContent, which sends the status before it

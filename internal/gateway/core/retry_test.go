@@ -1,0 +1,60 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+)
+
+func TestBudgetLimitsEarlyRoundsButNoFailover(t *testing.T) {
+	const readCount = 1000
+	fleet := buildFleet(t, 3, 1)
+	selector, earlyCount := gatewaycore.NewSelector(fleet, ""), 0
+	for seed := range uint64(readCount) {
+		read := startRead(selector, fleet, seed, 0)
+		for range 3 {
+			read.finishLast(gatewaycore.Unreachable)
+		}
+		require.ElementsMatch(t, []uint32{1, 2, 3}, read.listWorkerIDs())
+		read.advanceTo(heartbeatInterval / 8)
+		if len(read.attempts) > 3 {
+			earlyCount++
+		}
+		require.GreaterOrEqual(t, read.runToEnd(func(recordedAttempt) reply { return reply{} }), 3)
+	}
+	assert.InDelta(t, 32+readCount*9/100, earlyCount, 40)
+}
+
+func TestReadPrefersAConnectedReplicaAndStillTriesAll(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	for seed := range uint64(50) {
+		read, request := new(readHarness), newRequest(fleet, seed)
+		request.IsConnected = func(worker *snapshot.Worker) bool { return worker.ID == 2 }
+		read.Read = gatewaycore.NewSelector(fleet, "").StartRead(request, read, 0)
+		read.runToEnd(func(recordedAttempt) reply { return reply{outcome: gatewaycore.Missing} })
+		assert.EqualValues(t, 2, read.listWorkerIDs()[0])
+		assert.Len(t, read.attempts, 3)
+	}
+}
+
+func TestOwnPauseDoesNotShortenTheRetryPeriod(t *testing.T) {
+	const pause = 10 * time.Second
+	for name, answerCount := range map[string]int{"during an attempt": 2, "during the backoff": 3} {
+		fleet := buildFleet(t, 3, 1)
+		read := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 0, 0)
+		for range answerCount {
+			read.finishLast(gatewaycore.Overloaded)
+		}
+		read.now = pause
+		read.finishLast(gatewaycore.Overloaded)
+		read.Tick(read.now)
+		read.runToEnd(func(recordedAttempt) reply { return reply{outcome: gatewaycore.Overloaded} })
+		require.ErrorIs(t, read.err, gatewaycore.ErrNoReplica, name)
+		assert.InDelta(t, pause+3*fleet.Settings().HeartbeatInterval, read.now, float64(time.Second), name)
+	}
+}

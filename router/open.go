@@ -1,0 +1,80 @@
+package router
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// OpenBytes opens length bytes of a chunk of the pinned snapshot, from offset on.
+// Like the other Open methods, it returns once a worker has started to answer,
+// and ctx also governs the Reader.
+func (q *Query) OpenBytes(ctx context.Context, chunk *Chunk, offset, length int64) (*Reader, error) {
+	if err := q.checkChunk(chunk); err != nil {
+		return nil, err
+	}
+	if offset < 0 || length <= 0 || length > chunk.Size-offset {
+		return nil, fmt.Errorf("%w: offset %d and length %d are not a range within the %d bytes of version %d", ErrRejected, offset, length, chunk.Size, chunk.Version)
+	}
+	stream, err := q.openStream(ctx, chunk, readTarget{kind: kindBytes, from: offset, to: offset + length})
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{stream: stream, size: length, contentType: workerapi.BytesContentType, isProven: q.isProven(chunk)}, nil
+}
+
+// OpenRows opens the rows of a JSON Lines chunk whose keys are in [from, to).
+func (q *Query) OpenRows(ctx context.Context, chunk *Chunk, from, to int64) (*Reader, error) {
+	if err := q.checkKeyRange(chunk, from, to); err != nil {
+		return nil, err
+	}
+	if chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES && chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
+		return nil, fmt.Errorf("%w: version %d of [%d, %d) is not in the JSON Lines format", ErrNotRows, chunk.Version, chunk.Start, chunk.End)
+	}
+	keyField := q.snapshot.Dataset(chunk.Dataset()).KeyField
+	stream, err := q.openStream(ctx, chunk, readTarget{kind: kindRows, from: from, to: to, keyField: keyField})
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{stream: stream, size: -1, contentType: workerapi.RowsContentType, isProven: q.isProven(chunk)}, nil
+}
+
+// EngineRequest is what a worker passes to its query engine.
+type EngineRequest struct {
+	Body []byte
+	// ContentType and Accept are optional HTTP header values.
+	ContentType, Accept string
+	// RequireAgreement returns only bytes that the engines of two operators have sent, and
+	// otherwise fails with ErrNoAgreement. It needs a deterministic engine, and doubles its work.
+	RequireAgreement bool
+}
+
+// OpenEngine opens the answer of a worker's engine for the keys [from, to) of a chunk.
+// That answer cannot be proven. The request may run on several replicas, so it must have
+// no side effects. An answer that breaks continues on another replica only if that one
+// repeats the bytes so far. Otherwise Read fails with ErrEngineFailed.
+func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, request EngineRequest) (*Reader, error) {
+	if err := q.checkKeyRange(chunk, from, to); err != nil {
+		return nil, err
+	}
+	target := readTarget{kind: kindEngine, from: from, to: to, engine: &request}
+	if request.RequireAgreement {
+		return q.openAgreement(ctx, chunk, target)
+	}
+	stream, err := q.openStream(ctx, chunk, target)
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{stream: stream, size: -1, contentType: stream.transfer.attempt.response.ContentType}, nil
+}
+
+func (q *Query) checkKeyRange(chunk *Chunk, from, to int64) error {
+	if from > to {
+		return fmt.Errorf("%w: from %d is above to %d", ErrRejected, from, to)
+	}
+	return q.checkChunk(chunk)
+}
+
+func (q *Query) isProven(chunk *Chunk) bool { return chunk.HasRoot() && q.snapshot.AreProofsRequired() }

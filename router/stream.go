@@ -1,0 +1,139 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+)
+
+var errDifferentPrefix = errors.New("its start differs from the bytes that another worker has sent")
+
+// replicaStream reads an answer from one replica at a time.
+type replicaStream struct {
+	query  *Query
+	chunk  *Chunk
+	target readTarget
+	ctx    context.Context
+
+	read     *gatewaycore.Read
+	attempts []*attempt
+	// group is set with the first background attempt.
+	group    attemptGroup
+	failures map[string]failure
+	// transfer receives the answer of the attempt that has won.
+	transfer   transfer
+	workerName string
+
+	// offset counts the bytes returned.
+	offset int64
+	// rowsResumeOffset is the corresponding offset in the file of a rows answer, or zero if unknown.
+	rowsResumeOffset int64
+	// engineDigest covers the bytes returned of an engine's answer. It is nil for other answers.
+	engineDigest *maphash.Hash
+	// err is returned by every further Read.
+	err error
+}
+
+// openStream returns once a worker has started to answer.
+func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget) (*replicaStream, error) {
+	s := &replicaStream{query: q, chunk: chunk, target: target, ctx: ctx}
+	q.router.reads.countRead(chunk.Version)
+	request := q.newReadRequest(chunk)
+	if target.kind == kindEngine {
+		request.Engine, request.Operator, s.engineDigest = true, target.operator, new(maphash.Hash)
+	}
+	if q.router.pool.IsDialBudgetLow() {
+		request.IsConnected = q.router.isConnected
+	}
+	s.read = q.router.selector.StartRead(request, s, q.router.getTime())
+	s.awaitFirstAnswer()
+	return s, s.err
+}
+
+func (s *replicaStream) getWorkerName() string { return s.workerName }
+
+func (s *replicaStream) closeStream() { s.transfer.release() }
+
+func (s *replicaStream) Read(buffer []byte) (int, error) {
+	for s.err == nil {
+		byteCount, err := s.transfer.readAnswer(buffer)
+		if s.offset == 0 && byteCount > 0 && !s.query.restart.trySettle(stateCommitted) {
+			s.err = gatewaycore.ErrRestart
+			break
+		}
+		s.offset += int64(byteCount)
+		if s.engineDigest != nil {
+			_, _ = s.engineDigest.Write(buffer[:byteCount]) // It never fails.
+		}
+		switch {
+		case err == io.EOF: //nolint:errorlint // A wrapped EOF is a broken connection.
+			s.transfer.release()
+			s.read.Complete(s.query.router.getTime())
+			s.err = io.EOF
+			return byteCount, io.EOF
+		case byteCount > 0 || err == nil:
+			// The transfer repeats its error at the next Read.
+			return byteCount, nil
+		}
+		s.resumeAnswer(err)
+	}
+	return 0, s.err
+}
+
+// resumeAnswer replaces the transfer after its failure, or sets s.err.
+func (s *replicaStream) resumeAnswer(err error) {
+	router, worker := s.query.router, s.transfer.attempt.worker
+	hasProgressed := s.offset > s.transfer.startOffset
+	if hasProgressed {
+		s.rowsResumeOffset = s.transfer.getRowsResumeOffset()
+	}
+	s.transfer.release()
+	now := router.getTime()
+	s.err = s.checkQueryEnd(now)
+	if s.err != nil {
+		return
+	}
+	router.metrics.resumes.Inc()
+	if errors.Is(err, errSlowWorker) {
+		s.read.ReplaceSlowWinner(now)
+	} else {
+		outcome, cause := s.classifyTransferError(err)
+		if outcome == gatewaycore.InvalidProof {
+			router.logInvalidProof(worker, s.chunk, err)
+		}
+		s.recordFailure(worker, cause, fmt.Sprintf("the answer broke at offset %d: %v", s.offset, err))
+		s.read.FailTransfer(outcome, hasProgressed, now)
+	}
+	s.awaitAnswer()
+}
+
+func (s *replicaStream) classifyTransferError(err error) (outcome gatewaycore.Outcome, cause error) {
+	switch {
+	case errors.Is(err, proof.ErrInvalid):
+		return gatewaycore.InvalidProof, ErrUnavailable
+	case errors.Is(err, errDifferentPrefix):
+		// Engines need not be deterministic.
+		return gatewaycore.Rejected, ErrEngineFailed
+	case s.target.kind == kindEngine && s.offset > 0:
+		return gatewaycore.Missing, ErrEngineFailed
+	}
+	return gatewaycore.Broken, ErrUnavailable
+}
+
+// checkQueryEnd returns an error once the query's deadline has passed or the caller has cancelled it.
+func (s *replicaStream) checkQueryEnd(now time.Duration) error {
+	if now >= s.query.deadline {
+		return s.newTimeoutError()
+	}
+	return s.ctx.Err()
+}
+
+func (s *replicaStream) newTimeoutError() error {
+	return fmt.Errorf("%w of %s", ErrQueryTimeout, s.query.snapshot.Settings().MaxQueryDuration)
+}

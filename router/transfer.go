@@ -1,0 +1,171 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+)
+
+var (
+	errSlowWorker    = errors.New("the worker is much slower than another replica")
+	errRevokedWorker = errors.New("the worker is revoked")
+)
+
+var (
+	byteVerifiers = sync.Pool{New: func() any { return new(proof.Verifier) }}
+	rowVerifiers  = sync.Pool{New: func() any { return new(rows.Verifier) }}
+)
+
+// transfer turns the response body of one attempt into the answer from startOffset on.
+type transfer struct {
+	stream      *replicaStream
+	attempt     *attempt
+	startOffset int64
+	body        responseBody
+	// One verifier is set if the attempt is proven.
+	byteVerifier *proof.Verifier
+	rowVerifier  *rows.Verifier
+	// answer is that verifier, or else body.
+	answer io.Reader
+	// err is returned by every further readAnswer.
+	err error
+}
+
+func (s *replicaStream) startTransfer(winner *attempt) {
+	if s.offset == 0 {
+		s.workerName = winner.worker.Name
+	}
+	t, target := &s.transfer, &s.target
+	*t = transfer{stream: s, attempt: winner, startOffset: s.offset, body: responseBody{stream: s, attempt: winner}}
+	switch {
+	case winner.root == nil:
+		t.answer = &t.body
+	case target.kind == kindBytes:
+		t.byteVerifier = byteVerifiers.Get().(*proof.Verifier)
+		t.byteVerifier.Reset(&t.body, *winner.root, s.chunk.Size, target.from+s.offset, target.to)
+		t.answer = t.byteVerifier
+	default:
+		t.rowVerifier = rowVerifiers.Get().(*rows.Verifier)
+		t.rowVerifier.Reset(&t.body, rows.Query{
+			Root: *winner.root, Size: s.chunk.Size, KeyField: target.keyField, From: target.from, To: target.to, ResumeOffset: s.rowsResumeOffset,
+		})
+		t.answer = t.rowVerifier
+	}
+}
+
+// readAnswer fills buffer from a verifier, which returns one frame at a time, so that the
+// caller writes in large units and gets io.EOF together with the last bytes.
+func (t *transfer) readAnswer(buffer []byte) (byteCount int, err error) {
+	if t.attempt.repeatedSize > 0 {
+		t.err = t.skipRepeatedBytes()
+		t.attempt.repeatedSize = 0
+	}
+	for t.err == nil && byteCount < len(buffer) {
+		var count int
+		count, t.err = t.answer.Read(buffer[byteCount:])
+		byteCount += count
+		if t.attempt.root == nil {
+			break
+		}
+	}
+	return byteCount, t.err
+}
+
+// skipRepeatedBytes discards the part of the answer that the stream has already returned.
+func (t *transfer) skipRepeatedBytes() error {
+	var digest maphash.Hash
+	expected := t.stream.engineDigest
+	if expected != nil {
+		digest.SetSeed(expected.Seed())
+	}
+	_, err := io.CopyN(&digest, t.answer, t.attempt.repeatedSize)
+	isShorter := err == io.EOF //nolint:errorlint // A wrapped EOF is a broken connection.
+	isDifferent := err == nil && expected != nil && digest.Sum64() != expected.Sum64()
+	if isShorter || isDifferent {
+		return errDifferentPrefix
+	}
+	return err
+}
+
+func (t *transfer) getRowsResumeOffset() int64 {
+	if t.rowVerifier == nil {
+		return 0
+	}
+	return t.rowVerifier.GetResumeOffset()
+}
+
+// release returns the connection and the verifier. A second call has no effect.
+func (t *transfer) release() {
+	if t.attempt != nil {
+		t.attempt.releaseConnection()
+	}
+	if t.byteVerifier != nil {
+		byteVerifiers.Put(t.byteVerifier)
+	}
+	if t.rowVerifier != nil {
+		// This frees the buffer of a long line.
+		t.rowVerifier.Reset(nil, rows.Query{})
+		rowVerifiers.Put(t.rowVerifier)
+	}
+	*t = transfer{}
+}
+
+// responseBody reads a worker's response, and fails if the worker stalls or trickles.
+type responseBody struct {
+	stream       *replicaStream
+	attempt      *attempt
+	receivedSize int64
+	// err is returned by every further Read, because io.ReadFull drops one that comes with bytes.
+	err error
+}
+
+func (b *responseBody) Read(buffer []byte) (byteCount int, err error) {
+	switch {
+	case b.err != nil:
+	case b.attempt.connection.HasBufferedBody():
+		byteCount, b.err = b.attempt.connection.Read(buffer)
+		b.stream.read.CountBufferedBytes(byteCount)
+	default:
+		byteCount, b.err = b.awaitBytes(buffer)
+	}
+	b.receivedSize += int64(byteCount)
+	return byteCount, b.err
+}
+
+// awaitBytes measures only the time that it waits for the worker, so the
+// time that a slow caller spends between reads is never a stall.
+func (b *responseBody) awaitBytes(buffer []byte) (int, error) {
+	s, router, connection := b.stream, b.stream.query.router, b.attempt.connection
+	startedAt := router.getTime()
+	if err := s.checkQueryEnd(startedAt); err != nil {
+		return 0, err
+	}
+	if router.selector.Snapshot().IsRevoked(b.attempt.worker.Name) {
+		return 0, errRevokedWorker
+	}
+	// An engine's first bytes come with the header. It may then compute for any time between two writes.
+	deadline, timeout := s.query.deadline, s.read.StallTimeout()
+	if s.target.kind != kindEngine || b.receivedSize == 0 {
+		deadline = min(deadline, startedAt+timeout)
+	}
+	connection.AbortOnCancel(s.ctx)
+	connection.SetDeadline(router.startedAt.Add(deadline))
+	byteCount, err := connection.Read(buffer)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return byteCount, fmt.Errorf("no data for %s", timeout)
+	}
+	if err != nil || s.target.kind == kindEngine {
+		return byteCount, err
+	}
+	now, remaining := router.getTime(), b.attempt.response.ContentLength-b.receivedSize-int64(byteCount)
+	if s.read.ObserveTransfer(byteCount, now-startedAt, remaining, now) {
+		return byteCount, errSlowWorker
+	}
+	return byteCount, nil
+}
