@@ -52,6 +52,8 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 // Close abandons the rest of the answer. It always returns nil.
 func (r *Reader) Close() error {
 	r.isClosed = true
-	r.stream.closeStream()
+	if r.stream != nil {
+		r.stream.closeStream()
+	}
 	return nil
 }

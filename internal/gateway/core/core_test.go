@@ -223,7 +223,7 @@ func TestHotVersionsSurviveManyColdOnes(t *testing.T) {
 	}
 	h.advanceTime(2 * heartbeatInterval)
 	report := h.getLastReport()
-	require.Len(t, report.HotVersions, 16)
+	require.Len(t, report.HotVersions, 64)
 	assert.Equal(t, 2*heartbeatInterval, report.HotWindow.AsDuration())
 	assert.Equal(t, []uint64{2, 15000, 1, 10000}, []uint64{
 		report.HotVersions[0].Version, uint64(report.HotVersions[0].ReadCount), report.HotVersions[1].Version, uint64(report.HotVersions[1].ReadCount),

@@ -58,20 +58,32 @@ func parseByteRange(text string, size int64) (start, end int64, ok bool) {
 	}
 }
 
-func serveRows(response *response, pin *chunkstore.Pin, version uint64) error {
-	parameters := response.request.URL.Query()
-	from, to, err := parseKeyRange(parameters)
-	var skip int64
-	if err == nil && parameters.Has(workerapi.SkipParameter) {
-		skip, err = parseInteger(parameters, workerapi.SkipParameter)
+// rowsRequest is a valid request for the rows with keys in [from, to).
+type rowsRequest struct {
+	index                  *rows.Index
+	from, to, resumeOffset int64
+}
+
+// parseRowsRequest takes resumeOffset from the optional parameter resumeParameter.
+func parseRowsRequest(request *http.Request, pin *chunkstore.Pin, version uint64, resumeParameter string) (parsed rowsRequest, err error) {
+	parameters := request.URL.Query()
+	parsed.index = pin.Index()
+	parsed.from, parsed.to, err = parseRange(parameters, workerapi.FromParameter, workerapi.ToParameter)
+	if err == nil && parameters.Has(resumeParameter) {
+		parsed.resumeOffset, err = parseInteger(parameters, resumeParameter)
 	}
+	if err == nil && parsed.index == nil {
+		err = newStatusError(workerapi.StatusNotRows, "version %d is not in the JSON Lines format", version)
+	}
+	return parsed, err
+}
+
+func serveRows(response *response, pin *chunkstore.Pin, version uint64) error {
+	request, err := parseRowsRequest(response.request, pin, version, workerapi.SkipParameter)
 	if err != nil {
 		return err
 	}
-	index := pin.Index()
-	if index == nil {
-		return newStatusError(workerapi.StatusNotRows, "version %d is not in the JSON Lines format", version)
-	}
+	index, from, to, skip := request.index, request.from, request.to, request.resumeOffset
 	// A short answer takes one read of the file.
 	if window := index.FindWindow(from, to); index.Normalized && skip == 0 && window.Size() <= chunkstore.MaxViewSize {
 		return pin.View(window.Start.FileOffset, window.End.FileOffset, func(data []byte) (err error) {
@@ -97,14 +109,16 @@ func serveRows(response *response, pin *chunkstore.Pin, version uint64) error {
 	return rows.WriteRows(response, pin, span, skip)
 }
 
-func parseKeyRange(parameters url.Values) (from, to int64, err error) {
-	if from, err = parseInteger(parameters, workerapi.FromParameter); err != nil {
+func parseRange(parameters url.Values, startName, endName string) (start, end int64, err error) {
+	start, err = parseInteger(parameters, startName)
+	if err != nil {
 		return 0, 0, err
 	}
-	if to, err = parseInteger(parameters, workerapi.ToParameter); err == nil && from > to {
-		err = newStatusError(http.StatusBadRequest, "from %d is above to %d", from, to)
+	end, err = parseInteger(parameters, endName)
+	if err == nil && start > end {
+		err = newStatusError(http.StatusBadRequest, "%s %d is above %s %d", startName, start, endName, end)
 	}
-	return from, to, err
+	return start, end, err
 }
 
 func parseInteger(parameters url.Values, name string) (int64, error) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -137,6 +138,10 @@ func (s *Server) serveVersion(response *response) (uint64, error) {
 	defer pin.Release()
 	response.startDeadline()
 	switch suffix {
+	case workerapi.ProofSuffix:
+		return version, serveProof(response, pin)
+	case workerapi.RowsProofSuffix:
+		return version, serveRowsProof(response, pin, version)
 	case workerapi.RowsSuffix:
 		return version, serveRows(response, pin, version)
 	case workerapi.QuerySuffix:
@@ -146,13 +151,15 @@ func (s *Server) serveVersion(response *response) (uint64, error) {
 	}
 }
 
+var routeSuffixes = []string{"", workerapi.ProofSuffix, workerapi.RowsProofSuffix, workerapi.RowsSuffix, workerapi.QuerySuffix}
+
 func parseRoute(request *http.Request) (version uint64, suffix string, err error) {
 	id, hasPrefix := strings.CutPrefix(request.URL.Path, workerapi.VersionPrefix)
 	if index := strings.IndexByte(id, '/'); index >= 0 {
 		id, suffix = id[:index], id[index:]
 	}
 	version, err = strconv.ParseUint(id, 10, 64)
-	if !hasPrefix || err != nil || suffix != "" && suffix != workerapi.RowsSuffix && suffix != workerapi.QuerySuffix {
+	if !hasPrefix || err != nil || !slices.Contains(routeSuffixes, suffix) {
 		return 0, "", newStatusError(http.StatusBadRequest, "invalid path %q", request.URL.Path)
 	}
 	isAllowed := request.Method == http.MethodGet || request.Method == http.MethodHead
