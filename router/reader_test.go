@@ -70,7 +70,7 @@ func TestLosingAttemptsKeepTheirConnections(t *testing.T) {
 func TestCancellationEndsBlockedRead(t *testing.T) {
 	r := startRouter(t, map[string]string{"heartbeat_interval": "1h", "repair_delay": "10h", "grace_window": "10h"}, router.Config{})
 	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
-		return fakecluster.Fault{BreakAfter: 100, Stall: true}
+		return fakecluster.Fault{BreakAfter: 20000, Stall: true}
 	})
 	query, chunk := r.pinNewest()
 	ctx, cancel := context.WithCancel(t.Context())
