@@ -91,6 +91,8 @@ func (s *server) runTimers(ctx context.Context) {
 				s.core.ObserveOverload()
 			}
 			s.core.Tick(now)
+			// The tick has passed the reports of this scheduler's own gateways to its leader.
+			s.notifyProgress()
 		})
 	}
 }
@@ -134,7 +136,10 @@ func (s *server) handleLeadership(leadership consensus.Leadership) {
 // Propose implements schedulercore.Output. A proposal that consensus has queued
 // fails only together with a loss of leadership, which handleLeadership reports.
 func (s *server) Propose(command *pb.Command) {
-	s.hasProposedCycle = s.hasProposedCycle || command.GetCycle() != nil
+	if command.GetCycle() != nil {
+		s.hasProposedCycle = true
+		s.stampCommand(command)
+	}
 	data, err := proto.Marshal(command)
 	if err == nil {
 		future := s.node.Propose(data)

@@ -43,12 +43,20 @@ func (s *server) logCommit(commit *schedulercore.Commit) {
 	for _, delta := range commit.Assignments {
 		if worker := delta.Worker; delta.StatusChanged && s.machine.State().Worker(worker.ID) != nil {
 			level := slog.LevelInfo
-			if worker.Liveness != state.Alive || worker.ProbeError != "" {
+			if worker.Liveness != state.Alive || worker.ProbeError != "" || worker.IsQuarantined() {
 				level = slog.LevelWarn
 			}
 			addEvent(level, "worker status changed", "worker", worker.Name, "operator", worker.Operator,
 				"liveness", enumname.Format(worker.Liveness),
-				"connected", worker.IsEligible(), "draining", worker.Draining, "probe_error", worker.ProbeError)
+				"connected", worker.IsConnected(), "draining", worker.Draining, "probe_error", worker.ProbeError, "quarantine_reason", worker.QuarantineReason)
+		}
+	}
+	for _, operation := range commit.Command.GetCycle().GetOperations() {
+		switch {
+		case operation.GetKind() == state.OpRequireProofs:
+			addEvent(slog.LevelInfo, "proofs are now required")
+		case operation.GetObjectState() == state.ObjectWrong:
+			addEvent(slog.LevelError, "the origin's object of a visible version is missing or wrong", "version", operation.GetVersion())
 		}
 	}
 	for _, change := range commit.Changes {

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
@@ -24,6 +25,8 @@ const (
 	// minLeaderlessTimeout is four of Raft's shortest election timeouts.
 	minLeaderlessTimeout = time.Second
 	maxQueuedBatches     = 1024
+	// With maxBatchCalls in flight, further batches are merged.
+	maxBatchCalls = 8
 	// mergedBatchBytes is the size above which no further batch is merged into a call.
 	mergedBatchBytes = 1 << 20
 )
@@ -115,23 +118,32 @@ func (s *server) Forward(batch *pb.ReportBatch) {
 	s.metrics.lostBatches.Inc()
 }
 
-// sendBatches makes one call at a time, which keeps the batches in order.
+// sendBatches overlaps its calls, so that a batch does not wait for the round trip of
+// the last. The leader orders the reports by their sequence numbers.
 func (s *server) sendBatches(route *leaderRoute) {
 	var leader chunkschedv1connect.PeerServiceClient = peerService{s}
 	if route.name != s.name {
 		leader = chunkschedv1connect.NewPeerServiceClient(s.newLeaderClient(route))
 	}
+	slots := semaphore.NewWeighted(maxBatchCalls)
 	for {
+		if err := slots.Acquire(route.ctx, 1); err != nil {
+			return
+		}
 		select {
 		case <-route.ctx.Done():
 			return
-		case batch := <-route.batches:
-			ctx, cancel := context.WithTimeout(route.ctx, s.getTimeout())
-			if _, err := leader.ForwardReports(ctx, mergeBatches(batch, route.batches)); err != nil {
-				s.metrics.lostBatches.Inc()
-				s.logger.Debug("cannot forward reports", "leader", route.name, "error", err)
-			}
-			cancel()
+		case first := <-route.batches:
+			batch := mergeBatches(first, route.batches)
+			s.tasks.Go(func() {
+				defer slots.Release(1)
+				ctx, cancel := context.WithTimeout(route.ctx, s.getTimeout())
+				defer cancel()
+				if _, err := leader.ForwardReports(ctx, batch); err != nil {
+					s.metrics.lostBatches.Inc()
+					s.logger.Debug("cannot forward reports", "leader", route.name, "error", err)
+				}
+			})
 		}
 	}
 }
@@ -144,10 +156,9 @@ func mergeBatches(first *pb.ReportBatch, queue <-chan *pb.ReportBatch) *pb.Repor
 		merged.Id, merged.Overloaded = batch.GetId(), merged.Overloaded || batch.GetOverloaded()
 		merged.Workers = append(merged.Workers, batch.GetWorkers()...)
 		merged.Gateways = append(merged.Gateways, batch.GetGateways()...)
-		if len(queue) == 0 {
-			return merged
-		}
-		if size += proto.Size(batch); size >= mergedBatchBytes {
+		merged.Objects = append(merged.Objects, batch.GetObjects()...)
+		size += proto.Size(batch)
+		if len(queue) == 0 || size >= mergedBatchBytes {
 			return merged
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/gctuner"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const metricPrefix = "chunksched_"
@@ -22,6 +23,8 @@ type metrics struct {
 	fullSnapshots     prometheus.Counter
 	failedChanges     prometheus.Counter
 	lostEvents        prometheus.Counter
+	objectCheckBytes  prometheus.Counter
+	audits            *prometheus.CounterVec
 }
 
 func newMetrics(s *server) *metrics {
@@ -45,6 +48,11 @@ func newMetrics(s *server) *metrics {
 			Help:    "Time by which the leader started a cycle, a barrier or a batch of reports after its deadline.",
 			Buckets: buckets,
 		}),
+		audits: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "worker_audits_total",
+			Help: "Samples of proven reads that this scheduler has taken from accused or quarantined workers.",
+		}, []string{"result"}),
+		objectCheckBytes:  newCounter("object_check_bytes_total", "Bytes that this scheduler has read from the origin to check objects."),
 		checkpoints:       newCounter("checkpoints_total", "Checkpoints begun to compact the log."),
 		skippedOperations: newCounter("skipped_operations_total", "Planned operations whose preconditions did not hold when they were applied."),
 		lostBatches:       newCounter("lost_report_batches_total", "Batches of reports that did not reach a leader."),
@@ -68,6 +76,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	status, err := readAsLeader(c.server, c.core.GetStatus)
 	c.mutex.Lock()
 	number, appliedAt, streamCount := c.machine.State().Number(), c.appliedAt, len(c.streams)
+	quarantinedCount, unverifiedCount := c.core.CountUnverified()
 	c.mutex.Unlock()
 	emit("scheduler_leader", "1 if this scheduler is the leader.", convertBool(err == nil), nil)
 	emit("scheduler_ready", "1 if this scheduler has recovered.", convertBool(c.checkReady() == nil), nil)
@@ -107,9 +116,37 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"downloads", "Assigned replicas that are not yet confirmed.", float64(status.Downloads)},
 		{"mass_failure", "1 if over a third of the fleet is silent, and only last copies are repaired.", convertBool(status.MassFailure)},
 		{"restoring", "1 while inventories rebuild the replica records after a restore.", convertBool(status.Restoring)},
+		{"command_version", "Committed version of the state machine's rules.", float64(status.CommandVersion)},
+		{"proofs_required", "1 once every worker must prove its reads.", convertBool(status.ProofsRequired)},
+		{"versions_without_root", "Visible versions whose reads cannot be verified yet.", float64(status.VersionsWithoutRoot)},
+		{"faulty_workers", "Workers that are quarantined, or whose downloads keep failing.", float64(len(status.FaultyWorkers))},
+		{"quarantined_workers", "Workers whose copies count toward no floor because of a fault.", float64(quarantinedCount)},
+		{"silent_gateways", "Gateways that have stopped reporting.", float64(len(status.SilentGateways))},
+		{"wrong_objects", "Visible versions whose object in the origin is missing or wrong.", float64(len(status.WrongObjects))},
+		{"unverified_objects", "Objects in the origin that await a scheduler's check.", float64(unverifiedCount)},
+		{"repair_remaining_bytes", "Bytes to copy until every visible chunk has its floor.", float64(status.RepairRemainingBytes)},
+		{"next_repair_seconds", "Time until the next suspect worker is dead, or 0.", status.NextRepairSeconds},
 		{"migrating", "1 from the start of a migration until `migration finish`.", convertBool(status.Migration != nil)},
 	} {
 		emit(gauge.name, gauge.help, gauge.value, nil)
+	}
+	emitLabelledGauges(status, emit)
+}
+
+func emitLabelledGauges(status *pb.GetStatusResponse, emit func(name, help string, value float64, labels prometheus.Labels)) {
+	for _, worker := range status.FaultyWorkers {
+		emit("faulty_worker", "1 for each worker that faulty_workers counts.", 1, prometheus.Labels{"worker": worker.Name})
+	}
+	for _, name := range status.SilentGateways {
+		emit("silent_gateway", "1 for each gateway that has stopped reporting.", 1, prometheus.Labels{"gateway": name})
+	}
+	for _, site := range status.Sites {
+		labels := prometheus.Labels{"site": site.Name}
+		emit("site_workers", "Workers of the site.", float64(site.Workers), labels)
+		emit("site_alive_workers", "Alive workers of the site.", float64(site.AliveWorkers), labels)
+		emit("site_gateways", "Gateways of the site that are in contact.", float64(site.Gateways), labels)
+		emit("site_capacity_bytes", "Capacity of the site's workers that are not dead.", float64(site.CapacityBytes), labels)
+		emit("site_listed_bytes", "Bytes of the site's listed replicas.", float64(site.ListedBytes), labels)
 	}
 	for liveness, count := range map[string]uint32{"alive": status.AliveWorkers, "suspect": status.SuspectWorkers, "dead": status.DeadWorkers} {
 		emit("workers", "Workers by liveness.", float64(count), prometheus.Labels{"liveness": liveness})

@@ -34,43 +34,55 @@ func (s *server) Probe(name, address string, session uint64) {
 		}
 		err := s.probeWorker(name, address)
 		s.probeSlots.Release(1)
-		if err != nil {
-			// The message is committed, so it has to be short, valid UTF-8.
-			err = fmt.Errorf("%.300s", strings.ToValidUTF8(err.Error(), "?"))
-		}
 		if s.ctx.Err() == nil {
 			s.runQueuedEvent(&s.workerQueue, func(now time.Duration) { s.core.ProbeFinished(name, session, err, now) })
 		}
 	})
 }
 
-// probeWorker sends its request only after the handshake has verified the
-// worker's name, and follows no redirect: the worker chose the address.
 func (s *server) probeWorker(name, address string) error {
-	timeout := s.getTimeout()
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	ctx, cancel := context.WithTimeout(s.ctx, s.getTimeout())
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, (&url.URL{Scheme: "https", Host: address, Path: workerapi.ProbePath}).String(), nil)
-	if err != nil {
-		return err
-	}
-	// A cached session would outlive its worker, and a restarted worker cannot resume it.
-	clientTLS := s.credentials.ClientTLS(pki.RoleWorker, name)
-	clientTLS.ClientSessionCache = nil
-	transport := &http.Transport{
-		DialContext:            (&net.Dialer{Timeout: timeout}).DialContext,
-		TLSClientConfig:        clientTLS,
-		TLSHandshakeTimeout:    timeout,
-		MaxResponseHeaderBytes: maxProbeHeaderBytes,
-		DisableKeepAlives:      true,
-	}
-	response, err := transport.RoundTrip(request)
+	client := s.newWorkerClient(name, address)
+	client.transport.DisableKeepAlives = true
+	response, err := client.sendRequest(ctx, workerapi.ProbePath)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answered with status %d", request.URL, response.StatusCode)
+		return fmt.Errorf("%s answered with status %d", response.Request.URL, response.StatusCode)
 	}
 	return nil
+}
+
+// workerClient sends a request only after the handshake has verified the worker's
+// name, and follows no redirect: the worker chose the address.
+type workerClient struct {
+	transport *http.Transport
+	address   string
+}
+
+func (s *server) newWorkerClient(name, address string) workerClient {
+	timeout := s.getTimeout()
+	// A cached session would outlive its worker, and a restarted worker cannot resume it.
+	clientTLS := s.credentials.ClientTLS(pki.RoleWorker, name)
+	clientTLS.ClientSessionCache = nil
+	return workerClient{address: address, transport: &http.Transport{
+		DialContext:            (&net.Dialer{Timeout: timeout}).DialContext,
+		TLSClientConfig:        clientTLS,
+		TLSHandshakeTimeout:    timeout,
+		MaxResponseHeaderBytes: maxProbeHeaderBytes,
+		DisableCompression:     true,
+	}}
+}
+
+// sendRequest takes a path with its query.
+func (c workerClient) sendRequest(ctx context.Context, target string) (*http.Response, error) {
+	path, query, _ := strings.Cut(target, "?")
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, (&url.URL{Scheme: "https", Host: c.address, Path: path, RawQuery: query}).String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	return c.transport.RoundTrip(request)
 }

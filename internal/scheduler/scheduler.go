@@ -69,24 +69,25 @@ type Config struct {
 type server struct {
 	driver
 
-	name        string
-	memberNames []string
-	logger      *slog.Logger
-	credentials *pki.Credentials
-	origins     *origin.Set
-	node        *consensus.Node
-	router      leaderRouter
-	metrics     *metrics
-	events      chan event
-	transfers   transferTable
+	name         string
+	memberNames  []string
+	logger       *slog.Logger
+	credentials  *pki.Credentials
+	origins      *origin.Set
+	originClient *origin.Client
+	node         *consensus.Node
+	router       leaderRouter
+	metrics      *metrics
+	events       chan event
+	transfers    transferTable
 
 	// settings and isInitialized follow the committed state.
 	settings      atomic.Pointer[settings.Settings]
 	isInitialized atomic.Bool
 
 	// clientGate admits the handshakes of all but workers and peers.
-	workerGate, clientGate *handshakeGate
-	recoveryHandshakes     *rate.Limiter
+	workerGate, clientGate              *handshakeGate
+	recoveryHandshakes, backgroundReads *rate.Limiter
 	// hasRefusedWorker is passed to the core at its next tick.
 	hasRefusedWorker atomic.Bool
 
@@ -122,6 +123,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s.tasks.Go(func() { s.runTimers(ctx) })
 	s.tasks.Go(func() { s.watchLeader(ctx) })
 	s.tasks.Go(func() { s.writeEvents(ctx) })
+	s.tasks.Go(func() { s.origins.SynchronizeClocks(ctx) })
 	s.tasks.Go(func() { s.credentials.RunRenewal(ctx, s.logger) })
 	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
 	group.Go(func() error {
@@ -165,6 +167,8 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		logger:               cmp.Or(config.Logger, slog.Default()),
 		credentials:          credentials,
 		origins:              origins,
+		originClient:         origin.NewClient(credentials, "chunksched-scheduler"),
+		backgroundReads:      rate.NewLimiter(backgroundBytesPerSecond, objectBufferBytes),
 		events:               make(chan event, maxQueuedEvents),
 		pageSlots:            semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxPageSlots))),
 		handshakeSlots:       semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),
@@ -182,7 +186,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.streams = map[schedulercore.StreamID]*outbox{}
 	s.machine = schedulercore.NewMachine(state.New())
 	s.core = schedulercore.New(schedulercore.Config{
-		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial,
+		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: time.Now, DefersProofs: true,
 		GetCommonCommandVersion: func() uint32 { return s.node.GetCommonCommandVersion() },
 	}, s.machine, s, 0)
 	return s, nil

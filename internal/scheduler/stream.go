@@ -99,7 +99,6 @@ func (s nodeService) StreamGateway(ctx context.Context, stream chunkschedv1conne
 		deliver: func(id schedulercore.StreamID, message *pb.GatewayMessage, now time.Duration) {
 			if report := message.GetReport(); report != nil {
 				s.core.ReceiveGatewayReport(id, report, now)
-				s.notifyProgress()
 			}
 		},
 	}.serve(ctx, s.server)

@@ -67,7 +67,7 @@ func (t *transferTable) acquireTransfer(key transferKey) *transfer {
 	shared := t.transfers[key]
 	if shared == nil {
 		shared = &transfer{isBinary: key.isBinary}
-		shared.next, shared.stop = iter.Pull(key.full.ColumnPages())
+		shared.next, shared.stop = iter.Pull(key.full.Pages())
 		t.transfers[key] = shared
 	}
 	shared.streamCount++

@@ -2,6 +2,9 @@ package snapshot
 
 import (
 	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -25,6 +28,21 @@ func (w *columnWriter) appendChunk(page *pb.SnapshotDelta, chunk *Chunk) {
 	c.Digests = append(append(c.Digests, chunk.SHA256[:]...), chunk.Root[:]...)
 	c.Formats = append(c.Formats, chunk.Format)
 	w.previous = chunk
+}
+
+// ListChunks returns the chunks of a delta or a page, those in columns included.
+func ListChunks(delta *pb.SnapshotDelta) ([]*pb.RoutingChunk, error) {
+	chunks := slices.Clip(delta.GetChunks())
+	for _, columns := range delta.GetChunkColumns() {
+		err := readColumns(columns, func(chunk *pb.RoutingChunk) error {
+			chunks = append(chunks, proto.CloneOf(chunk))
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return chunks, nil
 }
 
 // readColumns passes each chunk to insert, which must not keep the message.

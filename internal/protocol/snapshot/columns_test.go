@@ -13,7 +13,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func TestColumnPagesRebuildExtremeValues(t *testing.T) {
+func TestPagesRebuildExtremeValues(t *testing.T) {
 	const chunkCount = 80_000
 	original, err := buildSnapshot(t, chunkCount).Advance(&pb.SnapshotDelta{
 		Base: 1, Number: 2, Datasets: []*pb.Dataset{{Name: "wide"}},
@@ -24,7 +24,7 @@ func TestColumnPagesRebuildExtremeValues(t *testing.T) {
 		},
 	})
 	require.NoError(t, err)
-	pages := slices.Collect(original.ColumnPages())
+	pages := slices.Collect(original.Pages())
 	require.Greater(t, len(pages), 2)
 	for _, page := range pages {
 		assert.Empty(t, page.Chunks)
@@ -48,7 +48,7 @@ func TestMalformedColumnsAreRefused(t *testing.T) {
 		"extended checksum":          func(_ *pb.SnapshotDelta, c *pb.ChunkColumns) { c.Digests[40]++ },
 		"without full":               func(d *pb.SnapshotDelta, _ *pb.ChunkColumns) { d.Full = false },
 	} {
-		page := slices.Collect(buildSnapshot(t, 2).ColumnPages())[0]
+		page := slices.Collect(buildSnapshot(t, 2).Pages())[0]
 		modify(page, page.ChunkColumns[0])
 		_, err := snapshot.Empty().Apply(page)
 		assert.ErrorContains(t, err, expected)

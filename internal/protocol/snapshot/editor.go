@@ -74,11 +74,6 @@ func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
 	if err := e.updateChunks(delta); err != nil {
 		return err
 	}
-	for _, name := range delta.RemovedDatasets {
-		if err := e.removeDataset(name); err != nil {
-			return err
-		}
-	}
 	return e.updateReplicaCounts(delta.RemovedWorkers)
 }
 
@@ -131,18 +126,6 @@ func (e *editor) putDataset(message *pb.Dataset) error {
 	dataset.KeyField, dataset.Replicas = message.KeyField, message.Replicas
 	dataset.Format, dataset.Deleted = message.Format, message.Deleted
 	e.entrySum.add(hashDataset(dataset))
-	return nil
-}
-
-func (e *editor) removeDataset(name string) error {
-	dataset, found := e.datasets.Delete(name)
-	if !found {
-		return nil
-	}
-	if count := dataset.visible.length + dataset.replaced.Len(); count > 0 {
-		return fmt.Errorf("removed dataset %q still has %d versions", name, count)
-	}
-	e.entrySum.subtract(hashDataset(dataset))
 	return nil
 }
 

@@ -3,8 +3,6 @@ package snapshot
 import (
 	"iter"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -47,27 +45,9 @@ func (p *pager) addChunk(chunk *Chunk) bool {
 	return true
 }
 
-// Pages is ColumnPages with the chunks as separate messages.
-func (s *Snapshot) Pages() iter.Seq[*pb.SnapshotDelta] {
-	return func(yield func(*pb.SnapshotDelta) bool) {
-		for page := range s.ColumnPages() {
-			for _, columns := range page.ChunkColumns {
-				_ = readColumns(columns, func(chunk *pb.RoutingChunk) error {
-					page.Chunks = append(page.Chunks, proto.CloneOf(chunk))
-					return nil
-				})
-			}
-			page.ChunkColumns = nil
-			if !yield(page) {
-				return
-			}
-		}
-	}
-}
-
-// ColumnPages returns the full snapshot as pages of about 1 MiB at most. Datasets and
+// Pages returns the full snapshot as pages of about 1 MiB at most. Datasets and
 // workers precede the chunks that name them.
-func (s *Snapshot) ColumnPages() iter.Seq[*pb.SnapshotDelta] {
+func (s *Snapshot) Pages() iter.Seq[*pb.SnapshotDelta] {
 	return func(yield func(*pb.SnapshotDelta) bool) {
 		p := pager{yield: yield, page: &pb.SnapshotDelta{
 			Number: s.number, Full: true, Settings: s.config.message, RevokedNodes: s.config.revokedNodes,

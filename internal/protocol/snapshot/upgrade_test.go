@@ -27,7 +27,7 @@ func addLevel1Fields(t *testing.T, base *snapshot.Snapshot) *snapshot.Snapshot {
 }
 
 func TestLevel1FieldsSurviveAFullTransfer(t *testing.T) {
-	rebuilt := applyPages(t, addLevel1Fields(t, buildSnapshot(t, 2)).ColumnPages())
+	rebuilt := applyPages(t, addLevel1Fields(t, buildSnapshot(t, 2)).Pages())
 	assert.True(t, rebuilt.AreProofsRequired())
 	assert.Equal(t, bytes.Repeat([]byte{1}, 32), rebuilt.Version(1).SHA256[:])
 	assert.Equal(t, bytes.Repeat([]byte{2}, 32), rebuilt.Version(1).Root[:])
@@ -51,13 +51,4 @@ func TestSnapshotOfLevel0IsRefusedAsTheBaseOfALevel1Delta(t *testing.T) {
 	require.NoError(t, err)
 	_, err = plain.Apply(delta)
 	require.ErrorIs(t, err, snapshot.ErrChecksum)
-}
-
-func TestOnlyADatasetWithoutVersionsIsRemoved(t *testing.T) {
-	delta := &pb.SnapshotDelta{Base: 1, Number: 2, RemovedDatasets: []string{"events"}}
-	_, err := buildSnapshot(t, 1).Advance(delta)
-	require.ErrorContains(t, err, "still has 1 versions")
-	next, err := buildSnapshot(t, 0).Advance(delta)
-	require.NoError(t, err)
-	assert.Nil(t, applyPages(t, next.ColumnPages()).Dataset("events"))
 }

@@ -120,7 +120,7 @@ func BenchmarkTenfold(b *testing.B) {
 	b.Logf("live heap: %d MB", memory.HeapAlloc/1e6)
 	core := schedulercore.New(schedulercore.Config{Session: 1}, machine, &harness{}, 0)
 	runWithCPUTime(b, "become_leader", func(*testing.B) { core.BecomeLeader(1, 0) })
-	benchmarkTransfer(b, "columns", machine.Snapshot().ColumnPages())
+	benchmarkTransfer(b, "columns", machine.Snapshot().Pages())
 	runWithCPUTime(b, "encode_checkpoint", func(b *testing.B) {
 		checkpoint := machine.State().BeginCheckpoint()
 		defer checkpoint.Release()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -25,15 +26,22 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 	if c.leader == nil {
 		return nil, ErrNotLeader
 	}
-	if _, err := c.state.RequireDataset(request.GetDataset()); err != nil {
+	limit := int(min(cmp.Or(request.GetLimit(), maxLimit), maxLimit))
+	if request.GetBelowFloor() && request.GetDataset() == "" {
+		return c.listChunksBelowFloor(nil, limit, now), nil
+	}
+	dataset, err := c.state.RequireDataset(request.GetDataset())
+	if err != nil {
 		return nil, err
+	}
+	if request.GetBelowFloor() {
+		return c.listChunksBelowFloor(dataset, limit, now), nil
 	}
 	keys := cmp.Or(request.GetRange(), &pb.KeyRange{Start: math.MinInt64, End: math.MaxInt64})
 	if err := state.ValidateRange(keys.GetStart(), keys.GetEnd()); err != nil {
 		return nil, err
 	}
 	response := &pb.ListChunksResponse{Snapshot: c.state.Number()}
-	limit := int(min(cmp.Or(request.GetLimit(), maxLimit), maxLimit))
 	for chunk := range c.machine.routing.Chunks(request.GetDataset(), keys.GetStart(), keys.GetEnd()) {
 		if len(response.Chunks) == limit {
 			response.NextRange = &pb.KeyRange{Start: chunk.Start, End: keys.GetEnd()}
@@ -44,7 +52,19 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 	return response, nil
 }
 
-// ExplainChunk describes the retained, visible and pending versions that contain a key, oldest first.
+// listChunksBelowFloor covers every dataset if dataset is nil.
+func (c *Core) listChunksBelowFloor(dataset *state.Dataset, limit int, now time.Duration) *pb.ListChunksResponse {
+	response := &pb.ListChunksResponse{Snapshot: c.state.Number()}
+	for _, version := range c.leader.planner.ListEndangered(math.MaxInt) {
+		if len(response.Chunks) < limit && (dataset == nil || version.Dataset == dataset) {
+			response.Chunks = append(response.Chunks, c.describeVersion(version, now))
+		}
+	}
+	return response
+}
+
+// ExplainChunk describes the versions that contain a key: the visible one, the pending
+// ones, and then the retained ones, newest first.
 func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) (*pb.ExplainChunkResponse, error) {
 	if c.leader == nil {
 		return nil, ErrNotLeader
@@ -59,9 +79,6 @@ func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) 
 			response.Versions = append(response.Versions, c.describeVersion(version, now))
 		}
 	}
-	for version := range c.state.ReplacedVersions() {
-		addIfContaining(version)
-	}
 	if chunk := c.machine.routing.Lookup(dataset.Name, key); chunk != nil {
 		addIfContaining(c.state.Version(chunk.Version))
 	}
@@ -70,6 +87,11 @@ func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) 
 			addIfContaining(version)
 		}
 	}
+	liveCount := len(response.Versions)
+	for version := range c.state.ReplacedVersions() {
+		addIfContaining(version)
+	}
+	slices.Reverse(response.Versions[liveCount:])
 	if len(response.Versions) == 0 {
 		return nil, state.Errorf(state.NotFound, "no chunk of dataset %q contains key %d", dataset.Name, key)
 	}
@@ -77,9 +99,16 @@ func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) 
 }
 
 func (c *Core) describeVersion(version *state.Version, now time.Duration) *pb.ChunkInfo {
-	info := &pb.ChunkInfo{Version: version.ID, Chunk: version.ToSpec(), Phase: version.Phase.String(), WaitingReason: c.leader.planner.ExplainVersion(version)}
+	l := c.leader
+	info := &pb.ChunkInfo{
+		Version: version.ID, Dataset: version.Dataset.Name, Chunk: version.ToSpec(), Phase: version.Phase.String(),
+		WaitingReason:     joinReasons(l.planner.ExplainVersion(version), l.explainObject(version)),
+		AvailableReplicas: uint32(version.CountEligible(state.Listed)), RemainingBytes: l.planner.GetRemainingBytes(version),
+		RepairStartsInSeconds: l.getTimeUntilRepair(version, now).Seconds(),
+	}
 	if version.IsLive() {
-		info.TargetReplicas = uint32(version.Floor()) + uint32(version.ExtraReplicas)
+		info.Floor = uint32(version.Floor())
+		info.TargetReplicas = info.Floor + uint32(version.ExtraReplicas)
 	}
 	if version.Change != nil {
 		info.Change = version.Change.ID
@@ -87,11 +116,30 @@ func (c *Core) describeVersion(version *state.Version, now time.Duration) *pb.Ch
 	for i := range version.Replicas {
 		replica := &version.Replicas[i]
 		info.Replicas = append(info.Replicas, &pb.ReplicaInfo{
-			Worker: replica.Worker.Name, Operator: replica.Worker.Operator, Liveness: replica.Worker.Liveness,
+			Worker: replica.Worker.Name, Operator: replica.Worker.Operator, Site: replica.Worker.Spec.GetSite(), Liveness: replica.Worker.Liveness,
 			State: replica.State, Reason: replica.Reason, Since: replica.Since, WaitingReason: c.explainReplica(version, replica, now),
 		})
 	}
+	order := []pb.ReplicaState{state.Listed, state.Confirmed, state.Assigned, state.Retired, state.Cancelling, state.Dropping}
+	slices.SortStableFunc(info.Replicas, func(a, b *pb.ReplicaInfo) int {
+		return slices.Index(order, a.GetState()) - slices.Index(order, b.GetState())
+	})
 	return info
+}
+
+// getTimeUntilRepair returns zero if the version has no suspect holder, or already has a download.
+func (l *leader) getTimeUntilRepair(version *state.Version, now time.Duration) (earliest time.Duration) {
+	if version.CountEligible(state.Assigned) > 0 {
+		return 0
+	}
+	for _, replica := range version.Replicas {
+		tracker := l.workers.byName[replica.Worker.Name]
+		if replica.State == state.Listed && tracker.liveness == state.Suspect {
+			remaining := l.getTimeUntilDead(tracker, now)
+			earliest = min(cmp.Or(earliest, remaining), remaining)
+		}
+	}
+	return earliest
 }
 
 func (c *Core) explainReplica(version *state.Version, replica *state.Replica, now time.Duration) string {
@@ -103,8 +151,9 @@ func (c *Core) explainReplica(version *state.Version, replica *state.Replica, no
 	case state.Confirmed:
 		return "waiting for the change to become visible"
 	case state.Retired:
-		switch remaining := c.state.Retention() - c.commitTimes.GetAgeAbove(replica.Since-1, now); {
-		case remaining > 0:
+		switch {
+		case replica.Since > c.getExpiredNumber(now):
+			remaining := c.state.Retention() - c.commitTimes.GetAgeAbove(replica.Since-1, now)
 			return fmt.Sprintf("retained for another %s", remaining.Round(time.Second))
 		case c.state.Settings().AreDeletionsPaused():
 			return "deletions are paused"
@@ -130,7 +179,7 @@ func (c *Core) GetChunkSources(id uint64) (*pb.GetChunkSourcesResponse, error) {
 		sources.PatchUrl = version.Patch.URL
 	}
 	for _, replica := range version.Replicas {
-		if replica.Worker.Liveness == state.Alive && (replica.State == state.Confirmed || replica.State == state.Listed || replica.State == state.Retired) {
+		if replica.Worker.Liveness == state.Alive && isCompleteCopy(&replica) {
 			sources.Peers = append(sources.Peers, replica.Worker.ToRouting())
 		}
 	}

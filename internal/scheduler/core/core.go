@@ -57,6 +57,10 @@ type Planner interface {
 // Explainer is the part of a Planner that only status queries use.
 type Explainer interface {
 	CountEndangered() (belowFloor, unavailable int64)
+	ListEndangered(limit int) []*state.Version
+	GetRemainingBytes(version *state.Version) int64
+	SumRemainingBytes() int64
+	ExplainWorker(worker *state.Worker) string
 	GetDownloadRate(worker *state.Worker) float64
 	ExplainChange(change *state.Change) (readyCount int, reason string)
 	ExplainVersion(version *state.Version) string
@@ -74,6 +78,9 @@ type Config struct {
 	// GetCommonCommandVersion returns the newest command version that every scheduler
 	// applies. Nil means that all run this release.
 	GetCommonCommandVersion func() uint32
+	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
+	ReadWallClock func() time.Time
+	DefersProofs bool
 	// NewPlanner is called at the start of each term. Nil selects planner.New.
 	NewPlanner func(current *state.State, now time.Duration) Planner
 }
@@ -88,9 +95,12 @@ type Core struct {
 	// commitTimes holds when this process applied each number, and barrierTimes
 	// when a heartbeat first announced it.
 	commitTimes, barrierTimes timeline.Timeline
-	// suspectedAt holds when this process applied the verdict on each suspect
-	// worker, so that a failover does not restart repair_delay.
-	suspectedAt map[*state.Worker]time.Duration
+	// timers are those of the last periodic barrier, or nil.
+	timers *pb.LeaderTimers
+
+	inspector         Inspector
+	runningChecks     runningChecks
+	runningAuditCount int
 
 	workers   streamSet[*workerStream]
 	gateways  streamSet[*gatewayStream]
@@ -111,15 +121,17 @@ func New(config Config, machine *Machine, output Output, now time.Duration) *Cor
 		config.InitialSettings = settings.Default()
 	}
 	c := &Core{config: config, output: output, forwarder: forwarder{sequence: 1, flushAt: now}}
+	c.inspector, _ = output.(Inspector)
+	c.runningChecks.byVersion = map[uint64]checkKind{}
 	c.ReplaceMachine(machine, now)
 	return c
 }
 
 // ReplaceMachine follows the installation of a checkpoint. It closes every stream,
-// restarts every retention, and restarts the leader's term state if there is one.
+// and restarts the leader's term state if there is one.
 func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 	c.machine, c.state, c.sharedSnapshot = machine, machine.state, nil
-	c.commitTimes, c.barrierTimes, c.suspectedAt = timeline.Timeline{}, timeline.Timeline{}, map[*state.Worker]time.Duration{}
+	c.commitTimes, c.barrierTimes, c.timers = timeline.Timeline{}, timeline.Timeline{}, nil
 	c.commitTimes.Record(c.state.Number(), now)
 	c.closeStreams(func(string) error { return state.Errorf(state.Unavailable, "the scheduler's state was replaced") })
 	if c.leader != nil {
@@ -135,12 +147,12 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 		if commit.SettingsChanged {
 			c.closeStreams(c.checkRevocation)
 		}
-		c.recordSuspects(commit, now)
 		c.pushAssignments(commit)
 		c.pushDelta(commit)
 	}
 	if barrier := commit.Command.GetBarrier(); barrier != nil && commit.Err == nil {
 		if barrier.GetPeriodic() {
+			c.timers = barrier.GetTimers()
 			c.barrierTimes.Record(c.state.Number(), now)
 			c.barrierTimes.Trim(now - c.state.Settings().SilenceTimeout())
 			c.pushWorkerHeartbeats(barrier)

@@ -13,17 +13,22 @@ const (
 	maxBatchEntries  = 50_000
 	entriesPerReport = 16
 	entriesPerError  = 32
+	entriesPerRoot   = 2
 )
+
+// urgentBatchesPerDelay bounds the rate of batches: 200 a second at the default settings.
+const urgentBatchesPerDelay = 20
 
 // forwarder collects reports into batches for the leader.
 type forwarder struct {
 	// sequence is that of the batch being collected.
-	sequence     uint64
-	workers      []*pb.WorkerReport
-	gateways     []*pb.GatewayReport
-	entryCount   int
-	flushAt      time.Duration
-	isOverloaded bool
+	sequence           uint64
+	workers            []*pb.WorkerReport
+	gateways           []*pb.GatewayReport
+	objects            []*pb.ObjectReport
+	entryCount         int
+	flushedAt, flushAt time.Duration
+	isOverloaded       bool
 }
 
 // getBatchDelay is the longest that a report or a requested barrier waits for others.
@@ -36,21 +41,28 @@ func getFlushInterval(current settings.Settings) time.Duration { return current.
 
 func (c *Core) queueWorkerReport(report *pb.WorkerReport, now time.Duration) {
 	c.forwarder.workers = append(c.forwarder.workers, report)
-	entryCount := len(report.GetComplete()) + len(report.GetAbsent()) + len(report.GetUnknown())
-	c.accountReport(entryCount+entriesPerError*(len(report.GetFailures())+len(report.GetProgress())), now)
-}
-
-func (c *Core) queueGatewayReport(report *pb.GatewayReport, now time.Duration) {
-	c.forwarder.gateways = append(c.forwarder.gateways, report)
-	c.accountReport(len(report.GetHotVersions())+len(report.GetUnreachableWorkers()), now)
-}
-
-func (c *Core) accountReport(entryCount int, now time.Duration) {
-	f := &c.forwarder
-	if f.entryCount == 0 {
-		f.flushAt = min(f.flushAt, now+getBatchDelay(c.state.Settings()))
+	entryCount := len(report.GetComplete()) + len(report.GetAbsent()) + len(report.GetUnknown()) + len(report.GetPeerFaults())
+	entryCount += entriesPerRoot*len(report.GetRoots()) + entriesPerError*(len(report.GetFailures())+len(report.GetProgress()))
+	if report.GetDiskError() != "" {
+		report.DiskError, entryCount = truncateMessage(report.GetDiskError()), entryCount+entriesPerError
 	}
-	if f.entryCount += entriesPerReport + entryCount; f.entryCount >= maxBatchEntries {
+	c.accountReport(entryCount, len(report.GetComplete())+len(report.GetFailures()) > 0, now)
+}
+
+func (c *Core) queueGatewayReport(report *pb.GatewayReport, isUrgent bool, now time.Duration) {
+	c.forwarder.gateways = append(c.forwarder.gateways, report)
+	c.accountReport(len(report.GetHotVersions())+len(report.GetUnreachableWorkers())+len(report.GetWorkerFaults()), isUrgent, now)
+}
+
+// accountReport schedules the batch of a queued report. isUrgent means that a change may be waiting for it.
+func (c *Core) accountReport(entryCount int, isUrgent bool, now time.Duration) {
+	f, delay := &c.forwarder, getBatchDelay(c.state.Settings())
+	f.flushAt = min(f.flushAt, now+delay)
+	if isUrgent {
+		f.flushAt = min(f.flushAt, max(now, f.flushedAt+delay/urgentBatchesPerDelay))
+	}
+	f.entryCount += entriesPerReport + entryCount
+	if f.entryCount >= maxBatchEntries {
 		c.flushReports(now)
 	}
 }
@@ -59,11 +71,15 @@ func (c *Core) accountReport(entryCount int, now time.Duration) {
 // scheduler from silent workers.
 func (c *Core) flushReports(now time.Duration) {
 	f := &c.forwarder
-	batch := &pb.ReportBatch{Id: &pb.BatchID{Session: c.config.Session, Sequence: f.sequence}, Workers: f.workers, Gateways: f.gateways, Overloaded: f.isOverloaded}
+	batch := &pb.ReportBatch{
+		Id:      &pb.BatchID{Session: c.config.Session, Sequence: f.sequence},
+		Workers: f.workers, Gateways: f.gateways, Objects: f.objects, Overloaded: f.isOverloaded,
+	}
 	*f = forwarder{
-		sequence: f.sequence + 1,
-		workers:  make([]*pb.WorkerReport, 0, len(f.workers)),
-		flushAt:  now + getFlushInterval(c.state.Settings()),
+		sequence:  f.sequence + 1,
+		workers:   make([]*pb.WorkerReport, 0, len(f.workers)),
+		flushedAt: now,
+		flushAt:   now + getFlushInterval(c.state.Settings()),
 	}
 	if c.leader != nil {
 		c.leader.receiveBatch(batch, now)

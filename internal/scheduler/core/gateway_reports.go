@@ -6,7 +6,6 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,6 +20,7 @@ type gatewayTable struct {
 }
 
 type gatewayTracker struct {
+	site              string
 	sequence, applied uint64
 	// firstHeardAt is the start of the gateway's process or of this term.
 	firstHeardAt, heardAt time.Duration
@@ -28,9 +28,9 @@ type gatewayTracker struct {
 	unreachableWorkers []uint32
 }
 
-func (t *gatewayTable) initialize(current *state.State, now time.Duration) {
-	for _, name := range current.Gateways() {
-		t.byName.Set(name, &gatewayTracker{firstHeardAt: now, heardAt: now})
+func (t *gatewayTable) initialize(core *Core, now time.Duration) {
+	for _, name := range core.state.Gateways() {
+		t.byName.Set(name, &gatewayTracker{firstHeardAt: now, heardAt: resumeTimer(core.timers.GetGatewaySilenceMilliseconds()[name], now)})
 	}
 }
 
@@ -40,6 +40,11 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 		tracker, l.gateways.isChanged = &gatewayTracker{}, true
 		l.gateways.byName.Set(report.GetName(), tracker)
 	}
+	if age := tracker.sequence - report.GetSequence(); age > 0 && age <= maxSequenceGap {
+		// A later batch has overtaken this one.
+		return
+	}
+	tracker.site = truncateMessage(report.GetSite())
 	// A process starts at a random sequence, so a jump either way is a restart.
 	if !found || report.GetSequence()-tracker.sequence > maxSequenceGap {
 		tracker.firstHeardAt = now
@@ -51,17 +56,16 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	// A restore reassigns the IDs of the workers that joined after the backup.
 	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
 		l.recordGatewayFailures(report.GetName(), tracker, report.GetUnreachableWorkers(), now)
+		l.receiveGatewayFaults(report, now)
 	}
 	l.planner.ObserveReads(report, now)
 }
 
 func (l *leader) expireSilentGateways(now time.Duration) {
-	if now < l.graceUntil {
-		return
-	}
+	limit := l.getSilenceLimit(l.settings.SilenceTimeout(), now)
 	names, trackers := l.gateways.byName.KeyValues()
 	for i, tracker := range trackers {
-		if now-tracker.heardAt > l.settings.SilenceTimeout() {
+		if tracker.heardAt < limit {
 			l.gateways.byName.Delete(names[i])
 			l.gateways.isChanged = true
 		}
@@ -71,7 +75,8 @@ func (l *leader) expireSilentGateways(now time.Duration) {
 // isGatewayLagging gives no verdict while the gateway may be changing schedulers.
 func (l *leader) isGatewayLagging(tracker *gatewayTracker, now time.Duration) bool {
 	limit := now - l.settings.SilenceTimeout()
-	return tracker.firstHeardAt <= limit && (now >= l.graceUntil || tracker.heardAt > limit) && tracker.applied < l.core.commitTimes.GetNumberAt(limit)
+	mayBeReconnecting := l.isInGrace(now) && tracker.heardAt <= limit
+	return tracker.firstHeardAt <= limit && !mayBeReconnecting && tracker.applied < l.core.commitTimes.GetNumberAt(limit)
 }
 
 // getServedNumber returns the lowest number among the gateways that are not lagging.

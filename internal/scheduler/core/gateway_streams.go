@@ -20,6 +20,8 @@ type gatewayStream struct {
 	// unacknowledged holds the reports that no barrier has followed, oldest first.
 	unacknowledged []forwardedReport
 	acknowledged   uint64
+	// reportedNumber is the applied number of the last report.
+	reportedNumber uint64
 }
 
 type forwardedReport struct{ batch, sequence uint64 }
@@ -44,7 +46,8 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	if stream == nil {
 		return
 	}
-	if longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers())); longest > maxListEntries {
+	longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers()), len(report.GetWorkerFaults()))
+	if longest > maxListEntries {
 		c.closeStream(id, state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, maxListEntries))
 		return
 	}
@@ -53,7 +56,10 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 		stream.unacknowledged = stream.unacknowledged[1:]
 	}
 	stream.unacknowledged = append(stream.unacknowledged, forwardedReport{c.forwarder.sequence, report.GetSequence()})
-	c.queueGatewayReport(report, now)
+	lastChange := c.machine.routing.LastChange()
+	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
+	stream.reportedNumber = report.GetApplied()
+	c.queueGatewayReport(report, confirmsChange, now)
 }
 
 // synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
@@ -65,7 +71,8 @@ func (c *Core) synchronizeGateway(stream *gatewayStream) {
 	stream.isSynchronized = true
 	deltas, found := c.machine.findDeltas(stream.applied)
 	if !found {
-		if c.expireSharedSnapshot(); c.sharedSnapshot == nil || c.sharedSnapshot.Number() < stream.applied {
+		c.expireSharedSnapshot()
+		if c.sharedSnapshot == nil || c.sharedSnapshot.Number() < stream.applied {
 			c.sharedSnapshot = c.machine.routing
 		}
 		c.output.SendSnapshot(stream.id, c.sharedSnapshot)

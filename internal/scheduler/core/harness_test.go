@@ -1,13 +1,16 @@
 package core_test
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
@@ -28,6 +31,11 @@ type harness struct {
 	probes        []*scriptedWorker
 	workers       []*scriptedWorker
 
+	// checks and audits hold the requests that the test has not answered.
+	checks     []schedulercore.ObjectCheck
+	audits     []schedulercore.Audit
+	cycleCount int
+
 	// overdueNames has an element for each time that a worker became overdue.
 	overdueNames []string
 
@@ -44,17 +52,28 @@ type scriptedWorker struct {
 	isUnregistered                          bool
 	unknown                                 []*pb.UnknownCopy
 	lastAssignment                          *pb.Assignment
+	isOutdated                              bool
+	// findings are added to each report.
+	findings pb.WorkerReport
 }
 
 const gatewayStream = 1000
 
 func newHarness(t *testing.T, workerCount int) *harness {
+	return newHarnessAtVersion(t, workerCount, new(uint32(state.CommandVersion)))
+}
+
+// newHarnessAtVersion starts outdated workers unless commandVersion is the current one.
+func newHarnessAtVersion(t *testing.T, workerCount int, commandVersion *uint32) *harness {
 	h := &harness{t: t, machine: schedulercore.NewMachine(state.New()), closed: map[schedulercore.StreamID]error{}}
-	h.core = schedulercore.New(schedulercore.Config{Session: 1, ClusterID: "cluster", NewPlanner: h.newPlanner}, h.machine, h, 0)
+	h.core = schedulercore.New(schedulercore.Config{
+		Session: 1, ClusterID: "cluster", NewPlanner: h.newPlanner, ReadWallClock: h.readWallClock,
+		GetCommonCommandVersion: func() uint32 { return *commandVersion },
+	}, h.machine, h, 0)
 	h.core.BecomeLeader(1, 0)
 	h.runFor(time.Second)
 	for i := range workerCount {
-		h.workers = append(h.workers, &scriptedWorker{name: fmt.Sprintf("worker-%d", i), session: 1})
+		h.workers = append(h.workers, &scriptedWorker{name: fmt.Sprintf("worker-%d", i), session: 1, isOutdated: *commandVersion < state.CommandVersion})
 		h.openWorkerStream(i)
 	}
 	h.runFor(15 * time.Second)
@@ -102,7 +121,31 @@ func (h *harness) Probe(name, _ string, _ uint64) {
 	}
 }
 
+func (h *harness) CheckObject(check schedulercore.ObjectCheck) { h.checks = append(h.checks, check) }
+
+func (h *harness) AuditWorker(audit schedulercore.Audit) { h.audits = append(h.audits, audit) }
+
+func (h *harness) readWallClock() time.Time { return time.Unix(1e9, 0).Add(h.now) }
+
+// restartFromCheckpoint loses everything but the state.
+func (h *harness) restartFromCheckpoint() {
+	var content bytes.Buffer
+	require.NoError(h.t, h.machine.State().BeginCheckpoint().Encode(&content, new(sync.Mutex)))
+	restored, err := state.Decode(&content)
+	require.NoError(h.t, err)
+	h.machine, h.proposals, h.checks, h.audits = schedulercore.NewMachine(restored), nil, nil, nil
+	h.core = schedulercore.New(schedulercore.Config{Session: 1, ReadWallClock: h.readWallClock}, h.machine, h, h.now)
+	h.core.BecomeLeader(1, h.now)
+	for index := range h.workers {
+		h.openWorkerStream(index)
+	}
+}
+
 func (h *harness) apply(command *pb.Command) {
+	command.UnixMilliseconds = h.readWallClock().UnixMilli()
+	if command.GetCycle() != nil {
+		h.cycleCount++
+	}
 	h.core.Committed(h.machine.Apply(1, command), h.now)
 }
 
@@ -137,10 +180,15 @@ func (h *harness) sendReports() {
 	for i, worker := range h.workers {
 		if !worker.isSilent {
 			worker.sequence++
-			h.core.ReceiveWorkerReport(schedulercore.StreamID(i), &pb.WorkerReport{
+			report := &pb.WorkerReport{
 				Session: worker.session, Incarnation: worker.incarnation, Sequence: worker.sequence, Applied: worker.applied,
 				Unknown: worker.unknown, Spec: &pb.WorkerSpec{Address: worker.name + ":1", Capacity: 1000, DownloadBudget: 100},
-			}, h.now)
+			}
+			if !worker.isOutdated {
+				report.Spec.FeatureLevel = nodeprotocol.FeatureLevel
+			}
+			proto.Merge(report, &worker.findings)
+			h.core.ReceiveWorkerReport(schedulercore.StreamID(i), report, h.now)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// leader holds the observations of one term. None of it is replicated.
+// leader holds the observations of one term. Only its timers are replicated.
 type leader struct {
 	core      *Core
 	state     *state.State
@@ -25,23 +25,26 @@ type leader struct {
 	collector *planner.Collector
 	workers   workerTable
 	gateways  gatewayTable
+	roots     rootTable
+	objects   objectTable
+	faults    faultTable
 	// sources holds the schedulers that forward reports, this one included.
 	sources []*batchSource
-	// submittedAt holds the pending changes that were submitted in this term.
-	submittedAt map[uint64]time.Duration
 	// foreignNumber is the highest reported number that this history never reached.
 	foreignNumber uint64
 
-	// graceUntil postpones every verdict of silence, while the silence may be a
-	// scheduler's own.
-	graceUntil time.Duration
+	grace      gracePeriod
+	upgrade    upgradeTimers
 	lastTickAt time.Duration
-	// overloadedAt is the start of the latest overload, which counts as over at overloadEndsAt.
-	overloadedAt, overloadEndsAt time.Duration
+	// The next periodic barrier commits the time since intervalStartedAt, when intervalNumber was the newest.
+	intervalStartedAt time.Duration
+	intervalNumber    uint64
 
 	nextCycleAt, nextBarrierAt time.Duration
 	// extraCycleAt is when a requested cycle is due, or never.
-	extraCycleAt, lastCycleAt time.Duration
+	extraCycleAt time.Duration
+	// burstRefilledAt is when a whole burst of extra cycles is available again.
+	burstRefilledAt time.Duration
 	// extraBarrierAt is when a requested barrier is due, or never.
 	extraBarrierAt time.Duration
 	barrierCount   uint64
@@ -57,8 +60,8 @@ type batchSource struct {
 	workerReportAt time.Duration
 	// After a gap between batches, its workers have until caughtUpAt to be heard again.
 	caughtUpAt time.Duration
-	// responsive holds the trackers of its alive workers that are not overdue, longest silent first.
-	responsive list.List
+	// reporting holds the trackers of its alive workers that are not overdue, longest silent first.
+	reporting list.List
 }
 
 func newLeader(core *Core, term uint64, now time.Duration) *leader {
@@ -66,34 +69,30 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l := &leader{
 		core: core, state: current, settings: current.Settings(), term: term, startedAt: now,
 		planner: core.config.NewPlanner(current, now), collector: planner.NewCollector(current),
-		submittedAt: map[uint64]time.Duration{},
-		lastTickAt:  now, nextBarrierAt: now, extraBarrierAt: timeline.Never, extraCycleAt: timeline.Never,
+		roots:             rootTable{tallies: map[*state.Version]*rootTally{}},
+		objects:           objectTable{tasks: map[*state.Version]*objectTask{}},
+		upgrade:           upgradeTimers{stageStartedAt: resumeTimer(core.timers.GetUpgradeMilliseconds(), now)},
+		intervalStartedAt: now, intervalNumber: current.Number(),
+		lastTickAt: now, nextBarrierAt: now, extraBarrierAt: timeline.Never, extraCycleAt: timeline.Never,
 	}
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
 	l.workers.initialize(core, now)
-	l.gateways.initialize(current, now)
+	l.gateways.initialize(core, now)
 	l.extendGrace(now)
+	l.grace.startedAt = resumeTimer(core.timers.GetGraceMilliseconds(), now)
+	if core.timers.GetOverloaded() {
+		// An overload that continues is reported again within this time.
+		l.grace.overloadEndsAt = now + l.settings.HeartbeatInterval
+	}
+	for worker := range current.Workers() {
+		l.observeQuarantine(worker)
+	}
+	for version := range current.UnsettledVersions() {
+		l.observeRoot(version)
+		l.observeObject(version)
+	}
 	return l
-}
-
-// extendGrace gives every node the time to notice a lost scheduler and to report
-// through another.
-func (l *leader) extendGrace(now time.Duration) {
-	l.graceUntil = max(l.graceUntil, now+l.settings.SilenceTimeout()+2*l.settings.HeartbeatInterval)
-}
-
-// observeOverload blames no worker that a scheduler may have refused: the repairs
-// would add to the load. An overload that lasts delays real ones by repair_delay.
-func (l *leader) observeOverload(now time.Duration) {
-	if now >= l.overloadEndsAt {
-		l.overloadedAt = now
-	}
-	if now-l.overloadedAt < l.settings.RepairDelay {
-		l.extendGrace(now)
-	}
-	// Verdicts are given between two overloads.
-	l.overloadEndsAt = max(l.graceUntil, now) + l.settings.SilenceTimeout()
 }
 
 func (l *leader) getDeadline() time.Duration {
@@ -111,19 +110,12 @@ func (l *leader) tick(now time.Duration) {
 	if l.state.ClusterID() == "" {
 		return
 	}
-	if now-l.lastTickAt > 2*l.settings.HeartbeatInterval {
-		// This process was paused, and has yet to read what the nodes sent.
-		l.extendGrace(now)
+	if gap := now - l.lastTickAt; gap > l.getPauseThreshold() {
+		l.discountPause(gap, now)
 	}
 	l.lastTickAt = now
 	l.expireSources(now)
-	if now >= min(l.nextCycleAt, l.extraCycleAt) && !l.isCycleInFlight {
-		if now >= l.nextCycleAt {
-			l.nextCycleAt = advanceDeadline(l.nextCycleAt, l.settings.Cycle, now)
-		}
-		l.extraCycleAt, l.lastCycleAt = timeline.Never, now
-		l.runCycle(now)
-	}
+	l.runDueCycle(now)
 	if isPeriodic := now >= l.nextBarrierAt; isPeriodic || now >= l.extraBarrierAt {
 		l.proposeBarrier(isPeriodic, now)
 	}
@@ -137,49 +129,6 @@ func advanceDeadline(deadline, period, now time.Duration) time.Duration {
 	return now + period
 }
 
-// requestCycle adds a cycle before the periodic one, for work on which queries may be waiting.
-func (l *leader) requestCycle(now time.Duration) {
-	const maxCyclesPerPeriod = 4
-	l.extraCycleAt = min(l.extraCycleAt, max(now, l.lastCycleAt+l.settings.Cycle/maxCyclesPerPeriod))
-}
-
-func (l *leader) runCycle(now time.Duration) {
-	step := &planner.Step{Now: now, ExpiredNumber: l.core.commitTimes.GetNumberAt(now - l.state.Retention())}
-	if l.state.IsRestoring() && l.foreignNumber > l.state.Number() {
-		// An earlier restore of the same backup has used this epoch.
-		step.Add(&pb.Operation{Kind: state.OpRaiseEpoch, Applied: l.foreignNumber})
-		l.foreignNumber = 0
-	}
-	l.expireSilentWorkers(now)
-	step.MassFailure = l.isMassFailure(now)
-	l.addWorkerOperations(step)
-	l.planner.Plan(step)
-	// Until then, a worker that counts as connected may have died unnoticed.
-	if now >= l.graceUntil {
-		l.collector.Plan(step)
-		if len(step.Operations) == 0 && l.canEndRestore() {
-			step.Add(&pb.Operation{Kind: state.OpEndRestore})
-		}
-	}
-	if len(step.Operations) > 0 {
-		l.isCycleInFlight = true
-		cycle := &pb.Cycle{Term: l.term, Base: l.state.Number(), ExpiredNumber: step.ExpiredNumber, Operations: step.Operations}
-		l.core.output.Propose(&pb.Command{Command: &pb.Command_Cycle{Cycle: cycle}})
-	}
-}
-
-func (l *leader) canEndRestore() bool {
-	if !l.state.IsRestoring() || !l.planner.IsIdle() {
-		return false
-	}
-	for worker := range l.state.Workers() {
-		if worker.Liveness != state.Dead && !worker.IsEligible() {
-			return false
-		}
-	}
-	return true
-}
-
 func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 	barrier := &pb.Barrier{Periodic: isPeriodic, FirstOfTerm: l.barrierCount == 0}
 	l.barrierCount++
@@ -188,6 +137,7 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		l.nextBarrierAt = advanceDeadline(l.nextBarrierAt, l.settings.HeartbeatInterval, now)
 		barrier.Watermark = l.workers.computeWatermark()
 		l.expireSilentGateways(now)
+		l.commitTimers(barrier, now)
 	}
 	for _, source := range l.sources {
 		barrier.Batches = append(barrier.Batches, source.id)
@@ -201,13 +151,13 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 	if commit.SettingsChanged {
 		// Nodes keep the old intervals until they have the new ones.
-		if updated := l.state.Settings(); updated.HeartbeatInterval < l.settings.HeartbeatInterval && commit.Command.GetInitialize() == nil {
+		if l.state.Settings().HeartbeatInterval < l.settings.HeartbeatInterval {
 			l.extendGrace(now)
 		}
 		l.settings = l.state.Settings()
 		l.nextCycleAt, l.nextBarrierAt = min(l.nextCycleAt, now+l.settings.Cycle), min(l.nextBarrierAt, now+l.settings.HeartbeatInterval)
 		if commit.Command.GetInitialize() != nil {
-			l.graceUntil = 0
+			l.grace = gracePeriod{}
 		}
 	}
 	if commit.Command.GetCycle() != nil {
@@ -219,12 +169,21 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 			l.observeWorkerStatus(delta.Worker, now)
 		}
 	}
+	for _, version := range commit.Versions {
+		l.observeRoot(version)
+		l.observeObject(version)
+	}
 	for _, change := range commit.Changes {
-		if _, isKnown := l.submittedAt[change.ID]; !change.IsPending() {
-			delete(l.submittedAt, change.ID)
-		} else if !isKnown && commit.Command.GetSubmitChanges() != nil {
-			l.submittedAt[change.ID] = now
+		for _, version := range change.Adds {
+			l.observeObject(version)
 		}
+	}
+	isSwitch := func(operation *pb.Operation) bool { return operation.GetKind() == state.OpRequireProofs }
+	if commit.Err == nil && slices.ContainsFunc(commit.Command.GetCycle().GetOperations(), isSwitch) {
+		l.observeProofsRequired(now)
+	}
+	if l.isUrgentCommit(commit) {
+		l.requestCycle(now)
 	}
 	l.planner.ObserveCommit(commit.Result, now)
 	l.collector.ObserveCommit(commit.Result)
@@ -261,6 +220,10 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 		l.observeNumber(report.GetApplied())
 		l.receiveGatewayReport(report, now)
 	}
+	for _, report := range batch.GetObjects() {
+		l.receiveObjectReport(report, now)
+	}
+	l.startObjectChecks()
 	l.markOverdueWorkers(now)
 }
 

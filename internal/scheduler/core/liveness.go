@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"container/list"
+	"iter"
 	"slices"
 	"time"
 
@@ -46,7 +47,7 @@ type workerTracker struct {
 	// jitter is a decaying maximum of how late its reports have been.
 	jitter    time.Duration
 	isOverdue bool
-	// queue is source.responsive or workerTable.overdue. It is nil unless the worker is alive and has a source.
+	// queue is source.reporting or workerTable.overdue. It is nil unless the worker is alive and has a source.
 	queue        *list.List
 	queueElement *list.Element
 	// isRemovable means that it has been dead for removalDelays.
@@ -65,31 +66,25 @@ type workerTracker struct {
 	isChanged      bool
 
 	reachability reachability
-}
-
-func (c *Core) recordSuspects(commit *Commit, now time.Duration) {
-	for _, delta := range commit.Assignments {
-		if !delta.StatusChanged {
-			continue
-		}
-		if _, isKnown := c.suspectedAt[delta.Worker]; delta.Worker.Liveness != state.Suspect {
-			delete(c.suspectedAt, delta.Worker)
-		} else if !isKnown {
-			c.suspectedAt[delta.Worker] = now
-		}
-	}
+	// reportedAt is the time of the last report, even if the worker was then unreachable.
+	reportedAt time.Duration
+	// hasWorkingDisk means that the last report of this term had no disk error.
+	hasWorkingDisk bool
+	// minEvidenceNumber is the commit of the worker's last return from the dead or from
+	// quarantine. A node that has not applied it has only outdated evidence.
+	minEvidenceNumber uint64
 }
 
 func (t *workerTable) initialize(core *Core, now time.Duration) {
 	t.byName, t.massFailureAt = map[string]*workerTracker{}, timeline.Never
 	getHeardAt := func(worker *state.Worker) time.Duration {
-		if suspectedAt, isSuspect := core.suspectedAt[worker]; isSuspect {
-			return suspectedAt - core.state.Settings().SilenceTimeout()
+		if worker.Liveness == state.Suspect {
+			return now - worker.SuspectDuration - core.state.Settings().SilenceTimeout()
 		}
-		return now
+		return resumeTimer(core.timers.GetWorkerSilenceMilliseconds()[worker.ID], now)
 	}
 	for _, worker := range slices.SortedStableFunc(core.state.Workers(), func(a, b *state.Worker) int { return cmp.Compare(getHeardAt(a), getHeardAt(b)) }) {
-		t.addTracker(worker, getHeardAt(worker))
+		t.addTracker(worker, getHeardAt(worker)).reportedAt = now
 	}
 }
 
@@ -117,6 +112,17 @@ func (t *workerTable) markChanged(tracker *workerTracker) {
 	if !tracker.isChanged {
 		tracker.isChanged = true
 		t.changed = append(t.changed, tracker)
+	}
+}
+
+// iterateTrackers yields the trackers of a verdict, longest silent first.
+func (t *workerTable) iterateTrackers(liveness pb.Liveness) iter.Seq[*workerTracker] {
+	return func(yield func(*workerTracker) bool) {
+		for element := t.byLiveness[liveness].Front(); element != nil; element = element.Next() {
+			if !yield(element.Value.(*workerTracker)) {
+				return
+			}
+		}
 	}
 }
 
@@ -148,10 +154,15 @@ func (l *leader) observeWorkerStatus(worker *state.Worker, now time.Duration) {
 		tracker.formerSession, tracker.session = tracker.session, worker.Session
 		// A restart is no evidence that gateways can reach the worker.
 		tracker.sequence, tracker.report, tracker.reachability = 0, nil, reachability{gatewayFailures: tracker.reachability.gatewayFailures}
-	case worker.Liveness == state.Dead && tracker.liveness != state.Dead && (tracker.liveness == state.Suspect || l.state.IsRevoked(worker.Name)):
+	case worker.Liveness != state.Dead || tracker.liveness == state.Dead:
+	case tracker.liveness == state.Suspect || l.state.IsRevoked(worker.Name):
 		t.setVerdict(tracker, state.Dead)
 	}
 	t.markChanged(tracker)
+	l.observeQuarantine(worker)
+	if worker.Liveness != state.Dead {
+		tracker.minEvidenceNumber = min(tracker.minEvidenceNumber, l.state.Number())
+	}
 	if worker.Incarnation == l.state.Number() {
 		l.probeWorker(tracker, now)
 	}
@@ -159,25 +170,10 @@ func (l *leader) observeWorkerStatus(worker *state.Worker, now time.Duration) {
 
 func (l *leader) expireSilentWorkers(now time.Duration) {
 	t := &l.workers
-	for now >= l.graceUntil {
-		tracker := t.findExpired(state.Alive, now-l.settings.SilenceTimeout())
-		if tracker == nil {
-			break
-		}
-		t.setVerdict(tracker, state.Suspect)
-	}
-	suspectCount := t.byLiveness[state.Suspect].Len()
-	if 3*suspectCount <= suspectCount+t.byLiveness[state.Alive].Len() {
-		t.massFailureAt = timeline.Never
-	} else if t.massFailureAt == timeline.Never {
-		t.massFailureAt = now
-	}
-	for now >= l.graceUntil && !l.isMassFailure(now) {
-		tracker := t.findExpired(state.Suspect, now-l.settings.RepairDelay)
-		if tracker == nil {
-			break
-		}
-		t.setVerdict(tracker, state.Dead)
+	t.expireTrackers(state.Alive, state.Suspect, l.getSilenceLimit(l.settings.SilenceTimeout(), now))
+	l.detectMassFailure()
+	if !l.isMassFailure(now) {
+		t.expireTrackers(state.Suspect, state.Dead, l.getSilenceLimit(l.settings.RepairDelay, now))
 	}
 	if tracker := t.findExpired(state.Dead, now-removalDelays*l.settings.RepairDelay); tracker != nil {
 		// If it still has listed replicas, it comes up again after the same time.
@@ -185,6 +181,39 @@ func (l *leader) expireSilentWorkers(now time.Duration) {
 		t.byLiveness[state.Dead].MoveToBack(tracker.element)
 		t.markChanged(tracker)
 	}
+}
+
+// expireTrackers gives the verdict next to each worker of the verdict current that was last heard before limit.
+func (t *workerTable) expireTrackers(current, next pb.Liveness, limit time.Duration) {
+	for {
+		tracker := t.findExpired(current, limit)
+		if tracker == nil {
+			return
+		}
+		t.setVerdict(tracker, next)
+	}
+}
+
+// detectMassFailure derives its start from the workers' silence, so a failover does not restart it.
+func (l *leader) detectMassFailure() {
+	t := &l.workers
+	suspectCount := t.byLiveness[state.Suspect].Len()
+	toleratedCount := (suspectCount + t.byLiveness[state.Alive].Len()) / 3
+	switch {
+	case suspectCount <= toleratedCount:
+		t.massFailureAt = timeline.Never
+	case t.massFailureAt == timeline.Never:
+		t.massFailureAt = slices.Collect(t.iterateTrackers(state.Suspect))[toleratedCount].heardAt + l.settings.SilenceTimeout()
+	}
+}
+
+// getTimeUntilDead takes the tracker of a suspect worker. The result is at least one cycle.
+func (l *leader) getTimeUntilDead(tracker *workerTracker, now time.Duration) time.Duration {
+	remaining := max(tracker.heardAt+l.settings.RepairDelay-now, l.settings.Cycle)
+	if l.isMassFailure(now) {
+		return max(remaining, l.workers.massFailureAt+massFailureDelays*l.settings.RepairDelay-now)
+	}
+	return remaining
 }
 
 func (l *leader) isMassFailure(now time.Duration) bool {
@@ -200,8 +229,7 @@ func (t *workerTable) computeWatermark() uint64 {
 	}
 	notDead, current := make([]uint64, 0, notDeadCount), make([]uint64, 0, notDeadCount)
 	for _, liveness := range []pb.Liveness{state.Alive, state.Suspect} {
-		for element := t.byLiveness[liveness].Front(); element != nil; element = element.Next() {
-			tracker := element.Value.(*workerTracker)
+		for tracker := range t.iterateTrackers(liveness) {
 			notDead = append(notDead, tracker.applied)
 			if liveness == state.Alive && !tracker.isLagging {
 				current = append(current, tracker.applied)

@@ -64,7 +64,10 @@ func (m *Machine) Apply(term uint64, command *pb.Command) *Commit {
 		m.advance(delta)
 		commit.isOversized = proto.Size(delta) > maxDeltaBytes
 		m.history, m.historyChunks = append(m.history, delta), m.historyChunks+len(delta.GetChunks())
-		for len(m.history) > 0 && (commit.isOversized || len(m.history) > maxHistoryDeltas || m.historyChunks > maxHistoryChunks) {
+		if commit.isOversized {
+			m.history, m.historyChunks = nil, 0
+		}
+		for len(m.history) > maxHistoryDeltas || m.historyChunks > maxHistoryChunks {
 			m.historyChunks -= len(m.history[0].GetChunks())
 			m.history[0], m.history = nil, m.history[1:]
 		}

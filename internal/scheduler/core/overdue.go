@@ -29,14 +29,14 @@ func (l *leader) recordArrival(tracker *workerTracker, source *batchSource, now 
 		tracker.jitter += min(max(excess, 0), l.settings.HeartbeatInterval/jitterStepsPerHeartbeat)
 	}
 	tracker.heardAt, tracker.source = now, source
-	tracker.moveToQueue(&source.responsive)
+	tracker.moveToQueue(&source.reporting)
 	l.setOverdue(tracker, false)
 }
 
 // markOverdueWorkers tells the planner of each worker that has missed a report. This
 // is no verdict: it is not committed, and affects neither routing nor the watermark.
 func (l *leader) markOverdueWorkers(now time.Duration) {
-	if now < l.graceUntil {
+	if l.isInGrace(now) {
 		return
 	}
 	t := &l.workers
@@ -51,7 +51,7 @@ func (l *leader) markOverdueWorkers(now time.Duration) {
 		if isWidespread {
 			evidenceAt = source.receivedAt
 		}
-		for element := source.responsive.Front(); element != nil; {
+		for element := source.reporting.Front(); element != nil; {
 			tracker := element.Value.(*workerTracker)
 			element = element.Next()
 			dueAt := tracker.heardAt + l.settings.HeartbeatInterval

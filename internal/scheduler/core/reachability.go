@@ -1,7 +1,7 @@
 package core
 
 import (
-	"maps"
+	"math"
 	"strings"
 	"time"
 
@@ -25,7 +25,10 @@ type reachability struct {
 // acceptDeferredReport counts a recent report as a heartbeat, once the worker is reachable.
 func (l *leader) acceptDeferredReport(tracker *workerTracker, now time.Duration) {
 	r := &tracker.reachability
-	if r.deferredSource == nil || now-r.deferredAt > l.settings.HeartbeatInterval || l.isDeadAndRevoked(tracker) || l.isUnreachable(tracker, now) {
+	if r.deferredSource == nil || now-r.deferredAt > l.settings.HeartbeatInterval {
+		return
+	}
+	if l.isDeadAndRevoked(tracker) || l.isUnreachable(tracker, now) {
 		return
 	}
 	l.recordArrival(tracker, r.deferredSource, now)
@@ -35,7 +38,9 @@ func (l *leader) acceptDeferredReport(tracker *workerTracker, now time.Duration)
 
 // probeWorker probes an address that no scheduler has reached in this incarnation.
 func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
-	if r, worker := &tracker.reachability, tracker.worker; !worker.Reachable && !r.isProbing && r.probeResult == nil && now >= r.nextProbeAt {
+	r, worker := &tracker.reachability, tracker.worker
+	isProbeUnresolved := r.isProbing || r.probeResult != nil
+	if !worker.Reachable && !isProbeUnresolved && now >= r.nextProbeAt {
 		r.isProbing = true
 		l.core.output.Probe(worker.Name, worker.Spec.GetAddress(), worker.Session)
 	}
@@ -43,7 +48,6 @@ func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
 
 // ProbeFinished answers Output.Probe.
 func (c *Core) ProbeFinished(name string, session uint64, err error, now time.Duration) {
-	const maxMessageBytes = 400
 	if c.leader == nil {
 		return
 	}
@@ -53,13 +57,38 @@ func (c *Core) ProbeFinished(name string, session uint64, err error, now time.Du
 	}
 	message := ""
 	if err != nil {
-		message = "cannot reach " + tracker.worker.Spec.GetAddress() + ": " + err.Error()
-		message = strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], "")
+		message = truncateMessage("cannot reach " + tracker.worker.Spec.GetAddress() + ": " + err.Error())
 	}
 	r := &tracker.reachability
 	r.isProbing, r.nextProbeAt, r.probeResult = false, now+c.leader.settings.HeartbeatInterval, &message
 	c.leader.workers.markChanged(tracker)
 	c.leader.acceptDeferredReport(tracker, now)
+}
+
+// truncateMessage makes a text fit for the log: short, and valid UTF-8.
+func truncateMessage(message string) string {
+	const maxMessageBytes = 400
+	return strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], "")
+}
+
+// detectReturn discards what gateways found while a dead worker was silent. They probe
+// it rarely, and would otherwise keep it dead.
+func (l *leader) detectReturn(tracker *workerTracker, now time.Duration) {
+	if tracker.worker.Liveness == state.Dead && now-tracker.reportedAt > l.settings.SilenceTimeout() {
+		// The commit that makes the worker alive lowers the number.
+		tracker.reachability.gatewayFailures, tracker.minEvidenceNumber = nil, math.MaxUint64
+	}
+	tracker.reportedAt = now
+}
+
+// findAccusedWorker returns nil if the worker is unknown, or if the evidence of a node
+// that has applied the number applied is outdated.
+func (l *leader) findAccusedWorker(id uint32, applied uint64) *workerTracker {
+	worker := l.state.Worker(id)
+	if worker == nil || applied < l.workers.byName[worker.Name].minEvidenceNumber {
+		return nil
+	}
+	return l.workers.byName[worker.Name]
 }
 
 // recordGatewayFailures replaces the list of workers that a gateway cannot reach.
@@ -79,8 +108,8 @@ func (l *leader) recordGatewayFailures(name string, gateway *gatewayTracker, wor
 	}
 	gateway.unreachableWorkers = workerIDs
 	for _, id := range workerIDs {
-		if worker := l.state.Worker(id); worker != nil {
-			r := &l.workers.byName[worker.Name].reachability
+		if tracker := l.findAccusedWorker(id, gateway.applied); tracker != nil {
+			r := &tracker.reachability
 			if r.gatewayFailures == nil {
 				r.gatewayFailures = map[string]time.Duration{}
 			}
@@ -99,7 +128,7 @@ func (l *leader) recordGatewayFailures(name string, gateway *gatewayTracker, wor
 func (l *leader) isUnreachable(tracker *workerTracker, now time.Duration) bool {
 	r := &tracker.reachability
 	if len(r.gatewayFailures) > 0 {
-		maps.DeleteFunc(r.gatewayFailures, func(_ string, at time.Duration) bool { return now-at > 2*l.settings.HeartbeatInterval })
+		l.expireGatewayReports(r.gatewayFailures, now)
 		gatewayCount := l.gateways.byName.Len()
 		if len(r.gatewayFailures) >= max(min(gatewayCount, 2), gatewayCount/10, 1) {
 			return true

@@ -51,3 +51,16 @@ func TestRestartedWorkerStaysSuspectWhileGatewaysCannotReachIt(t *testing.T) {
 	}
 	assert.True(t, h.getRecord(1).Reachable)
 }
+
+func TestReturningWorkerIsJudgedOnlyByReportsThatFollowItsReturn(t *testing.T) {
+	h := newHarness(t, 4)
+	h.workers[0].isSilent = true
+	h.reportUnreachable(0, 0, 130*time.Second)
+	require.Equal(t, state.Dead, h.getRecord(0).Liveness)
+
+	h.workers[0] = &scriptedWorker{name: "worker-0", session: 2}
+	h.reportUnreachable(0, h.machine.State().Number(), 15*time.Second)
+	require.True(t, h.getRecord(0).IsEligible())
+	h.reportUnreachable(0, h.machine.State().Number(), 10*time.Second)
+	assert.Equal(t, state.Suspect, h.getRecord(0).Liveness)
+}

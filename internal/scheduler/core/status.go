@@ -26,6 +26,8 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		PendingChanges: int64(c.state.PendingChangeCount()), MassFailure: l.isMassFailure(now), Restoring: c.state.IsRestoring(),
 		UsedBytes: totals.UsedBytes, ListedBytes: totals.Bytes[state.Listed], Downloads: totals.Count[state.Assigned],
 		RetiredBytes: totals.Bytes[state.Retired] + totals.Bytes[state.Dropping], Gateways: uint32(l.gateways.byName.Len()),
+		CommandVersion: c.state.CommandVersion(), ProofsRequired: c.state.AreProofsRequired(), VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
+		SilentGateways: l.listSilentGateways(), Sites: l.listSites(), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
 	status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
 	l.countNodes(status, now)
@@ -36,7 +38,11 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		status.VisibleChunks += dataset.VisibleChunks
 	}
 	for oldest := range c.state.PendingChanges() {
-		status.OldestChangeSeconds = (now - cmp.Or(l.submittedAt[oldest.ID], l.startedAt)).Seconds()
+		status.OldestChangeSeconds = l.getChangeAge(oldest, now).Seconds()
+		break
+	}
+	for tracker := range l.workers.iterateTrackers(state.Suspect) {
+		status.NextRepairSeconds = l.getTimeUntilDead(tracker, now).Seconds()
 		break
 	}
 	status.Paused = l.settings.ListPaused()
@@ -47,54 +53,32 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 	return status, nil
 }
 
-func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
-	for worker := range l.state.Workers() {
-		switch worker.Liveness {
-		case state.Dead:
-			status.DeadWorkers++
-			continue
-		case state.Suspect:
-			status.SuspectWorkers++
-		default:
-			status.AliveWorkers++
-		}
-		status.CapacityBytes += worker.Spec.GetCapacity()
-		if worker.Draining {
-			status.DrainingWorkers++
-		}
-		if l.workers.byName[worker.Name].isLagging {
-			status.LaggingWorkers++
-		}
+// getChangeAge counts from the start of the term if an earlier release recorded the submission.
+func (l *leader) getChangeAge(change *state.Change, now time.Duration) time.Duration {
+	status, _ := l.state.GetChange(change.ID) // A pending change is always found.
+	submittedAt := status.GetSubmittedAtUnixMilliseconds()
+	if submittedAt == 0 {
+		return now - l.startedAt
 	}
-	for _, tracker := range l.gateways.byName.Values() {
-		if l.isGatewayLagging(tracker, now) {
-			status.LaggingGateways++
-		}
-	}
+	return max(l.core.config.ReadWallClock().Sub(time.UnixMilli(submittedAt)), 0)
 }
 
-// ListNodes lists workers and gateways by name, and leaves the schedulers to the driver.
-func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
-	l := c.leader
-	if l == nil {
-		return nil, ErrNotLeader
+func (l *leader) listWrongObjects() (ids []uint64) {
+	for version := range l.objects.tasks {
+		if version.Phase == state.Visible && version.Object == state.ObjectWrong {
+			ids = append(ids, version.ID)
+		}
 	}
-	nodes := &pb.ListNodesResponse{}
-	for worker := range c.state.Workers() {
-		tracker, usage := l.workers.byName[worker.Name], &worker.Usage
-		nodes.Workers = append(nodes.Workers, &pb.WorkerInfo{
-			Name: worker.Name, Operator: worker.Operator, Spec: worker.Spec, Status: worker.ToStatus(),
-			Lagging: tracker.isLagging, Applied: tracker.applied, DownloadRate: l.planner.GetDownloadRate(worker),
-			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[state.Listed], RetiredBytes: usage.Bytes[state.Retired] + usage.Bytes[state.Dropping],
-			ReplicaCount: uint32(len(worker.Versions)), DownloadCount: uint32(usage.Count[state.Assigned]),
-		})
+	slices.Sort(ids)
+	return ids
+}
+
+// CountUnverified returns the quarantined workers, and the objects that await a check. Both are zero on a follower.
+func (c *Core) CountUnverified() (workerCount, objectCount int) {
+	if c.leader == nil {
+		return 0, 0
 	}
-	slices.SortFunc(nodes.Workers, func(a, b *pb.WorkerInfo) int { return cmp.Compare(a.GetName(), b.GetName()) })
-	l.gateways.byName.Scan(func(name string, tracker *gatewayTracker) bool {
-		nodes.Gateways = append(nodes.Gateways, &pb.GatewayInfo{Name: name, Applied: tracker.applied, Lagging: l.isGatewayLagging(tracker, now)})
-		return true
-	})
-	return nodes, nil
+	return c.leader.faults.countQuarantined(), len(c.leader.objects.tasks)
 }
 
 // GetChange returns the status of a change with the leader's observations.
@@ -108,11 +92,18 @@ func (c *Core) GetChange(id uint64, now time.Duration) (*pb.Change, error) {
 	}
 	if change := c.state.PendingChange(id); change != nil {
 		readyCount, reason := c.leader.planner.ExplainChange(change)
-		status.ReadyCount, status.WaitingReason = uint32(readyCount), reason
+		status.ReadyCount, status.WaitingReason = uint32(readyCount), joinReasons(reason, c.leader.explainObjects(change))
 	} else if status.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE {
 		status.ReadyCount, status.Served = status.GetAddedCount(), c.leader.getServedNumber(now) >= status.GetSnapshot()
 	}
 	return status, nil
+}
+
+func joinReasons(first, second string) string {
+	if first == "" || second == "" {
+		return first + second
+	}
+	return first + "; " + second
 }
 
 // ListChanges lists pending and recently ended changes of the datasets that
@@ -127,11 +118,13 @@ func (c *Core) ListChanges(request *pb.ListChangesRequest, isAllowed func(datase
 	response := &pb.ListChangesResponse{}
 	limit, scannedCount := int(min(cmp.Or(request.GetLimit(), defaultLimit), maxLimit)), 0
 	for id := range c.state.RecentChangeIDs(request.GetBeforeId(), request.GetPendingOnly()) {
-		if scannedCount++; len(response.Changes) == limit || scannedCount > maxScanned {
+		scannedCount++
+		if len(response.Changes) == limit || scannedCount > maxScanned {
 			response.NextBeforeId = id + 1
 			break
 		}
-		if committed, _ := c.state.GetChange(id); !isAllowed(committed.GetDataset()) || cmp.Or(request.GetDataset(), committed.GetDataset()) != committed.GetDataset() {
+		committed, _ := c.state.GetChange(id)
+		if !isAllowed(committed.GetDataset()) || !c.isSelected(committed, request) {
 			continue
 		}
 		status, err := c.GetChange(id, now)
@@ -141,4 +134,14 @@ func (c *Core) ListChanges(request *pb.ListChangesRequest, isAllowed func(datase
 		response.Changes = append(response.Changes, status)
 	}
 	return response, nil
+}
+
+func (c *Core) isSelected(change *pb.Change, request *pb.ListChangesRequest) bool {
+	if request.GetDataset() != "" && request.GetDataset() != change.GetDataset() {
+		return false
+	}
+	if request.GetSinceMilliseconds() == 0 || change.GetState() == pb.ChangeState_CHANGE_STATE_PENDING {
+		return true
+	}
+	return c.config.ReadWallClock().UnixMilli()-change.GetEndedAtUnixMilliseconds() <= request.GetSinceMilliseconds()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -28,6 +29,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		return
 	}
 	tracker.sequence = report.GetSequence()
+	l.detectReturn(tracker, now)
 	l.probeWorker(tracker, now)
 	tracker.reachability.deferredSource, tracker.reachability.deferredAt = source, now
 	l.acceptDeferredReport(tracker, now)
@@ -51,10 +53,10 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		tracker.report = report
 		t.markChanged(tracker)
 	}
-	for _, id := range report.GetComplete() {
-		if replica := l.findReplica(worker, id); replica != nil && replica.State == state.Assigned && replica.Reason == pb.Reason_REASON_UNAVAILABLE {
-			l.requestCycle(now)
-		}
+	l.receiveRoots(worker, report.GetRoots())
+	l.receiveWorkerFaults(tracker, report)
+	if l.extraCycleAt == timeline.Never && l.isUrgentReport(worker, report) {
+		l.requestCycle(now)
 	}
 }
 
@@ -69,6 +71,13 @@ func (l *leader) findReplica(worker *state.Worker, versionID uint64) *state.Repl
 	return nil
 }
 
+func (l *leader) findDownload(worker *state.Worker, versionID uint64) *state.Replica {
+	if replica := l.findReplica(worker, versionID); replica != nil && replica.State == state.Assigned {
+		return replica
+	}
+	return nil
+}
+
 // addWorkerOperations leaves half of the step to the planner.
 func (l *leader) addWorkerOperations(step *planner.Step) {
 	const maxRegistrations = 2000
@@ -77,7 +86,9 @@ func (l *leader) addWorkerOperations(step *planner.Step) {
 	isRegistering := map[string]bool{}
 	for _, report := range slices.Backward(t.registrations) {
 		name := report.GetName()
-		if worker := l.state.WorkerByName(name); !isRegistering[name] && len(isRegistering) < maxRegistrations && (worker == nil || worker.Session != report.GetSession()) {
+		worker := l.state.WorkerByName(name)
+		isNewSession := worker == nil || worker.Session != report.GetSession()
+		if isNewSession && !isRegistering[name] && len(isRegistering) < maxRegistrations {
 			isRegistering[name] = true
 			registration := &pb.Registration{Name: name, Operator: report.GetOperator(), Session: report.GetSession(), Spec: report.GetSpec()}
 			step.Add(&pb.Operation{Kind: state.OpRegisterWorker, Registration: registration})
@@ -151,9 +162,12 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	isDead := l.workers.byName[worker.Name].liveness == state.Dead
 	// Unknown copies come first, because a removal makes the report too old for them.
 	for _, unknown := range report.GetUnknown() {
-		if id := unknown.GetVersion(); id > l.state.LastVersion() && l.state.IsRestoring() {
+		switch id := unknown.GetVersion(); {
+		case id > l.state.LastVersion() && l.state.IsRestoring():
 			l.foreignNumber = max(l.foreignNumber, id)
-		} else if !isDead && id != 0 && id <= l.state.LastVersion() && applied >= worker.LastRemoval && l.findReplica(worker, id) == nil && !l.isOtherObject(unknown) {
+		case id == 0 || id > l.state.LastVersion():
+		case isDead || applied < worker.LastRemoval:
+		case l.findReplica(worker, id) == nil && !l.isOtherObject(unknown):
 			add(state.OpRecordUnknown, id, unknown.GetSize())
 		}
 	}

@@ -1,8 +1,10 @@
 package core
 
 import (
+	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -57,10 +59,13 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 }
 
 func validateWorkerReport(report *pb.WorkerReport) error {
-	longest := max(len(report.GetComplete()), len(report.GetAbsent()), len(report.GetUnknown()), len(report.GetFailures()), len(report.GetProgress()))
+	longest := max(len(report.GetComplete()), len(report.GetAbsent()), len(report.GetUnknown()), len(report.GetFailures()), len(report.GetProgress()),
+		len(report.GetRoots()), len(report.GetPeerFaults()))
 	switch {
 	case longest > nodeprotocol.MaxReportEntries:
 		return state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, nodeprotocol.MaxReportEntries)
+	case slices.ContainsFunc(report.GetRoots(), func(root *pb.CopyRoot) bool { return len(root.GetRoot()) != len(proof.Root{}) }):
+		return state.Errorf(state.Invalid, "a root of the report does not have %d bytes", len(proof.Root{}))
 	case report.GetSession() == 0:
 		return state.Errorf(state.Invalid, "the report has no session")
 	case report.GetIncarnation() == 0:
@@ -95,15 +100,16 @@ func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
 
 func (c *Core) pushAssignments(commit *Commit) {
 	// maxDeltaEntries keeps a delta below the message limit.
-	const maxDeltaEntries = 1024
+	const maxDeltaEntries = 400
 	for _, delta := range commit.Assignments {
 		stream := c.workers.byName[delta.Worker.Name]
-		switch {
-		case stream == nil:
-		case stream.isSynchronized && stream.incarnation == delta.Worker.Incarnation &&
-			c.state.Worker(delta.Worker.ID) != nil && len(delta.Assignment.GetEntries()) <= maxDeltaEntries:
+		if stream == nil {
+			continue
+		}
+		isRegistered := stream.incarnation == delta.Worker.Incarnation && c.state.Worker(delta.Worker.ID) != nil
+		if isRegistered && stream.isSynchronized && len(delta.Assignment.GetEntries()) <= maxDeltaEntries {
 			c.sendAssignment(stream, delta.Assignment)
-		default:
+		} else {
 			c.synchronizeWorker(stream)
 		}
 	}

@@ -860,7 +860,10 @@ type DownloadOrder struct {
 	Source *RoutingWorker `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
 	// The answer of GetChunkSources without its peers, which saves that round trip. It
 	// may be missing, and its URLs expire.
-	Sources       *GetChunkSourcesResponse `protobuf:"bytes,7,opt,name=sources,proto3" json:"sources,omitempty"`
+	Sources *GetChunkSourcesResponse `protobuf:"bytes,7,opt,name=sources,proto3" json:"sources,omitempty"`
+	// The version is or has been visible, so a worker accepts an invalid Parquet footer,
+	// which earlier releases did not check.
+	Published     bool `protobuf:"varint,8,opt,name=published,proto3" json:"published,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +945,13 @@ func (x *DownloadOrder) GetSources() *GetChunkSourcesResponse {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *DownloadOrder) GetPublished() bool {
+	if x != nil {
+		return x.Published
+	}
+	return false
 }
 
 // WorkerReport is sent every heartbeat interval, after a Hello, and when a
@@ -2157,8 +2167,6 @@ type SnapshotDelta struct {
 	ChunkColumns []*ChunkColumns `protobuf:"bytes,15,rep,name=chunk_columns,json=chunkColumns,proto3" json:"chunk_columns,omitempty"`
 	// Set in every delta from OPERATION_KIND_REQUIRE_PROOFS on.
 	ProofsRequired bool `protobuf:"varint,16,opt,name=proofs_required,json=proofsRequired,proto3" json:"proofs_required,omitempty"`
-	// Deleted datasets. They have no chunks left, not even replaced ones.
-	RemovedDatasets []string `protobuf:"bytes,17,rep,name=removed_datasets,json=removedDatasets,proto3" json:"removed_datasets,omitempty"`
 	// Like checksum, for the fields of feature level 1. A scheduler of level 0 sends
 	// neither, so a snapshot that came from one fails this check and is replaced.
 	ExtendedChecksum *uint64 `protobuf:"fixed64,18,opt,name=extended_checksum,json=extendedChecksum,proto3,oneof" json:"extended_checksum,omitempty"`
@@ -2306,13 +2314,6 @@ func (x *SnapshotDelta) GetProofsRequired() bool {
 		return x.ProofsRequired
 	}
 	return false
-}
-
-func (x *SnapshotDelta) GetRemovedDatasets() []string {
-	if x != nil {
-		return x.RemovedDatasets
-	}
-	return nil
 }
 
 func (x *SnapshotDelta) GetExtendedChecksum() uint64 {
@@ -2858,8 +2859,10 @@ type LeaderTimers struct {
 	GraceMilliseconds int64 `protobuf:"varint,3,opt,name=grace_milliseconds,json=graceMilliseconds,proto3" json:"grace_milliseconds,omitempty"`
 	// The time in the current stage of the fleet's upgrade to mandatory proofs.
 	UpgradeMilliseconds int64 `protobuf:"varint,4,opt,name=upgrade_milliseconds,json=upgradeMilliseconds,proto3" json:"upgrade_milliseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A scheduler has recently refused a worker.
+	Overloaded    bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderTimers) Reset() {
@@ -2918,6 +2921,13 @@ func (x *LeaderTimers) GetUpgradeMilliseconds() int64 {
 		return x.UpgradeMilliseconds
 	}
 	return 0
+}
+
+func (x *LeaderTimers) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 type BatchID struct {
@@ -3070,7 +3080,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\breplaced\x18\x03 \x01(\bR\breplaced\x128\n" +
 	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownload\x12\x1d\n" +
 	"\n" +
-	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\xb5\x02\n" +
+	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\xd3\x02\n" +
 	"\rDownloadOrder\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12.\n" +
@@ -3078,7 +3088,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x124\n" +
 	"\x06source\x18\x06 \x01(\v2\x1c.chunksched.v1.RoutingWorkerR\x06source\x12@\n" +
-	"\asources\x18\a \x01(\v2&.chunksched.v1.GetChunkSourcesResponseR\asources\"\xfc\x05\n" +
+	"\asources\x18\a \x01(\v2&.chunksched.v1.GetChunkSourcesResponseR\asources\x12\x1c\n" +
+	"\tpublished\x18\b \x01(\bR\tpublished\"\xfc\x05\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -3167,7 +3178,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x02 \x01(\rR\treadCount\"\xff\x05\n" +
+	"read_count\x18\x02 \x01(\rR\treadCount\"\xd4\x05\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -3186,8 +3197,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rrevoked_nodes\x18\r \x03(\tR\frevokedNodes\x12!\n" +
 	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\x12@\n" +
 	"\rchunk_columns\x18\x0f \x03(\v2\x1b.chunksched.v1.ChunkColumnsR\fchunkColumns\x12'\n" +
-	"\x0fproofs_required\x18\x10 \x01(\bR\x0eproofsRequired\x12)\n" +
-	"\x10removed_datasets\x18\x11 \x03(\tR\x0fremovedDatasets\x120\n" +
+	"\x0fproofs_required\x18\x10 \x01(\bR\x0eproofsRequired\x120\n" +
 	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01B\x14\n" +
 	"\x12_extended_checksum\"\xa0\x03\n" +
 	"\fChunkColumns\x12\x18\n" +
@@ -3240,12 +3250,15 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x122\n" +
-	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\x88\x04\n" +
+	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\xa8\x04\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
 	"\x12grace_milliseconds\x18\x03 \x01(\x03R\x11graceMilliseconds\x121\n" +
-	"\x14upgrade_milliseconds\x18\x04 \x01(\x03R\x13upgradeMilliseconds\x1aL\n" +
+	"\x14upgrade_milliseconds\x18\x04 \x01(\x03R\x13upgradeMilliseconds\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x05 \x01(\bR\n" +
+	"overloaded\x1aL\n" +
 	"\x1eWorkerSilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +

@@ -1,0 +1,102 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+)
+
+const (
+	// auditReadBytes is the size of a sampled byte range, and the expected size of a sampled key range.
+	auditReadBytes = 16 << 10
+	// maxAuditReadBytes ends the read of a key range that holds much more than expected.
+	maxAuditReadBytes = 1 << 20
+	// auditTimeoutFactor times getTimeout limits a whole audit.
+	auditTimeoutFactor = 10
+)
+
+var errRefusedRead = errors.New("the worker refused the read")
+
+// AuditWorker implements schedulercore.Output.
+func (s *server) AuditWorker(audit schedulercore.Audit) {
+	s.tasks.Go(func() {
+		result := s.auditWorker(audit)
+		if s.ctx.Err() == nil {
+			s.metrics.audits.WithLabelValues(string(result.Outcome)).Inc()
+			s.runEvent(func(now time.Duration) { s.core.AuditFinished(audit, result, now) })
+		}
+	})
+}
+
+func (s *server) auditWorker(audit schedulercore.Audit) schedulercore.AuditResult {
+	ctx, cancel := context.WithTimeout(s.ctx, auditTimeoutFactor*s.getTimeout())
+	defer cancel()
+	client := s.newWorkerClient(audit.Name, audit.Address)
+	defer client.transport.CloseIdleConnections()
+	for _, chunk := range audit.Copies {
+		err := client.auditCopy(ctx, chunk)
+		switch {
+		case errors.Is(err, proof.ErrInvalid) || errors.Is(err, errRefusedRead):
+			return schedulercore.AuditResult{Outcome: schedulercore.AuditFailed, Version: chunk.Version, Err: err}
+		case err != nil:
+			return schedulercore.AuditResult{Outcome: schedulercore.AuditInconclusive, Version: chunk.Version, Err: err}
+		}
+	}
+	return schedulercore.AuditResult{Outcome: schedulercore.AuditPassed}
+}
+
+// auditCopy reads a random byte range and, from JSON Lines, a random key range.
+func (c workerClient) auditCopy(ctx context.Context, chunk schedulercore.StoredChunk) error {
+	spec, size := chunk.Spec, chunk.Spec.GetSize()
+	root, err := proof.ParseRoot(spec.GetRoot())
+	if err != nil {
+		return err
+	}
+	partCount := uint64(size/auditReadBytes + 1)
+	start, end := samplePart(0, size, partCount)
+	err = c.verifyRead(ctx, workerapi.GetProofPath(chunk.Version, start, end), func(body io.Reader) io.Reader {
+		return proof.NewVerifier(body, root, size, start, end)
+	})
+	if err != nil || spec.GetFormat() != format.JSONLines {
+		return err
+	}
+	from, to := samplePart(spec.GetStart(), spec.GetEnd(), partCount)
+	return c.verifyRead(ctx, workerapi.GetRowsProofPath(chunk.Version, from, to), func(body io.Reader) io.Reader {
+		return rows.NewVerifier(body, rows.Query{Root: root, Size: size, KeyField: chunk.KeyField, From: from, To: to})
+	})
+}
+
+// samplePart returns a random range within [start, end) that has 1/partCount of its length, and is not empty.
+func samplePart(start, end int64, partCount uint64) (partStart, partEnd int64) {
+	length := uint64(end - start)
+	partLength := max(length/partCount, 1)
+	partStart = start + int64(rand.Uint64N(length-partLength+1))
+	return partStart, partStart + int64(partLength)
+}
+
+func (c workerClient) verifyRead(ctx context.Context, path string, newVerifier func(body io.Reader) io.Reader) error {
+	response, err := c.sendRequest(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		_, err = io.Copy(io.Discard, io.LimitReader(newVerifier(response.Body), maxAuditReadBytes))
+		return err
+	case workerapi.StatusOverloaded, http.StatusServiceUnavailable:
+		return fmt.Errorf("the worker is overloaded: status %d", response.StatusCode)
+	default:
+		return fmt.Errorf("%w with status %d", errRefusedRead, response.StatusCode)
+	}
+}

@@ -1,0 +1,219 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file schedules the leader's own reads of the origin: for an object that no worker
+// may ever read because its version has a patch, and for a root on which the holders do
+// not agree. A new leader finds the unchecked objects in the state. A check outlives the
+// term that started it, and its result goes to the current leader, so that frequent
+// failovers cannot starve a long one.
+
+// checkKind selects the queue of an object check.
+type checkKind int
+
+const (
+	checkSize checkKind = iota
+	checkPendingContents
+	checkVisibleContents
+	checkNothing
+)
+
+// maxRunningChecks limits each kind. A check of the size costs one round trip, and one of
+// the contents up to a core. The driver also limits the bandwidth of background checks.
+var maxRunningChecks = [checkNothing]int{checkSize: 64, checkPendingContents: 8, checkVisibleContents: 4}
+
+// maxRecheckDelays is the longest time between two checks of a visible version's wrong
+// object, in multiples of repair_delay.
+const maxRecheckDelays = 30
+
+// runningChecks holds the checks that the driver has not answered.
+type runningChecks struct {
+	byVersion map[uint64]checkKind
+	counts    [checkNothing]int
+}
+
+type objectTable struct {
+	tasks  map[*state.Version]*objectTask
+	queues [checkNothing][]*objectTask
+	// dirty holds the tasks to review in the next cycle.
+	dirty []*objectTask
+}
+
+type objectTask struct {
+	version           *state.Version
+	isDirty, isQueued bool
+	// isRootRequested means that the holders cannot supply the root.
+	isRootRequested bool
+	// report is the last result, until a cycle has taken it.
+	report       *pb.ObjectReport
+	lastError    string
+	failureCount int
+	retryAt      time.Duration
+}
+
+func (t *objectTable) getTask(version *state.Version) *objectTask {
+	task := t.tasks[version]
+	if task == nil {
+		task = &objectTask{version: version}
+		t.tasks[version] = task
+		t.markDirty(task)
+	}
+	return task
+}
+
+func (t *objectTable) markDirty(task *objectTask) {
+	if !task.isDirty {
+		task.isDirty, t.dirty = true, append(t.dirty, task)
+	}
+}
+
+// observeObject follows every change of a version.
+func (l *leader) observeObject(version *state.Version) {
+	if version.IsLive() && version.Object != state.ObjectVerified {
+		l.objects.getTask(version)
+	}
+}
+
+func (l *leader) requestRoot(version *state.Version) {
+	if version.IsLive() {
+		l.objects.getTask(version).isRootRequested = true
+	}
+}
+
+func (l *leader) getNeededCheck(task *objectTask) checkKind {
+	version := task.version
+	needsRoot := task.isRootRequested && l.state.NeedsRoot(version)
+	switch {
+	case version.Phase == state.Pending && needsRoot:
+		return checkPendingContents
+	case version.Phase == state.Pending && version.Object == state.ObjectUnchecked:
+		return checkSize
+	case version.Phase == state.Visible && (needsRoot || version.Object != state.ObjectVerified):
+		return checkVisibleContents
+	}
+	return checkNothing
+}
+
+func (l *leader) addObjectOperations(step *planner.Step) {
+	t := &l.objects
+	dirty := t.dirty
+	t.dirty = nil
+	for _, task := range dirty {
+		task.isDirty = false
+		switch kind := l.getNeededCheck(task); {
+		case t.tasks[task.version] != task:
+		case task.report != nil && !step.IsFull():
+			l.addObjectResult(step, task.version, task.report)
+			task.report = nil
+			t.markDirty(task)
+		case task.report == nil && kind == checkNothing:
+			delete(t.tasks, task.version)
+		case task.report != nil || step.Now < task.retryAt:
+			t.markDirty(task)
+		case !task.isQueued:
+			task.isQueued, t.queues[kind] = true, append(t.queues[kind], task)
+		}
+	}
+	l.startObjectChecks()
+}
+
+func (l *leader) addObjectResult(step *planner.Step, version *state.Version, report *pb.ObjectReport) {
+	result := report.GetState()
+	if result == state.ObjectVerified && l.state.NeedsRoot(version) {
+		l.addRoot(step, version, proof.Root(report.GetRoot()), report.GetFormat())
+	}
+	switch {
+	case !version.IsLive() || result == version.Object || result == state.ObjectUnchecked:
+	case result == state.ObjectPresent && version.Object != state.ObjectUnchecked:
+		// Another scheduler has already checked the contents.
+	case result == state.ObjectWrong && version.Phase == state.Pending:
+		message := fmt.Sprintf("chunk %d:%d: %s", version.Start, version.End, report.GetError())
+		step.Add(&pb.Operation{Kind: state.OpFailChange, Change: version.Change.ID, Message: message})
+	default:
+		step.Add(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: result})
+	}
+}
+
+func (l *leader) startObjectChecks() {
+	t, running := &l.objects, &l.core.runningChecks
+	for kind := range checkNothing {
+		for len(t.queues[kind]) > 0 && running.counts[kind] < maxRunningChecks[kind] {
+			task := t.queues[kind][0]
+			t.queues[kind][0], t.queues[kind], task.isQueued = nil, t.queues[kind][1:], false
+			_, isRunning := running.byVersion[task.version.ID]
+			if isRunning || task.isDirty || l.getNeededCheck(task) != kind {
+				t.markDirty(task)
+				continue
+			}
+			running.byVersion[task.version.ID] = kind
+			running.counts[kind]++
+			l.core.inspector.CheckObject(ObjectCheck{describeStoredChunk(task.version), kind != checkSize, kind == checkVisibleContents})
+		}
+	}
+}
+
+// ObjectChecked answers Inspector.CheckObject, and takes ownership of the report.
+func (c *Core) ObjectChecked(report *pb.ObjectReport, now time.Duration) {
+	c.runningChecks.counts[c.runningChecks.byVersion[report.GetVersion()]]--
+	delete(c.runningChecks.byVersion, report.GetVersion())
+	report.Error = truncateMessage(report.GetError())
+	c.forwarder.objects = append(c.forwarder.objects, report)
+	c.accountReport(entriesPerError, true, now)
+}
+
+func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration) {
+	version := l.state.Version(report.GetVersion())
+	if version == nil || !version.IsLive() {
+		return
+	}
+	task := l.objects.getTask(version)
+	task.report, task.lastError = report, report.GetError()
+	l.objects.markDirty(task)
+	isWrong, isPending := report.GetState() == state.ObjectWrong, version.Phase == state.Pending
+	if isWrong || report.GetState() == state.ObjectUnchecked {
+		limit := maxRecheckDelays * l.settings.RepairDelay
+		if isPending {
+			limit = l.settings.SilenceTimeout()
+		}
+		task.retryAt = now + computeBackoff(l.settings.Cycle, limit, task.failureCount)
+		task.failureCount++
+	}
+	if isWrong && isPending || l.isAwaitingPublication(version) {
+		l.requestCycle(now)
+	}
+}
+
+// computeBackoff doubles initial failureCount times, up to limit.
+func computeBackoff(initial, limit time.Duration, failureCount int) time.Duration {
+	if initial > limit>>failureCount {
+		return limit
+	}
+	return initial << failureCount
+}
+
+// explainObject returns why the last check of the version's object failed, or "".
+func (l *leader) explainObject(version *state.Version) string {
+	task := l.objects.tasks[version]
+	if task == nil || task.lastError == "" {
+		return ""
+	}
+	return "a scheduler's check of the origin's object failed: " + task.lastError
+}
+
+// explainObjects returns the first such failure among a change's additions, or "".
+func (l *leader) explainObjects(change *state.Change) string {
+	for _, version := range change.Adds {
+		if reason := l.explainObject(version); reason != "" {
+			return reason
+		}
+	}
+	return ""
+}

@@ -1,0 +1,247 @@
+package core
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file decides whose copies count toward no floor. A worker is quarantined on its
+// own statement (a disk error or a false root), after a failed audit, or when several
+// gateways report it at once. The report of one gateway, or of any number of workers,
+// only starts an audit. Only a passed audit ends a quarantine.
+
+const (
+	minAccusingGateways = 2
+	// Gateways' reports alone quarantine no more than this share of the fleet. Beyond
+	// it, a defect of the gateways is the likelier cause.
+	maxUnauditedShare = 1.0 / 3
+	// maxPeerFaults is the number of peers that one worker's report can have audited.
+	maxPeerFaults = 4
+
+	// maxVerdictsPerCycle keeps their reasons to about 50 kB of the log entry.
+	maxVerdictsPerCycle = 128
+	maxRunningAudits    = 16
+	maxAuditedCopies    = 32
+
+	// The first quarantine lasts at least repair_delay / firstQuarantineDivisor. Each
+	// further one lasts four times as long, up to maxQuarantineDelays times repair_delay:
+	// from 30 s to a day by default. As long a time without one resets the count.
+	firstQuarantineDivisor = 4
+	doublingsPerQuarantine = 2
+	maxQuarantineDelays    = 720
+)
+
+// faultTable holds a record for each worker that is quarantined or was recently accused, by ID.
+type faultTable struct {
+	btree.Map[uint32, *faultRecord]
+}
+
+type faultRecord struct {
+	worker *state.Worker
+	// verdict is the quarantine reason until it is committed: "" for a release.
+	verdict *string
+	// gatewayReports holds when each gateway last reported a fault.
+	gatewayReports map[string]time.Duration
+	// accusedVersion and kind describe the latest fault.
+	accusedVersion uint64
+	kind           pb.WorkerFaultKind
+
+	isAuditRequested, isAuditing bool
+	auditCount                   int
+	nextAuditAt                  time.Duration
+}
+
+func (t *faultTable) getRecord(worker *state.Worker) *faultRecord {
+	record, found := t.Get(worker.ID)
+	if !found {
+		record = &faultRecord{worker: worker, gatewayReports: map[string]time.Duration{}}
+		t.Set(worker.ID, record)
+	}
+	return record
+}
+
+func (t *faultTable) countQuarantined() (count int) {
+	for _, record := range t.Scan {
+		if record.worker.IsQuarantined() && record.worker.Liveness != state.Dead {
+			count++
+		}
+	}
+	return count
+}
+
+// quarantineWorker keeps the reason of a quarantine that has already begun.
+func (l *leader) quarantineWorker(worker *state.Worker, reason string) *faultRecord {
+	record := l.faults.getRecord(worker)
+	if !worker.IsQuarantined() {
+		record.verdict = new(truncateMessage(reason))
+	}
+	return record
+}
+
+// requestAudit takes the evidence of a node that has applied the number applied. It
+// returns nil if that evidence is outdated or of no consequence.
+func (l *leader) requestAudit(fault *pb.WorkerFault, applied uint64) *faultRecord {
+	tracker := l.findAccusedWorker(fault.GetWorker(), applied)
+	if tracker == nil || tracker.worker.IsQuarantined() {
+		return nil
+	}
+	record := l.faults.getRecord(tracker.worker)
+	record.isAuditRequested, record.accusedVersion, record.kind = true, fault.GetVersion(), fault.GetKind()
+	return record
+}
+
+func (l *leader) receiveGatewayFaults(report *pb.GatewayReport, now time.Duration) {
+	for _, fault := range report.GetWorkerFaults() {
+		record := l.requestAudit(fault, report.GetApplied())
+		if record != nil {
+			record.gatewayReports[report.GetName()] = now
+		}
+	}
+}
+
+func (l *leader) receiveWorkerFaults(tracker *workerTracker, report *pb.WorkerReport) {
+	tracker.hasWorkingDisk = report.GetDiskError() == ""
+	if !tracker.hasWorkingDisk {
+		l.quarantineWorker(tracker.worker, "disk error: "+report.GetDiskError())
+	}
+	faults := report.GetPeerFaults()
+	for _, fault := range faults[:min(len(faults), maxPeerFaults)] {
+		l.requestAudit(fault, report.GetApplied())
+	}
+}
+
+func (l *leader) addQuarantineOperations(step *planner.Step) {
+	fleetSize := len(l.workers.byName) - l.workers.byLiveness[state.Dead].Len()
+	remainingCount := max(int(maxUnauditedShare*float64(fleetSize)), 1) - l.faults.countQuarantined()
+	operationLimit := len(step.Operations) + maxVerdictsPerCycle
+	for _, record := range l.faults.Values() {
+		if len(step.Operations) == operationLimit {
+			return
+		}
+		l.expireGatewayReports(record.gatewayReports, step.Now)
+		if len(record.gatewayReports) >= minAccusingGateways && record.verdict == nil && remainingCount > 0 {
+			l.quarantineWorker(record.worker, describeGatewayReports(record))
+			remainingCount--
+		}
+		l.reviewFaultRecord(step, record)
+	}
+}
+
+// expireGatewayReports removes the gateways that have stopped repeating their report.
+func (l *leader) expireGatewayReports(reports map[string]time.Duration, now time.Duration) {
+	maps.DeleteFunc(reports, func(_ string, reportedAt time.Duration) bool { return now-reportedAt > 2*l.settings.HeartbeatInterval })
+}
+
+func describeGatewayReports(record *faultRecord) string {
+	fault := "refuses reads that other replicas serve"
+	if record.kind == pb.WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF {
+		fault = "sends invalid proofs"
+	}
+	return fmt.Sprintf("%d gateways report that it %s, last for version %d", len(record.gatewayReports), fault, record.accusedVersion)
+}
+
+func (l *leader) reviewFaultRecord(step *planner.Step, record *faultRecord) {
+	worker, now := record.worker, step.Now
+	if record.verdict != nil && worker.IsQuarantined() == (*record.verdict != "") {
+		record.verdict = nil
+	}
+	switch {
+	case l.state.Worker(worker.ID) == nil:
+		l.faults.Delete(worker.ID)
+	case record.verdict != nil:
+		l.addVerdict(step, record)
+	case record.isAuditing || now < record.nextAuditAt:
+	case worker.IsQuarantined():
+		if l.canRelease(worker) {
+			l.startAudit(record, now)
+		}
+	case record.isAuditRequested:
+		l.startAudit(record, now)
+	case now >= record.nextAuditAt+l.settings.RepairDelay:
+		l.faults.Delete(worker.ID)
+	}
+}
+
+func (l *leader) addVerdict(step *planner.Step, record *faultRecord) {
+	worker := record.worker
+	count := int64(worker.QuarantineCount)
+	switch {
+	case worker.IsQuarantined():
+		l.workers.byName[worker.Name].minEvidenceNumber = l.state.Number() + 1
+	case l.state.Elapsed()-worker.QuarantineChangedAt >= maxQuarantineDelays*l.settings.RepairDelay:
+		count = 1
+	default:
+		count++
+	}
+	clear(record.gatewayReports)
+	record.isAuditRequested, record.auditCount, record.nextAuditAt = false, 0, step.Now
+	step.Add(&pb.Operation{Kind: state.OpSetQuarantine, Worker: worker.ID, Message: *record.verdict, Amount: count})
+}
+
+// canRelease reports whether a passed audit would end the worker's quarantine.
+func (l *leader) canRelease(worker *state.Worker) bool {
+	repairDelay, repeatCount := l.settings.RepairDelay, max(int(worker.QuarantineCount)-1, 0)
+	minDuration := computeBackoff(repairDelay/firstQuarantineDivisor, maxQuarantineDelays*repairDelay, doublingsPerQuarantine*repeatCount)
+	return l.workers.byName[worker.Name].hasWorkingDisk && l.state.Elapsed()-worker.QuarantineChangedAt >= minDuration
+}
+
+func (l *leader) startAudit(record *faultRecord, now time.Duration) {
+	worker := record.worker
+	if !worker.IsConnected() || isOutdated(worker) || l.core.runningAuditCount >= maxRunningAudits {
+		return
+	}
+	record.isAuditing, record.isAuditRequested = true, false
+	l.core.runningAuditCount++
+	l.core.inspector.AuditWorker(Audit{
+		Worker: worker.ID, Session: worker.Session, Name: worker.Name, Address: worker.Spec.GetAddress(), Copies: l.sampleCopies(record, now),
+	})
+}
+
+// sampleCopies returns the accused version, and then consecutive ones from a random start.
+func (l *leader) sampleCopies(record *faultRecord, now time.Duration) (copies []StoredChunk) {
+	worker := record.worker
+	addCopy := func(version *state.Version) {
+		isProvable := version != nil && version.HasRoot() && version.Size > 0
+		if isProvable && version.Dataset != nil && isCompleteCopy(version.FindReplica(worker)) {
+			copies = append(copies, describeStoredChunk(version))
+		}
+	}
+	addCopy(l.state.Version(record.accusedVersion))
+	first := rand.New(rand.NewPCG(l.core.config.Session, uint64(now))).IntN(len(worker.Versions) + 1)
+	for offset := 0; offset < len(worker.Versions) && len(copies) < maxAuditedCopies; offset++ {
+		addCopy(worker.Versions[(first+offset)%len(worker.Versions)])
+	}
+	return copies
+}
+
+// AuditFinished answers Inspector.AuditWorker.
+func (c *Core) AuditFinished(audit Audit, result AuditResult, now time.Duration) {
+	c.runningAuditCount--
+	l := c.leader
+	if l == nil || c.state.Worker(audit.Worker) == nil {
+		return
+	}
+	record, found := l.faults.Get(audit.Worker)
+	if !found || !record.isAuditing {
+		return
+	}
+	worker := record.worker
+	record.isAuditing = false
+	record.nextAuditAt = now + computeBackoff(l.settings.HeartbeatInterval, l.settings.RepairDelay, record.auditCount)
+	record.auditCount++
+	switch {
+	case worker.Session != audit.Session:
+	case result.Outcome == AuditFailed && isCompleteCopy(l.findReplica(worker, result.Version)):
+		l.quarantineWorker(worker, fmt.Sprintf("a scheduler's read of version %d failed: %v", result.Version, result.Err)).accusedVersion = result.Version
+	case result.Outcome == AuditPassed && worker.IsQuarantined() && l.canRelease(worker):
+		record.verdict = new("")
+	}
+}

@@ -1,0 +1,115 @@
+package core_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// newServingHarness has three workers that hold the visible version 1.
+func newServingHarness(t *testing.T) *harness {
+	h := newHarness(t, 3)
+	h.submitChunk(3, nil)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	for _, worker := range h.workers {
+		worker.findings.Reset()
+	}
+	return h
+}
+
+func (h *harness) buildFaults(indexes ...int) (faults []*pb.WorkerFault) {
+	for _, index := range indexes {
+		faults = append(faults, &pb.WorkerFault{Worker: h.getRecord(index).ID, Version: 1, Kind: pb.WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF})
+	}
+	return faults
+}
+
+func (h *harness) reportFaults(faults []*pb.WorkerFault, applied uint64, gateways ...string) {
+	batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+	for _, name := range gateways {
+		batch.Gateways = append(batch.Gateways, &pb.GatewayReport{Name: name, Applied: applied, WorkerFaults: faults})
+	}
+	h.core.ReceiveBatch(batch, h.now)
+	h.runFor(time.Second)
+}
+
+// answerAudits gives every audit the outcome for a duration, and returns their number.
+func (h *harness) answerAudits(outcome schedulercore.AuditOutcome, duration time.Duration) (auditCount int) {
+	for range duration / time.Second {
+		for _, audit := range h.audits {
+			h.core.AuditFinished(audit, schedulercore.AuditResult{Outcome: outcome, Version: audit.Copies[0].Version, Err: errors.New("invalid proof")}, h.now)
+		}
+		auditCount, h.audits = auditCount+len(h.audits), nil
+		h.runFor(time.Second)
+	}
+	return auditCount
+}
+
+func TestFalseAccusationsQuarantineNoWorker(t *testing.T) {
+	for _, outcome := range []schedulercore.AuditOutcome{schedulercore.AuditPassed, schedulercore.AuditInconclusive} {
+		h, auditCount := newServingHarness(t), 0
+		h.workers[1].findings.PeerFaults, h.workers[2].findings.PeerFaults = h.buildFaults(0), h.buildFaults(0)
+		for range 150 {
+			h.reportFaults(h.buildFaults(0), h.machine.State().Number(), "gateway")
+			auditCount += h.answerAudits(outcome, time.Second)
+			require.Empty(t, h.getStatus().GetFaultyWorkers())
+		}
+		assert.InDelta(t, 8, auditCount, 1, "audits must back off")
+	}
+}
+
+func TestFailedAuditQuarantinesUntilOnePasses(t *testing.T) {
+	h := newServingHarness(t)
+	h.workers[1].findings.PeerFaults = h.buildFaults(0)
+	h.answerAudits(schedulercore.AuditFailed, 4*time.Second)
+	h.workers[1].findings.Reset()
+	require.Len(t, h.getStatus().GetFaultyWorkers(), 1)
+	assert.Contains(t, h.getStatus().GetFaultyWorkers()[0].GetReason(), "invalid proof")
+	assert.EqualValues(t, 1, h.getStatus().GetChunksBelowFloor())
+
+	h.restartFromCheckpoint()
+	h.answerAudits(schedulercore.AuditFailed, time.Minute)
+	h.answerAudits(schedulercore.AuditInconclusive, 5*time.Minute)
+	require.True(t, h.getRecord(0).IsQuarantined())
+	h.answerAudits(schedulercore.AuditPassed, 125*time.Second)
+	assert.True(t, h.getRecord(0).IsEligible())
+}
+
+func TestRepeatedQuarantineLastsLongerAcrossRestarts(t *testing.T) {
+	h := newServingHarness(t)
+	for _, duration := range []time.Duration{30 * time.Second, 2 * time.Minute, 8 * time.Minute} {
+		applied := h.machine.State().Number()
+		h.reportFaults(h.buildFaults(0), applied, "a", "b")
+		h.restartFromCheckpoint()
+		h.answerAudits(schedulercore.AuditPassed, duration-3*time.Second)
+		require.True(t, h.getRecord(0).IsQuarantined(), "before %s", duration)
+		h.answerAudits(schedulercore.AuditPassed, 10*time.Second)
+		h.reportFaults(h.buildFaults(0), applied, "a", "b")
+		require.False(t, h.getRecord(0).IsQuarantined(), "after %s, with reports that precede the release", duration)
+	}
+}
+
+func TestGatewaysAloneQuarantineAtMostAThirdOfTheFleet(t *testing.T) {
+	h := newServingHarness(t)
+	for range 5 {
+		h.reportFaults(h.buildFaults(0, 1, 2), h.machine.State().Number(), "a", "b")
+	}
+	assert.Len(t, h.getStatus().GetFaultyWorkers(), 1)
+}
+
+func TestDiskErrorQuarantinesWhileItLasts(t *testing.T) {
+	h := newServingHarness(t)
+	h.workers[0].findings.DiskError = "fsync hangs"
+	h.answerAudits(schedulercore.AuditPassed, 5*time.Minute)
+	assert.Equal(t, "disk error: fsync hangs", h.getRecord(0).QuarantineReason)
+	assert.EqualValues(t, 1, h.getRecord(0).QuarantineCount)
+	h.workers[0].findings.Reset()
+	h.answerAudits(schedulercore.AuditPassed, 5*time.Second)
+	assert.True(t, h.getRecord(0).IsEligible())
+}

@@ -1,0 +1,172 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file finds the root and the format of a version whose publisher named none. They
+// are committed once holders of two operators agree and none disagrees. Otherwise the
+// origin's object decides; see objects.go. Holders repeat their votes in every report,
+// so a failover or a rejected cycle loses none.
+
+const minAgreeingOperators = 2
+
+type rootTable struct {
+	tallies map[*state.Version]*rootTally
+	// dirty holds the tallies to review in the next cycle.
+	dirty []*rootTally
+}
+
+type rootTally struct {
+	version *state.Version
+	votes   []rootVote
+	isDirty bool
+	// deadline ends the wait of a pending version for its missing votes. It is zero before the wait.
+	deadline time.Duration
+}
+
+type rootVote struct {
+	worker *state.Worker
+	root   proof.Root
+	format pb.ChunkFormat
+}
+
+func (t *rootTable) markDirty(version *state.Version) *rootTally {
+	tally := t.tallies[version]
+	if tally == nil {
+		tally = &rootTally{version: version}
+		t.tallies[version] = tally
+	}
+	if !tally.isDirty {
+		tally.isDirty, t.dirty = true, append(t.dirty, tally)
+	}
+	return tally
+}
+
+func (t *rootTally) findVote(worker *state.Worker) int {
+	return slices.IndexFunc(t.votes, func(vote rootVote) bool { return vote.worker == worker })
+}
+
+func (t *rootTally) hasVoted(replica *state.Replica) bool {
+	return !replica.Worker.IsQuarantined() && t.findVote(replica.Worker) >= 0
+}
+
+func (t *rootTally) hasConflict() bool {
+	return slices.ContainsFunc(t.votes, func(vote rootVote) bool { return vote.root != t.votes[0].root || vote.format != t.votes[0].format })
+}
+
+func isCompleteCopy(replica *state.Replica) bool {
+	if replica == nil {
+		return false
+	}
+	return replica.State == state.Confirmed || replica.State == state.Listed || replica.State == state.Retired
+}
+
+func parseVote(worker *state.Worker, message *pb.CopyRoot) (vote rootVote, isValid bool) {
+	_, isDefined := pb.ChunkFormat_name[int32(message.GetFormat())]
+	if !isDefined || len(message.GetRoot()) != len(vote.root) {
+		return vote, false
+	}
+	vote = rootVote{worker, proof.Root(message.GetRoot()), message.GetFormat()}
+	return vote, vote.root != proof.Root{} && vote.format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+}
+
+func (l *leader) receiveRoots(worker *state.Worker, messages []*pb.CopyRoot) {
+	for _, message := range messages {
+		vote, isValid := parseVote(worker, message)
+		if !isValid || l.findReplica(worker, message.GetVersion()) == nil {
+			continue
+		}
+		switch version := l.state.Version(message.GetVersion()); {
+		case version.HasRoot() && vote.root != version.Root:
+			l.reportFalseRoot(worker, version)
+		case l.state.NeedsRoot(version):
+			tally := l.roots.markDirty(version)
+			tally.votes = append(slices.DeleteFunc(tally.votes, func(other rootVote) bool { return other.worker == worker }), vote)
+		}
+	}
+}
+
+func (l *leader) reportFalseRoot(worker *state.Worker, version *state.Version) {
+	l.quarantineWorker(worker, fmt.Sprintf("it reported a false root for version %d", version.ID)).accusedVersion = version.ID
+}
+
+// observeRoot follows every change of a version. It covers holders that confirm without voting.
+func (l *leader) observeRoot(version *state.Version) {
+	switch {
+	case !l.state.NeedsRoot(version):
+		delete(l.roots.tallies, version)
+	case version.Phase == state.Pending && l.hasCompleteFloor(version):
+		l.roots.markDirty(version)
+	}
+}
+
+func (l *leader) observePendingRoots() {
+	for change := range l.state.PendingChanges() {
+		for _, version := range change.Adds {
+			l.observeRoot(version)
+		}
+	}
+}
+
+func (l *leader) addRootOperations(step *planner.Step) {
+	// After an upgrade every version needs its root. This keeps a cycle's delta near
+	// 200 kB, and leaves the step to pending versions.
+	const maxVisibleRoots = 2000
+	dirty, operationLimit := l.roots.dirty, len(step.Operations)+maxVisibleRoots
+	l.roots.dirty = nil
+	for _, tally := range dirty {
+		tally.isDirty = false
+		isPending := tally.version.Phase == state.Pending
+		switch {
+		case l.roots.tallies[tally.version] != tally:
+		case step.IsFull(), !isPending && len(step.Operations) >= operationLimit:
+			l.roots.markDirty(tally.version)
+		case !isPending || l.hasCompleteFloor(tally.version):
+			// Publication needs the whole floor anyway, so each of its holders gets its vote.
+			l.reviewTally(step, tally)
+		}
+	}
+}
+
+func (l *leader) reviewTally(step *planner.Step, tally *rootTally) {
+	version := tally.version
+	canVote := func(replica *state.Replica) bool {
+		return tally.hasVoted(replica) || replica.State == state.Assigned || isCompleteCopy(replica)
+	}
+	switch {
+	case tally.hasConflict() || version.CountOperators(canVote) < minAgreeingOperators:
+		l.requestRoot(version)
+	case version.CountOperators(tally.hasVoted) >= minAgreeingOperators:
+		l.addRoot(step, version, tally.votes[0].root, tally.votes[0].format)
+	case version.Phase != state.Pending || !l.state.AreProofsRequired():
+		// No change waits for this root. Its timeout is in upgrade.go.
+	case tally.deadline == 0:
+		tally.deadline = step.Now + l.settings.HeartbeatInterval
+		l.roots.markDirty(version)
+	case step.Now < tally.deadline:
+		l.roots.markDirty(version)
+	default:
+		l.requestRoot(version)
+	}
+}
+
+func (l *leader) addRoot(step *planner.Step, version *state.Version, root proof.Root, format pb.ChunkFormat) {
+	step.Add(&pb.Operation{Kind: state.OpSetRoot, Version: version.ID, Root: root[:], Format: format})
+	tally := l.roots.tallies[version]
+	if tally == nil {
+		return
+	}
+	for _, vote := range tally.votes {
+		if vote.root != root {
+			l.reportFalseRoot(vote.worker, version)
+		}
+	}
+}

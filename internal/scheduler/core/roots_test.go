@@ -1,0 +1,140 @@
+package core_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const jsonLines = pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
+
+var trueRoot, falseRoot = bytes.Repeat([]byte{1}, 32), bytes.Repeat([]byte{2}, 32)
+
+// submitChunk submits version 1, and runs until it is assigned.
+func (h *harness) submitChunk(floor uint32, patch *pb.Patch) {
+	chunk := &pb.ChunkSpec{End: 1, Url: "http://origin.test/1", Size: 10, Sha256: strings.Repeat("a", 64), Patch: patch}
+	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events", Replicas: floor}}})
+	h.apply(state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+	h.runFor(50 * time.Millisecond)
+	require.Len(h.t, h.getVersion().Replicas, int(floor), "the assignment must not wait for the periodic cycle")
+}
+
+func (h *harness) getVersion() *state.Version { return h.machine.State().Version(1) }
+
+// completeChunk makes each worker report version 1 at once, with its element of roots, which may be nil.
+func (h *harness) completeChunk(roots ...[]byte) {
+	for index, root := range roots {
+		h.workers[index].findings.Complete = []uint64{1}
+		if root != nil {
+			h.workers[index].findings.Roots = []*pb.CopyRoot{{Version: 1, Root: root, Format: jsonLines}}
+		}
+	}
+	h.sendReports()
+	h.runFor(100 * time.Millisecond)
+}
+
+// answerCheck answers the only running check.
+func (h *harness) answerCheck(result pb.ObjectState, message string) schedulercore.ObjectCheck {
+	require.Len(h.t, h.checks, 1)
+	check := h.checks[0]
+	h.checks = nil
+	h.core.ObjectChecked(&pb.ObjectReport{Version: check.Version, State: result, Error: message, Root: trueRoot, Format: jsonLines}, h.now)
+	h.runFor(200 * time.Millisecond)
+	return check
+}
+
+func TestAgreedRootIsCommittedWithTheConfirmations(t *testing.T) {
+	h := newHarness(t, 3)
+	require.True(t, h.getStatus().GetProofsRequired())
+	h.submitChunk(3, nil)
+	number := h.machine.State().Number()
+	h.completeChunk(trueRoot, trueRoot, nil)
+	assert.Equal(t, number+1, h.getVersion().VisibleFrom)
+	assert.Equal(t, trueRoot, h.getVersion().Root[:])
+	assert.Empty(t, h.checks)
+}
+
+func TestOriginDecidesARootWithoutAgreement(t *testing.T) {
+	for name, roots := range map[string][][]byte{
+		"a majority lies": {falseRoot, falseRoot, trueRoot},
+		"one votes":       {falseRoot, nil, nil},
+		"none votes":      {nil, nil, nil},
+		"floor of one":    {trueRoot},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, len(roots))
+			h.submitChunk(uint32(len(roots)), nil)
+			h.completeChunk(roots...)
+			assert.Equal(t, roots[len(roots)-1] != nil, len(h.checks) == 1, "only a missing vote is worth a wait")
+			h.restartFromCheckpoint()
+			h.runFor(4 * time.Second)
+			require.Equal(t, state.Pending, h.getVersion().Phase)
+
+			h.core.BecomeLeader(1, h.now)
+			assert.True(t, h.answerCheck(state.ObjectVerified, "").ReadsContents)
+			assert.Equal(t, trueRoot, h.getVersion().Root[:])
+			h.runFor(2 * time.Second)
+			for index, root := range roots {
+				assert.Equal(t, bytes.Equal(root, falseRoot), h.getRecord(index).IsQuarantined(), "worker %d", index)
+			}
+		})
+	}
+}
+
+func TestCopyWithAFalseRootDoesNotCountForPublication(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunk(3, nil)
+	h.completeChunk(trueRoot, trueRoot, falseRoot)
+	h.answerCheck(state.ObjectVerified, "")
+	assert.Contains(t, h.getRecord(2).QuarantineReason, "false root")
+	assert.Equal(t, state.Pending, h.getVersion().Phase)
+}
+
+func newPatchedHarness(t *testing.T) *harness {
+	h := newHarness(t, 2)
+	h.submitChunk(2, &pb.Patch{BaseSha256: []string{strings.Repeat("b", 64)}, Url: "http://origin.test/patch", Size: 1})
+	require.Len(t, h.checks, 1, "the check must overlap with the build")
+	h.completeChunk(trueRoot, trueRoot)
+	return h
+}
+
+func (h *harness) getChange() *pb.Change {
+	change, err := h.core.GetChange(1, h.now)
+	require.NoError(h.t, err)
+	return change
+}
+
+func TestPatchedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
+	h := newPatchedHarness(t)
+	h.answerCheck(state.ObjectUnchecked, "connection refused")
+	h.runFor(2 * time.Second)
+	assert.Contains(t, h.getChange().GetWaitingReason(), "connection refused")
+	assert.False(t, h.answerCheck(state.ObjectPresent, "").ReadsContents)
+	require.Equal(t, state.Visible, h.getVersion().Phase)
+
+	h.restartFromCheckpoint()
+	h.runFor(time.Second)
+	assert.True(t, h.answerCheck(state.ObjectWrong, "another SHA-256").IsBackground)
+	h.runFor(3 * time.Second)
+	assert.Equal(t, []uint64{1}, h.getStatus().GetWrongObjects())
+
+	h.answerCheck(state.ObjectVerified, "")
+	h.runFor(time.Minute)
+	assert.Empty(t, h.getStatus().GetWrongObjects(), "the object has been restored")
+	assert.Empty(t, h.checks)
+}
+
+func TestMissingObjectFailsAPatchedChange(t *testing.T) {
+	h := newPatchedHarness(t)
+	h.answerCheck(state.ObjectWrong, "status 404")
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_FAILED, h.getChange().GetState())
+	assert.Contains(t, h.getChange().GetError(), "status 404")
+}

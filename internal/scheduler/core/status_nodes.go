@@ -1,0 +1,116 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file describes the workers, the gateways and their sites.
+
+func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
+	for worker := range l.state.Workers() {
+		switch worker.Liveness {
+		case state.Dead:
+			status.DeadWorkers++
+			continue
+		case state.Suspect:
+			status.SuspectWorkers++
+		default:
+			status.AliveWorkers++
+		}
+		status.CapacityBytes += worker.Spec.GetCapacity()
+		if problem := l.explainWorker(worker); problem != "" {
+			status.FaultyWorkers = append(status.FaultyWorkers, &pb.WorkerProblem{Name: worker.Name, Reason: problem})
+		}
+		if worker.Draining {
+			status.DrainingWorkers++
+		}
+		if l.workers.byName[worker.Name].isLagging {
+			status.LaggingWorkers++
+		}
+	}
+	for _, tracker := range l.gateways.byName.Values() {
+		if l.isGatewayLagging(tracker, now) {
+			status.LaggingGateways++
+		}
+	}
+}
+
+// ListNodes lists workers and gateways by name, and leaves the schedulers to the driver.
+func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
+	l := c.leader
+	if l == nil {
+		return nil, ErrNotLeader
+	}
+	nodes := &pb.ListNodesResponse{}
+	for worker := range c.state.Workers() {
+		tracker, usage := l.workers.byName[worker.Name], &worker.Usage
+		nodes.Workers = append(nodes.Workers, &pb.WorkerInfo{
+			Name: worker.Name, Operator: worker.Operator, Spec: worker.Spec, Status: worker.ToStatus(),
+			Lagging: tracker.isLagging, Applied: tracker.applied, DownloadRate: l.planner.GetDownloadRate(worker),
+			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[state.Listed], RetiredBytes: usage.Bytes[state.Retired] + usage.Bytes[state.Dropping],
+			ReplicaCount: uint32(len(worker.Versions)), DownloadCount: uint32(usage.Count[state.Assigned]), Problem: l.explainWorker(worker),
+		})
+	}
+	slices.SortFunc(nodes.Workers, func(a, b *pb.WorkerInfo) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	for name, tracker := range l.gateways.byName.Scan {
+		nodes.Gateways = append(nodes.Gateways, &pb.GatewayInfo{Name: name, Applied: tracker.applied, Lagging: l.isGatewayLagging(tracker, now), Site: tracker.site})
+	}
+	for _, name := range l.listSilentGateways() {
+		nodes.Gateways = append(nodes.Gateways, &pb.GatewayInfo{Name: name, Silent: true})
+	}
+	slices.SortFunc(nodes.Gateways, func(a, b *pb.GatewayInfo) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	return nodes, nil
+}
+
+func (l *leader) explainWorker(worker *state.Worker) string {
+	if worker.IsQuarantined() {
+		return "quarantined: " + worker.QuarantineReason
+	}
+	return l.planner.ExplainWorker(worker)
+}
+
+// listSilentGateways omits those that have returned since the last barrier.
+func (l *leader) listSilentGateways() []string {
+	return slices.DeleteFunc(slices.Clone(l.state.SilentGateways()), func(name string) bool {
+		_, isInContact := l.gateways.byName.Get(name)
+		return isInContact
+	})
+}
+
+// listSites lists the nodes without a label under an empty name, unless no node has a label.
+func (l *leader) listSites() []*pb.SiteInfo {
+	var sites btree.Map[string, *pb.SiteInfo]
+	getSite := func(name string) *pb.SiteInfo {
+		site, found := sites.Get(name)
+		if !found {
+			site = &pb.SiteInfo{Name: name}
+			sites.Set(name, site)
+		}
+		return site
+	}
+	for worker := range l.state.Workers() {
+		site := getSite(worker.Spec.GetSite())
+		site.Workers++
+		site.ListedBytes += worker.Usage.Bytes[state.Listed]
+		if worker.Liveness != state.Dead {
+			site.CapacityBytes += worker.Spec.GetCapacity()
+		}
+		if worker.Liveness == state.Alive {
+			site.AliveWorkers++
+		}
+	}
+	for _, tracker := range l.gateways.byName.Scan {
+		getSite(tracker.site).Gateways++
+	}
+	if slices.Equal(sites.Keys(), []string{""}) {
+		return nil
+	}
+	return sites.Values()
+}

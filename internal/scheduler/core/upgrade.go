@@ -1,0 +1,131 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file makes proofs mandatory. That happens at once if no worker is outdated, as in
+// a new cluster. Otherwise there are two stages, and each has a timeout, so that no
+// worker can delay it or opt out:
+//
+//  1. Few workers are outdated. At the timeout they are quarantined, and proofs become
+//     mandatory once their chunks can be read elsewhere.
+//  2. Proofs are mandatory. At the timeout, the roots that are still missing come from the origin.
+
+const (
+	proofsCommandVersion = 2
+	proofsFeatureLevel   = 1
+	// upgradeDelays is the timeout of a stage, in multiples of repair_delay.
+	upgradeDelays = 30
+	// maxOutdatedShare is the share of the listed bytes that the first stage may copy,
+	// besides those of one worker.
+	maxOutdatedShare = 0.1
+	// maxRootRequests limits the versions that one scan of the catalog queues.
+	maxRootRequests = 1024
+
+	outdatedReason = "its release cannot prove reads: upgrade it"
+)
+
+type upgradeTimers struct{ stageStartedAt, nextReviewAt time.Duration }
+
+func isOutdated(worker *state.Worker) bool { return worker.Spec.GetFeatureLevel() < proofsFeatureLevel }
+
+// observeQuarantine follows every change of a worker's status.
+func (l *leader) observeQuarantine(worker *state.Worker) {
+	switch {
+	case worker.IsQuarantined():
+		l.faults.getRecord(worker)
+	case l.state.AreProofsRequired() && isOutdated(worker) && worker.Liveness != state.Dead:
+		l.quarantineWorker(worker, outdatedReason)
+	}
+}
+
+func (l *leader) advanceUpgrade(step *planner.Step) {
+	if step.Now < l.upgrade.nextReviewAt || l.state.IsRestoring() {
+		return
+	}
+	hasTimedOut := step.Now-l.upgrade.stageStartedAt >= upgradeDelays*l.settings.RepairDelay
+	if l.state.AreProofsRequired() {
+		l.upgrade.nextReviewAt = step.Now + l.settings.RepairDelay
+		if hasTimedOut {
+			l.requestMissingRoots()
+		}
+		return
+	}
+	l.upgrade.nextReviewAt = step.Now + l.settings.HeartbeatInterval
+	outdated, areFew := l.listOutdatedWorkers()
+	switch {
+	case len(outdated) == 0:
+		step.Add(&pb.Operation{Kind: state.OpRequireProofs})
+	case !areFew:
+		l.upgrade.stageStartedAt = step.Now
+	case !hasTimedOut:
+	case slices.ContainsFunc(outdated, isNeededForReads):
+		for _, worker := range outdated {
+			l.quarantineWorker(worker, outdatedReason)
+		}
+	default:
+		step.Add(&pb.Operation{Kind: state.OpRequireProofs})
+	}
+}
+
+// listOutdatedWorkers ignores the dead ones.
+func (l *leader) listOutdatedWorkers() (outdated []*state.Worker, areFew bool) {
+	var outdatedBytes, largestBytes, upgradedCount int64
+	for worker := range l.state.Workers() {
+		switch listedBytes := worker.Usage.Bytes[state.Listed]; {
+		case worker.Liveness == state.Dead:
+		case isOutdated(worker):
+			outdated, outdatedBytes, largestBytes = append(outdated, worker), outdatedBytes+listedBytes, max(largestBytes, listedBytes)
+		default:
+			upgradedCount++
+		}
+	}
+	return outdated, upgradedCount > 0 && float64(outdatedBytes-largestBytes) <= maxOutdatedShare*float64(l.state.Totals().Bytes[state.Listed])
+}
+
+// isNeededForReads reports whether mandatory proofs could leave one of an outdated worker's chunks unreadable.
+func isNeededForReads(worker *state.Worker) bool {
+	return !worker.IsQuarantined() || slices.ContainsFunc(worker.Versions, func(version *state.Version) bool {
+		return version.Phase == state.Visible && version.HasRoot() && version.CountEligible(state.Listed) == 0
+	})
+}
+
+// observeProofsRequired starts the second stage.
+func (l *leader) observeProofsRequired(now time.Duration) {
+	l.upgrade.stageStartedAt = now
+	l.observePendingRoots()
+	for worker := range l.state.Workers() {
+		l.observeQuarantine(worker)
+	}
+}
+
+func countVersionsWithoutRoot(current *state.State) (count int64) {
+	for dataset := range current.Datasets() {
+		count += dataset.ChunksWithoutRoot
+	}
+	return count
+}
+
+// requestMissingRoots skips a version that only outdated workers hold, which a root would make unreadable.
+func (l *leader) requestMissingRoots() {
+	if len(l.objects.queues[checkVisibleContents]) >= maxRootRequests || countVersionsWithoutRoot(l.state) == 0 {
+		return
+	}
+	requestCount := 0
+	for version := range l.state.Versions() {
+		isMissing := version.Phase == state.Visible && !version.HasRoot()
+		if isMissing && l.objects.tasks[version] == nil && version.CountEligible(state.Listed) > 0 {
+			l.requestRoot(version)
+			requestCount++
+		}
+		if requestCount == maxRootRequests {
+			return
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// newUpgradedHarness has upgraded schedulers, and outdated workers that hold version 1 without a root.
+func newUpgradedHarness(t *testing.T) *harness {
+	commandVersion := uint32(1)
+	h := newHarnessAtVersion(t, 3, &commandVersion)
+	h.submitChunk(3, nil)
+	h.completeChunk(nil, nil, nil)
+	commandVersion = state.CommandVersion
+	h.runFor(5 * time.Second)
+	require.EqualValues(t, 1, h.getStatus().GetVersionsWithoutRoot())
+	return h
+}
+
+func (h *harness) restartWorker(index int, isOutdated bool) {
+	h.workers[index] = &scriptedWorker{name: h.workers[index].name, session: h.workers[index].session + 1, isOutdated: isOutdated}
+	h.runFor(10 * time.Second)
+}
+
+func TestProofsAreRequiredOnceTheFleetHasUpgraded(t *testing.T) {
+	h := newUpgradedHarness(t)
+	h.restartWorker(0, false)
+	h.runFor(2 * time.Hour)
+	h.restartWorker(1, false)
+	require.False(t, h.getStatus().GetProofsRequired())
+	require.Empty(t, h.getStatus().GetFaultyWorkers(), "a slow upgrade must not quarantine most of the fleet")
+	h.restartWorker(2, false)
+	assert.True(t, h.getStatus().GetProofsRequired())
+
+	h.completeChunk(trueRoot, trueRoot)
+	h.runFor(time.Second)
+	assert.Zero(t, h.getStatus().GetVersionsWithoutRoot())
+	assert.Empty(t, h.checks)
+	h.restartWorker(2, true)
+	h.answerAudits(schedulercore.AuditPassed, 5*time.Minute)
+	assert.Contains(t, h.getRecord(2).QuarantineReason, "upgrade it")
+}
+
+func TestNoWorkerPreventsProofs(t *testing.T) {
+	h := newUpgradedHarness(t)
+	h.restartWorker(0, false)
+	h.restartWorker(1, false)
+	runWithFailovers := func(duration time.Duration) {
+		for range duration / time.Minute {
+			h.core.BecomeLeader(1, h.now)
+			h.runFor(time.Minute)
+		}
+	}
+	runWithFailovers(55 * time.Minute)
+	require.False(t, h.getRecord(2).IsQuarantined())
+	runWithFailovers(10 * time.Minute)
+	assert.True(t, h.getRecord(2).IsQuarantined())
+	assert.True(t, h.getStatus().GetProofsRequired())
+
+	require.Empty(t, h.checks, "the holders may still be hashing their copies")
+	runWithFailovers(65 * time.Minute)
+	h.answerCheck(state.ObjectVerified, "")
+	h.runFor(time.Second)
+	assert.Zero(t, h.getStatus().GetVersionsWithoutRoot())
+}
