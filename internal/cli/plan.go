@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -36,6 +37,7 @@ submitted, and that the workers that are silent or unreachable now are lost.`,
 	addParsedFlag(flags, &request.Capacity, parsePositiveSize, "capacity", "", "`SIZE` of each added worker (default: the fleet's median)")
 	addParsedFlag(flags, &request.DownloadBudget, parsePositiveRate, "download-budget", "", "download `RATE` of each added worker (default: the fleet's median)")
 	flags.StringVar(&request.Operator, "operator", "", "`NAME` of the added workers' operator (default: each has its own)")
+	flags.StringVar(&request.Site, "site", "", "`NAME` of the added workers' site (default: spread like the fleet)")
 	flags.StringSliceVar(&request.RemovedOperators, "remove-operator", nil, "drain every worker of operator `NAME`; repeatable")
 	flags.BoolVar(&request.IsAbrupt, "abrupt", false, "lose the removed workers at once, instead of draining them")
 	addSettingsFlag(flags, &assignments, "cluster setting `KEY=VALUE` to assume; repeatable")
@@ -81,6 +83,7 @@ func writeForecast(output table, request forecast.Request, result *forecast.Resu
 		}
 	}
 	output.addField("bytes to move", "%s", strings.Join(moved, "; "))
+	output.addField("from the origin", "%s", units.FormatSize(result.OriginBytes))
 	output.addField("time", "%s until the last download ends", formatSeconds(result.Seconds))
 	if result.RemovalSeconds != nil {
 		output.addField("removal", "%s until the drained workers can be switched off", formatSeconds(*result.RemovalSeconds))
@@ -89,6 +92,10 @@ func writeForecast(output table, request forecast.Request, result *forecast.Resu
 	}
 	output.addField("peak fill", "%.1f%% on the fullest worker", 100*result.PeakFill)
 	output.addField("final fill", "%.1f%% mean, %.1f%% on the fullest worker", 100*result.FinalMeanFill, 100*result.FinalMaxFill)
+	for _, site := range result.Sites {
+		output.addField("site", "%s: %s, %.1f%% full, with %.1f%% of the chunks",
+			cmp.Or(site.Name, "(none)"), formatCount(site.Workers, "worker"), 100*site.FinalFill, 100*site.ChunkShare)
+	}
 	if result.FloorsMet {
 		output.addField("floors", "met")
 	} else {

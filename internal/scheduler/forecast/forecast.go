@@ -22,6 +22,8 @@ type Request struct {
 	DownloadBudget float64
 	// Operator owns the added workers. Empty gives each its own operator.
 	Operator string
+	// Site is that of the added workers. Empty spreads them like the connected workers.
+	Site string
 
 	// The workers of RemovedOperators are drained or, if IsAbrupt, lost at once.
 	RemovedOperators []string
@@ -46,6 +48,8 @@ type Result struct {
 	BytesToMove int64 `json:"bytes_to_move"`
 	// BytesByReason has a key for each of nodeprotocol.Categories.
 	BytesByReason map[string]int64 `json:"bytes_by_reason"`
+	// OriginBytes is the part of BytesToMove that the origin sends.
+	OriginBytes int64 `json:"origin_bytes"`
 	// Seconds is the time until the last download ends.
 	Seconds float64 `json:"seconds"`
 	// RemovalSeconds is the time until the drained workers hold nothing, which
@@ -69,6 +73,8 @@ type Result struct {
 	UnavailableChunks int `json:"unavailable_chunks"`
 	// BlockedChanges are still pending at the end.
 	BlockedChanges int `json:"blocked_changes"`
+	// Sites is empty for a fleet without labels.
+	Sites []Site `json:"sites"`
 }
 
 // Run returns the forecast. It modifies current, which must be a private copy.
@@ -97,6 +103,7 @@ func Run(ctx context.Context, current *state.State, request Request) (*Result, e
 		return nil, err
 	}
 	summarizeFinalState(current, result)
+	result.Sites = summarizeSites(current)
 	return result, nil
 }
 

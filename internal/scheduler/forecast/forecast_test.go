@@ -229,3 +229,22 @@ func BenchmarkRun(b *testing.B) {
 		})
 	}
 }
+
+func TestNewSiteGetsEveryChunkFromPeers(t *testing.T) {
+	fixture := buildFleet(t, 12, 1, 30)
+	for index, worker := range slices.Collect(fixture.Workers()) {
+		spec := &pb.WorkerSpec{
+			Address: "host:1", Capacity: worker.Spec.GetCapacity(), DownloadBudget: 100, UploadLimit: 100, FeatureLevel: 1, Site: []string{"east", "west"}[index%2],
+		}
+		registration := &pb.Registration{Name: worker.Name, Operator: worker.Operator, Session: worker.Session + 100, Spec: spec}
+		fixture.RunCycle(&pb.Operation{Kind: state.OpRegisterWorker, Registration: registration})
+		fixture.Connect(worker)
+	}
+	result := runForecast(t, fixture, forecast.Request{AddedWorkerCount: 6, Site: "south"})
+	require.Len(t, result.Sites, 3)
+	for _, site := range result.Sites {
+		assert.Equal(t, forecast.Site{Name: site.Name, Workers: 6, FinalFill: 0.5, ChunkShare: 1}, site)
+	}
+	assert.Zero(t, result.OriginBytes)
+	assert.Less(t, result.BytesToMove, int64(170*chunkSize), "120 copies for the new site, and about 22 for chunks at only one of the others")
+}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -73,7 +75,10 @@ func buildSpec(current *state.State, request Request) (*pb.WorkerSpec, error) {
 		Address:        "added",
 		Capacity:       cmp.Or(request.Capacity, getMedian(current, (*pb.WorkerSpec).GetCapacity)),
 		DownloadBudget: cmp.Or(request.DownloadBudget, getMedian(current, (*pb.WorkerSpec).GetDownloadBudget)),
+		Site:           request.Site,
+		FeatureLevel:   getMedian(current, (*pb.WorkerSpec).GetFeatureLevel),
 	}
+	spec.UploadLimit = spec.DownloadBudget
 	switch count := request.AddedWorkerCount; {
 	case count < 0 || count > MaxAddedWorkers:
 		return nil, fmt.Errorf("cannot add %d workers: expected 0 to %d", count, MaxAddedWorkers)
@@ -102,7 +107,8 @@ func removeWorkers(current *state.State, request Request, result *Result) (drain
 		if !worker.IsEligible() || isRemoved && request.IsAbrupt {
 			operations = append(operations, &pb.Operation{Kind: state.OpSetLiveness, Worker: worker.ID, Liveness: state.Dead})
 		} else if isRemoved {
-			if drained = append(drained, worker); !worker.Draining {
+			drained = append(drained, worker)
+			if !worker.Draining {
 				operations = append(operations, &pb.Operation{Kind: state.OpDrainWorker, Worker: worker.ID})
 			}
 		}
@@ -117,7 +123,13 @@ func removeWorkers(current *state.State, request Request, result *Result) (drain
 
 func addWorkers(current *state.State, request Request, spec *pb.WorkerSpec) error {
 	registrations := make([]*pb.Operation, request.AddedWorkerCount)
+	sites := listWorkerSites(current)
 	for index := range registrations {
+		spec = proto.CloneOf(spec)
+		if request.Site == "" && len(sites) > 0 {
+			// The midpoints of equal parts of the list give each site its share.
+			spec.Site = sites[(2*index+1)*len(sites)/(2*len(registrations))]
+		}
 		// No real worker or operator has a space in its name.
 		name := fmt.Sprintf("added worker %d", index)
 		registration := &pb.Registration{Name: name, Operator: cmp.Or(request.Operator, name), Session: 1, Spec: spec}

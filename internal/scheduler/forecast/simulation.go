@@ -63,7 +63,7 @@ func newSimulation(current *state.State, drained []*state.Worker, result *Result
 		worker := &idealWorker{record: record}
 		s.workers[record] = worker
 		for _, version := range record.Versions {
-			worker.observeEntry(version, false)
+			worker.observeEntry(current, version, false)
 		}
 		s.observeWorker(worker)
 	}
@@ -119,7 +119,8 @@ func (s *simulation) run(ctx context.Context, onProgress func(time.Duration, int
 		if err != nil {
 			return err
 		}
-		if interval = cycle; !hasCommitted {
+		interval = cycle
+		if !hasCommitted {
 			interval = max(cycle, (s.now-s.lastDownloadAt)/idleDivisor)
 		}
 		if onProgress != nil {
@@ -158,8 +159,9 @@ func (s *simulation) runCycle(interval time.Duration) (hasCommitted bool, err er
 
 func (s *simulation) runWorkers(interval time.Duration, step *planner.Step) {
 	s.active = slices.DeleteFunc(s.active, func(worker *idealWorker) bool {
-		if worker.isActive = len(worker.downloads) > 0; worker.isActive {
-			worker.transfer(interval, s.result)
+		worker.isActive = len(worker.downloads) > 0
+		if worker.isActive {
+			s.transferBytes(worker, interval)
 			s.lastDownloadAt = s.now
 		}
 		s.planner.ObserveReport(worker.record, worker.buildReport(s.state.Number(), &step.Operations), planner.Lag{}, s.now)
@@ -196,7 +198,7 @@ func (s *simulation) applyStep(step *planner.Step) error {
 		for _, entry := range delta.Assignment.GetEntries() {
 			// A version is deleted with its last record, which was no download.
 			if version := s.state.Version(entry.GetVersion()); version != nil {
-				worker.observeEntry(version, adopted[replicaKey{version.ID, delta.Worker.ID}])
+				worker.observeEntry(s.state, version, adopted[replicaKey{version.ID, delta.Worker.ID}])
 			}
 		}
 		s.observeWorker(worker)

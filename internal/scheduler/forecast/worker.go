@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,29 +17,36 @@ type idealWorker struct {
 	downloads []download
 	// deletions holds the versions whose record is CANCELLING or DROPPING.
 	deletions []*state.Version
-	// spareBytes is the fraction of a byte that the last cycle's budget left.
-	spareBytes float64
-	isActive   bool
+	// budgetBytes and uploadBytes are what it may still move, and upload, in the cycle that ends at refilledAt.
+	budgetBytes, uploadBytes float64
+	refilledAt               time.Duration
+	isActive                 bool
 }
 
 type download struct {
-	version  *state.Version
-	reason   pb.Reason
-	received int64
+	version *state.Version
+	reason  pb.Reason
+	// transferSize is below the version's size for a local build.
+	received, transferSize int64
+	// sourceID is that of the peer, or zero for the origin.
+	sourceID uint32
 }
 
 // observeEntry follows the worker's record of version. isOnDisk means that the
 // worker had a complete copy before it was assigned.
-func (w *idealWorker) observeEntry(version *state.Version, isOnDisk bool) {
+func (w *idealWorker) observeEntry(current *state.State, version *state.Version, isOnDisk bool) {
 	replica := version.FindReplica(w.record)
 	index := slices.IndexFunc(w.downloads, func(entry download) bool { return entry.version == version })
 	switch {
 	case replica != nil && replica.State == state.Assigned:
 		if index < 0 {
-			index, w.downloads = len(w.downloads), append(w.downloads, download{version: version})
+			index = len(w.downloads)
+			w.downloads = append(w.downloads, download{version: version, transferSize: w.getTransferSize(current, version)})
 		}
-		if w.downloads[index].reason = replica.Reason; isOnDisk {
-			w.downloads[index].received = version.Size
+		entry := &w.downloads[index]
+		entry.reason, entry.sourceID = replica.Reason, replica.Source
+		if isOnDisk {
+			entry.received = entry.transferSize
 		}
 		slices.SortStableFunc(w.downloads, func(a, b download) int {
 			return nodeprotocol.ComparePriority(a.reason, b.reason)
@@ -52,19 +60,43 @@ func (w *idealWorker) observeEntry(version *state.Version, isOnDisk bool) {
 	}
 }
 
-// transfer spends the budget of one interval, and adds the bytes to result.
-func (w *idealWorker) transfer(interval time.Duration, result *Result) {
-	budget := w.spareBytes + w.record.Spec.GetDownloadBudget()*interval.Seconds()
-	for index := range w.downloads {
-		entry := &w.downloads[index]
-		if size := int64(min(budget, float64(entry.version.Size-entry.received))); size > 0 {
-			entry.received, budget = entry.received+size, budget-float64(size)
-			result.BytesToMove += size
-			result.BytesByReason[nodeprotocol.GetCategory(entry.reason)] += size
+func (w *idealWorker) getTransferSize(current *state.State, version *state.Version) int64 {
+	for _, source := range current.FindLocalSources(version) {
+		if source.Worker == w.record && w.record.Spec.GetFeatureLevel() > 0 {
+			return source.TransferSize
 		}
 	}
-	if w.spareBytes = 0; budget < 1 {
-		w.spareBytes = budget
+	return version.Size
+}
+
+// refillBudget starts the cycle that ends at now. Only a fraction of a byte carries over.
+func (w *idealWorker) refillBudget(now, interval time.Duration) {
+	if w.refilledAt == now {
+		return
+	}
+	w.refilledAt = now
+	w.budgetBytes = math.Mod(w.budgetBytes, 1) + w.record.Spec.GetDownloadBudget()*interval.Seconds()
+	w.uploadBytes = math.Mod(w.uploadBytes, 1) + w.record.Spec.GetUploadLimit()*interval.Seconds()
+}
+
+// transferBytes spends the worker's budget of one interval, and that of its sources.
+func (s *simulation) transferBytes(worker *idealWorker, interval time.Duration) {
+	worker.refillBudget(s.now, interval)
+	for index := range worker.downloads {
+		entry := &worker.downloads[index]
+		size := min(int64(worker.budgetBytes), entry.transferSize-entry.received)
+		if source := s.workers[s.state.Worker(entry.sourceID)]; source != nil {
+			source.refillBudget(s.now, interval)
+			size = min(size, int64(source.budgetBytes), int64(source.uploadBytes))
+			source.budgetBytes -= float64(size)
+			source.uploadBytes -= float64(size)
+		} else {
+			s.result.OriginBytes += size
+		}
+		entry.received += size
+		worker.budgetBytes -= float64(size)
+		s.result.BytesToMove += size
+		s.result.BytesByReason[nodeprotocol.GetCategory(entry.reason)] += size
 	}
 }
 
@@ -80,9 +112,10 @@ func (w *idealWorker) buildReport(number uint64, operations *[]*pb.Operation) *p
 	report := &pb.WorkerReport{Session: w.record.Session, Applied: number}
 	for _, entry := range w.downloads {
 		if entry.received > 0 {
-			report.Progress = append(report.Progress, &pb.DownloadProgress{Version: entry.version.ID, Received: entry.received})
+			written := float64(entry.version.Size) * float64(entry.received) / float64(entry.transferSize)
+			report.Progress = append(report.Progress, &pb.DownloadProgress{Version: entry.version.ID, Received: int64(written)})
 		}
-		if entry.received == entry.version.Size {
+		if entry.received == entry.transferSize {
 			addOperation(state.OpRecordComplete, entry.version)
 		}
 	}

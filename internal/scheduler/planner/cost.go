@@ -155,7 +155,10 @@ func (m *costModel) quoteDownload(reason pb.Reason, candidate *node, size float6
 
 // quoteLocalBuild returns the offer for a patch or for a copy with the same bytes.
 func (m *costModel) quoteLocalBuild(reason pb.Reason, candidate *node, size, transferSize int64) offer {
-	wait, duration := candidate.getLocalWait(reason), m.getBuildDuration(size, transferSize, candidate.getRate())
+	wait, duration := candidate.getWait(reason), m.getBuildDuration(size, transferSize, candidate.getRate())
+	if isExpedited(size, transferSize) {
+		wait = candidate.getExpeditedWait()
+	}
 	return offer{node: candidate, wait: wait, duration: duration, cost: m.getCost(reason, candidate, wait, duration), isLocal: true, transferSize: transferSize}
 }
 

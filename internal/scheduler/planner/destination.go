@@ -108,7 +108,9 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 		}
 	}
 	for _, source := range p.state.FindLocalSources(r.version) {
-		if holder := p.fleet.getNode(source.Worker); p.canBuildLocally(r, holder) {
+		// The worker stores the patch until it has built the copy.
+		holder := p.fleet.getNode(source.Worker)
+		if p.canBuildLocally(r, holder) && holder.getFreeBytes() >= r.version.Size+source.TransferSize {
 			considerOffer(model.quoteLocalBuild(r.reason, holder, r.version.Size, source.TransferSize))
 		}
 	}
@@ -118,7 +120,7 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 	}
 	// An urgent download does not wait for origin_budget. It preempts one that has a share.
 	matches := func(candidate *node) bool {
-		return p.canHold(r, candidate) && (!isUrgent(r.reason) || p.isWithinOriginBudget(candidate))
+		return p.canHold(r, candidate) && p.fleet.canPreempt(candidate, r.reason) && (!isUrgent(r.reason) || p.isWithinOriginBudget(candidate))
 	}
 	for _, current := range p.fleet.pools {
 		if candidate := current.byCost[r.reason].findFirst(matches); candidate != nil {

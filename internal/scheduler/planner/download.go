@@ -66,12 +66,22 @@ func (d *download) getRemainingSeconds(model *costModel) float64 {
 	return max(d.getRemainingShare()*d.getDuration(model), model.overheadSeconds)
 }
 
+// isExpedited reports whether a worker runs such a local build ahead of every priority.
+func isExpedited(size, transferSize int64) bool {
+	const minSizeRatio = 8
+	return transferSize <= size/minSizeRatio
+}
+
+func (d *download) isExpedited() bool {
+	return d.isLocal && isExpedited(d.version.Size, d.transferSize)
+}
+
 // compareDownloads orders downloads as a worker does. A stable sort keeps the older first.
 func compareDownloads(a, b *download) int {
 	switch {
-	case a.reason != b.reason || a.isLocal == b.isLocal:
+	case a.isExpedited() == b.isExpedited():
 		return nodeprotocol.ComparePriority(a.reason, b.reason)
-	case a.isLocal:
+	case a.isExpedited():
 		return -1
 	default:
 		return +1

@@ -52,9 +52,9 @@ type node struct {
 
 	// downloads holds the ASSIGNED records, and those that the last step proposed, in the
 	// order in which the worker runs them. uploads holds those of which it is the source.
-	downloads, uploads []*download
-	loads              [reasonCount]load
-	uploadSeconds      float64
+	downloads, uploads              []*download
+	loads                           [reasonCount]load
+	uploadSeconds, expeditedSeconds float64
 	// preemptedSeconds sums, by reason, the downloads that count toward maxPreemption.
 	preemptedSeconds [reasonCount]float64
 	hasProposals     bool
@@ -76,9 +76,8 @@ type node struct {
 // load describes a worker's queue as a new download of one reason meets it.
 type load struct {
 	// aheadSeconds is the backlog of higher priorities, and ownSeconds that of the same.
-	// localSeconds is the part of ownSeconds in local builds, which go first.
-	aheadSeconds, ownSeconds, localSeconds float64
-	ownCount                               int
+	aheadSeconds, ownSeconds float64
+	ownCount                 int
 	// delayWeight is the highest among the downloads that it would preempt.
 	delayWeight float64
 }
@@ -108,7 +107,7 @@ func (n *node) getRate() float64 {
 }
 
 func (n *node) updateLoads(model *costModel) {
-	n.loads, n.uploadSeconds = [reasonCount]load{}, 0
+	n.loads, n.uploadSeconds, n.expeditedSeconds = [reasonCount]load{}, 0, 0
 	for _, entry := range n.uploads {
 		n.uploadSeconds += entry.getRemainingBytes() / n.worker.Spec.GetDownloadBudget()
 	}
@@ -116,8 +115,8 @@ func (n *node) updateLoads(model *costModel) {
 		current, seconds := &n.loads[entry.reason], entry.getRemainingSeconds(model)
 		current.ownSeconds += seconds
 		current.ownCount++
-		if entry.isLocal {
-			current.localSeconds += seconds
+		if entry.isExpedited() {
+			n.expeditedSeconds += seconds
 		}
 	}
 	var aheadSeconds, delayWeight float64
@@ -142,18 +141,20 @@ func (n *node) getWait(reason pb.Reason) float64 {
 	return max(backlog, n.delay.Seconds()) + n.health.getPenalty()
 }
 
-// getLocalWait is like getWait, for a local build.
-func (n *node) getLocalWait(reason pb.Reason) float64 {
-	backlog := n.loads[reason].aheadSeconds + n.loads[reason].localSeconds
-	return max(backlog, n.delay.Seconds()) + n.health.getPenalty()
+// getExpeditedWait is like getWait, for a download that precedes every priority.
+func (n *node) getExpeditedWait() float64 {
+	return max(n.expeditedSeconds, n.delay.Seconds()) + n.health.getPenalty()
 }
 
 // isQueueFull reports whether a download of this reason must wait in the scheduler.
 func (f *fleet) isQueueFull(current *node, reason pb.Reason) bool {
-	queued, transferSeconds := &current.loads[reason], f.model.transferSeconds
-	return queued.ownCount >= maxDownloads ||
-		!f.isAboutToIdle(queued.ownSeconds-policies[reason].maxQueue*transferSeconds) ||
-		current.preemptedSeconds[reason] > maxPreemption*transferSeconds
+	queued := &current.loads[reason]
+	return queued.ownCount >= maxDownloads || !f.isAboutToIdle(queued.ownSeconds-policies[reason].maxQueue*f.model.transferSeconds)
+}
+
+// canPreempt applies maxPreemption.
+func (f *fleet) canPreempt(current *node, reason pb.Reason) bool {
+	return current.preemptedSeconds[reason] <= maxPreemption*f.model.transferSeconds
 }
 
 func (n *node) getFreeBytes() int64 {

@@ -11,8 +11,9 @@ import (
 // than its policy's peerTimeout. An upload charges the holder's budget, so the planner
 // reserves the interval in which the download is expected to run.
 
-// maxPeerSlowdown limits, in mean transfers, how much longer a slow peer may occupy a destination.
-const maxPeerSlowdown = 4
+// maxPeerSlowdown is the factor by which a peer may be slower than its destination. A worker
+// leaves a peer for the origin at a factor of four.
+const maxPeerSlowdown = 3.2
 
 // getUploadRate returns the bytes per second that it can send to a peer.
 func (n *node) getUploadRate() float64 {
@@ -46,7 +47,7 @@ func (p *Planner) selectSource(version *state.Version, reason pb.Reason, accepte
 		return nil, false
 	}
 	tolerance, timeout := p.fleet.getTolerance(), policies[reason].peerTimeout
-	maxSlowdown := tolerance + min(timeout, maxPeerSlowdown)*model.transferSeconds
+	maxSlowdown := tolerance + timeout*model.transferSeconds
 	startAt, lowestCost := p.now.Seconds()+accepted.wait, math.Inf(1)
 	for i := range version.Replicas {
 		if !p.canUpload(&version.Replicas[i]) {
@@ -54,7 +55,8 @@ func (p *Planner) selectSource(version *state.Version, reason pb.Reason, accepte
 		}
 		holder := p.fleet.getNode(version.Replicas[i].Worker)
 		uploadSeconds := model.getDuration(float64(version.Size), holder.getUploadRate())
-		if uploadSeconds-accepted.duration > maxSlowdown || holder.health.diskError != "" {
+		isTooSlow := uploadSeconds-accepted.duration > maxSlowdown || uploadSeconds > max(maxPeerSlowdown*accepted.duration, model.slackSeconds)
+		if isTooSlow || holder.health.diskError != "" {
 			continue
 		}
 		duration := max(uploadSeconds, accepted.duration)
