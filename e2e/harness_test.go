@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -57,6 +58,8 @@ type workspace struct {
 	directory string
 	// environment holds additional KEY=VALUE variables.
 	environment []string
+	// binary is the chunksched that commands run. Empty selects this tree's.
+	binary string
 }
 
 func newWorkspace(t *testing.T) workspace {
@@ -80,7 +83,7 @@ func (w workspace) tryCommand(format string, values ...any) (stdout, stderr stri
 	ctx, cancel := context.WithTimeout(w.t.Context(), testTimeout)
 	defer cancel()
 	var output, errorOutput bytes.Buffer
-	command := w.newCommand(ctx, append([]string{binaryPath}, strings.Fields(fmt.Sprintf(format, values...))...)...)
+	command := w.newCommand(ctx, append([]string{cmp.Or(w.binary, binaryPath)}, strings.Fields(fmt.Sprintf(format, values...))...)...)
 	command.Stdout, command.Stderr = &output, &errorOutput
 	err = command.Run()
 	return output.String(), errorOutput.String(), err
@@ -185,7 +188,7 @@ func (w workspace) startDev(arguments ...string) *devCluster {
 	w.t.Helper()
 	descriptionPath := w.getPath("cluster", "cluster.json")
 	stale, _ := os.ReadFile(descriptionPath)
-	dev := &devCluster{process: w.startProcess(append([]string{binaryPath, "dev", "--dir", "cluster"}, arguments...)...)}
+	dev := &devCluster{process: w.startProcess(append([]string{cmp.Or(w.binary, binaryPath), "dev", "--dir", "cluster"}, arguments...)...)}
 	w.t.Cleanup(w.logNodeOutput)
 	waitUntil(w.t, "dev writes cluster.json", func() bool {
 		dev.requireRunning(w.t)

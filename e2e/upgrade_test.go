@@ -11,12 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// TestRollingRestartFailsNoQuery follows the upgrade procedure of docs/deployment.md.
-func TestRollingRestartFailsNoQuery(t *testing.T) {
-	w := newWorkspace(t)
-	dev := w.startDev("--workers", "4", "--gateways", "2")
-	w.runCommand("dataset create events")
-	w.putRows(1000, 0)
+// replaceNodesUnderQueries restarts the nodes of each role in turn with this tree's binary,
+// as docs/deployment.md says, and requires revision 0 of 1,000 rows from every query.
+// afterRestart runs after each node is ready again.
+func (w workspace) replaceNodesUnderQueries(dev *devCluster, roles []string, afterRestart func()) {
+	t := w.t
 	gateways, expected := dev.listNodes("gateway"), buildRows(0, 1000, 0)
 
 	// selected is the gateway that a load balancer would send to.
@@ -50,31 +49,51 @@ func TestRollingRestartFailsNoQuery(t *testing.T) {
 		require.NoError(t, syscall.Kill(target.PID, syscall.SIGTERM))
 		waitUntil(t, target.Name+" exits", func() bool { return syscall.Kill(target.PID, 0) != nil })
 		waitForAnswers()
-		w.startProcess(target.Command...)
+		target.Command = append([]string{binaryPath}, target.Command[1:]...)
+		w.startNode(&target)
 		waitUntilNodeIsReady(t, target)
+		afterRestart()
 	}
 
-	for _, scheduler := range dev.listNodes("scheduler") {
-		waitUntil(t, "every scheduler is safe to restart", func() bool {
-			schedulers := w.getStatus().Schedulers
-			return schedulers[0].SafeToRestart && schedulers[1].SafeToRestart && schedulers[2].SafeToRestart
-		})
-		if w.getStatus().Leader == scheduler.Name {
-			w.runCommand("leader transfer")
+	for _, role := range roles {
+		for index, target := range dev.listNodes(role) {
+			switch role {
+			case "scheduler":
+				waitUntil(t, "every scheduler is safe to restart", func() bool {
+					schedulers := w.getStatus().Schedulers
+					return schedulers[0].SafeToRestart && schedulers[1].SafeToRestart && schedulers[2].SafeToRestart
+				})
+				if w.getStatus().Leader == target.Name {
+					w.runCommand("leader transfer")
+				}
+			case "gateway":
+				selected.Store(&gateways[1-index])
+			}
+			restartNode(target)
 		}
-		restartNode(scheduler)
 	}
-	restartNode(dev.listNodes("origin")[0])
-	for index, gateway := range gateways {
-		selected.Store(&gateways[1-index])
-		restartNode(gateway)
-	}
-	for _, worker := range dev.listNodes("worker") {
-		restartNode(worker)
-	}
+	waitUntil(t, "every read is proven", func() bool {
+		waitForAnswers()
+		return w.areAllReadsProven()
+	})
 	waitForAnswers()
 	isFinished.Store(true)
 	require.NoError(t, load.Wait())
+}
+
+func (w workspace) areAllReadsProven() bool {
+	status := runJSONCommand[map[string]any](w, "status")
+	return status["proofs_required"] == true && status["versions_without_root"] == 0.0
+}
+
+var documentedUpgradeOrder = []string{"scheduler", "origin", "gateway", "worker"}
+
+func TestRollingRestartFailsNoQuery(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "4", "--gateways", "2")
+	w.runCommand("dataset create events")
+	w.putRows(1000, 0)
+	w.replaceNodesUnderQueries(dev, documentedUpgradeOrder, func() {})
 	w.putRows(1000, 1)
 	require.Equal(t, buildRows(0, 1000, 1), w.runCommand("query events --from 0 --to 1000"))
 }

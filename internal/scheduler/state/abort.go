@@ -47,11 +47,22 @@ func (s *State) abortChange(root *Change, ending pb.ChangeState, message string)
 	}
 	for _, update := range plan.successors {
 		change := update.change
+		if change.hasAbortedRevertTarget() {
+			change.revertTargets = nil
+		}
 		change.Removes, change.dependencies = update.removes, update.dependencies
 		s.recordRemovals(change)
 		s.linkChange(change)
 		s.touchChange(change)
 	}
+}
+
+// hasAbortedRevertTarget precedes the update of Removes, which still holds the aborted additions.
+func (c *Change) hasAbortedRevertTarget() bool {
+	return slices.ContainsFunc(c.revertTargets, func(target *pb.VersionRecord) bool {
+		removed := FindOverlapping(c.Removes, target.GetStart(), target.GetEnd())
+		return len(removed) > 0 && removed[0].ID == target.GetId() && !removed[0].IsLive()
+	})
 }
 
 func (s *State) rollBackHead(change *Change) {

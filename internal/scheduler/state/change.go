@@ -29,6 +29,9 @@ type Change struct {
 	// skippedCount additions of the request were outdated, the first for skipReason.
 	skippedCount uint32
 	skipReason   string
+	// revertTargets describes what the request replaced, if Removes differs from that
+	// because the change superseded another. A revert must not undo that one too.
+	revertTargets []*pb.VersionRecord
 	// For display only. submittedAt is in Unix milliseconds.
 	author      string
 	submittedAt int64

@@ -176,7 +176,7 @@ func (c *Change) toRecord() *pb.PendingChangeRecord {
 	record := &pb.PendingChangeRecord{
 		Id: c.ID, Dataset: c.Dataset.Name, Priority: c.Priority, Started: c.Started,
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason, NewObjects: c.NewObjects,
-		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts,
+		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts, RevertTargets: c.revertTargets,
 	}
 	for _, version := range c.Adds {
 		record.Adds = append(record.Adds, version.ID)

@@ -86,20 +86,28 @@ func (h *changeHistory) loadDetails(encoded []byte) error {
 }
 
 func (c *Change) describeContents() *pb.ChangeContents {
-	contents := &pb.ChangeContents{}
+	contents := &pb.ChangeContents{Removed: c.revertTargets}
+	if c.revertTargets == nil {
+		contents.Removed = describeObjects(c.Removes)
+	}
 	for _, version := range c.Adds {
 		contents.Added = append(contents.Added, &pb.VersionRecord{Start: version.Start, End: version.End, Sha256: version.SHA256[:]})
 	}
-	for _, version := range c.Removes {
+	return contents
+}
+
+func describeObjects(versions []*Version) []*pb.VersionRecord {
+	var records []*pb.VersionRecord
+	for _, version := range versions {
 		object := Version{
-			Start: version.Start, End: version.End, Size: version.Size, URL: version.URL, SHA256: version.SHA256,
+			ID: version.ID, Start: version.Start, End: version.End, Size: version.Size, URL: version.URL, SHA256: version.SHA256,
 			Root: version.Root, Format: version.Format, declaredFormat: version.declaredFormat, Object: version.Object,
 		}
 		record := &pb.VersionRecord{}
 		object.fillRecord(record)
-		contents.Removed = append(contents.Removed, record)
+		records = append(records, record)
 	}
-	return contents
+	return records
 }
 
 // summarizeRanges covers the change's chunks with at most maxSummaryRanges ranges.

@@ -92,3 +92,16 @@ func TestDeletedDatasetStartsAnew(t *testing.T) {
 	f.publishRequest(newAddition(first))
 	assert.Equal(t, []string{first.GetUrl()}, listVisibleURLs(f.State))
 }
+
+func TestRevertKeepsASupersededChange(t *testing.T) {
+	f := newRerunFixture(t)
+	appended := f.NewChunk(0, 1, 1)
+	f.Put(appended)
+	id := f.Put(f.NewChunk(0, 1, 1)).ID
+	f.reloadCheckpoint()
+	correction := f.PendingChange(id)
+	f.Start(correction)
+	f.Place(correction.Adds[0], f.Worker(1), f.Worker(2), f.Worker(3))
+	require.True(t, f.TryPublish(correction))
+	assert.Equal(t, appended.GetUrl(), f.submitPending(&pb.ChangeRequest{RevertChange: id}).Adds[0].URL)
+}

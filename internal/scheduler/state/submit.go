@@ -193,6 +193,9 @@ func (s *State) supersedeDependencies(successor *Change) {
 			dependencies = append(dependencies, earlier)
 			continue
 		}
+		if s.hasVersion2() && successor.revertTargets == nil {
+			successor.revertTargets = describeObjects(successor.Removes)
+		}
 		dependencies = append(dependencies, earlier.dependencies...)
 		inherited = append(inherited, earlier.Removes...)
 		for _, version := range earlier.Adds {

@@ -911,8 +911,10 @@ type PendingChangeRecord struct {
 	Author                      string                 `protobuf:"bytes,11,opt,name=author,proto3" json:"author,omitempty"`
 	SubmittedAtUnixMilliseconds int64                  `protobuf:"varint,12,opt,name=submitted_at_unix_milliseconds,json=submittedAtUnixMilliseconds,proto3" json:"submitted_at_unix_milliseconds,omitempty"`
 	Reverts                     uint64                 `protobuf:"varint,13,opt,name=reverts,proto3" json:"reverts,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Set if it superseded another change: the versions that its request replaced.
+	RevertTargets []*VersionRecord `protobuf:"bytes,14,rep,name=revert_targets,json=revertTargets,proto3" json:"revert_targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingChangeRecord) Reset() {
@@ -1034,6 +1036,13 @@ func (x *PendingChangeRecord) GetReverts() uint64 {
 		return x.Reverts
 	}
 	return 0
+}
+
+func (x *PendingChangeRecord) GetRevertTargets() []*VersionRecord {
+	if x != nil {
+		return x.RevertTargets
+	}
+	return nil
 }
 
 // TombstoneRecord lets the state recognize a request that repeats earlier contents.
@@ -1534,7 +1543,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12#\n" +
-	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\xc4\x03\n" +
+	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\x89\x04\n" +
 	"\x13PendingChangeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
@@ -1551,7 +1560,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"newObjects\x12\x16\n" +
 	"\x06author\x18\v \x01(\tR\x06author\x12C\n" +
 	"\x1esubmitted_at_unix_milliseconds\x18\f \x01(\x03R\x1bsubmittedAtUnixMilliseconds\x12\x18\n" +
-	"\areverts\x18\r \x01(\x04R\areverts\"U\n" +
+	"\areverts\x18\r \x01(\x04R\areverts\x12C\n" +
+	"\x0erevert_targets\x18\x0e \x03(\v2\x1c.chunksched.v1.VersionRecordR\rrevertTargets\"U\n" +
 	"\x0fTombstoneRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
@@ -1649,15 +1659,16 @@ var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	22, // 21: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
 	23, // 22: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
 	24, // 23: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
-	25, // 24: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
-	13, // 25: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
-	4,  // 26: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
-	4,  // 27: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	4,  // 24: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
+	25, // 25: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
+	13, // 26: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
+	4,  // 27: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
+	4,  // 28: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }

@@ -1,0 +1,114 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
+	"github.com/fathom-archive/chunksched/internal/origin/origintest"
+)
+
+// checkOriginCollection needs a cluster with a short retention. listObjects returns the
+// names of the origin's objects of the dataset, and repeatDeletes sends each DELETE again.
+func (w workspace) checkOriginCollection(gateway node, listObjects func() []string, repeatDeletes func(names []string)) {
+	t := w.t
+	collect := func(flags string) (names []string) {
+		for _, object := range runJSONCommand[struct{ Objects []struct{ URL string } }](w, "origin gc %s", flags).Objects {
+			names = append(names, path.Base(object.URL))
+		}
+		return names
+	}
+	getCurrentName := func() string { return path.Base(w.listChunks()[0].URL) }
+	foreignNames := listObjects()
+	require.NotEmpty(t, foreignNames)
+	w.runCommand("dataset create events --replicas 1")
+	w.putRows(100, 0)
+	firstName := getCurrentName()
+	w.putRows(100, 1)
+	waitUntil(t, "the first object is unreferenced", func() bool { return len(collect("--older-than 1s --dry-run")) > 0 })
+	assert.Empty(t, collect(""), "the default age is 30 days")
+	assert.Contains(t, listObjects(), firstName)
+	require.Equal(t, []string{firstName}, collect("--older-than 1s"))
+	assert.NotContains(t, listObjects(), firstName)
+	assert.Contains(t, listObjects(), getCurrentName())
+	assert.Contains(t, w.runFailingCommand("change revert 2"), "`origin gc` has deleted")
+
+	w.writeFile("rows.jsonl", buildRows(0, 100, 0))
+	w.runCommand("chunk put events rows.jsonl --range 0:100 --force --wait")
+	repeatDeletes([]string{firstName})
+	assert.Contains(t, listObjects(), getCurrentName())
+	requireRevision(t, gateway, 0)
+
+	w.runCommand("dataset delete events --wait")
+	requireResponse(t, "GET", gateway.URL+"/v1/datasets/events/rows", "", 404)
+	assert.NotContains(t, w.runCommand("dataset list"), "events")
+	waitUntil(t, "only the other cluster's objects remain", func() bool {
+		collect("--older-than 0s")
+		return slices.Equal(foreignNames, listObjects())
+	})
+	w.runCommand("dataset create events --replicas 1")
+	w.putRows(100, 1)
+	requireRevision(t, gateway, 1)
+}
+
+// foreignObjectName is what another cluster would call its upload of revision 0.
+var foreignObjectName = fmt.Sprintf("%x.%s", sha256.Sum256([]byte(buildRows(0, 100, 0))), strings.Repeat("a", 26))
+
+func TestOriginGCOnTheFileOrigin(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "1", "--gateways", "1", "--set", shortRetention)
+	const directory = "cluster/data/origin/objects/events"
+	w.writeFile(directory+"/"+foreignObjectName, buildRows(0, 100, 0))
+	w.checkOriginCollection(dev.listNodes("gateway")[0], func() []string {
+		names, err := fs.Glob(os.DirFS(w.getPath(directory)), "*")
+		require.NoError(t, err)
+		return names
+	}, func(names []string) {
+		origin := dev.listNodes("origin")[0]
+		status, _ := sendRequest(t, loadCredentials(t, w.getCredentialsDirectory(dev.listNodes("worker")[0])), origin, "DELETE", "/events/"+foreignObjectName, "")
+		assert.Equal(t, http.StatusForbidden, status)
+		for _, name := range names {
+			status, _ = sendRequest(t, loadCredentials(t, w.getCredentialsDirectory(dev.listNodes("scheduler")[0])), origin, "DELETE", "/events/"+name, "")
+			assert.Equal(t, http.StatusNoContent, status)
+		}
+	})
+}
+
+func TestOriginGCOnS3(t *testing.T) {
+	w := newWorkspace(t)
+	s3, bucket := origintest.StartSeaweedFS(t)
+	cluster, gateway := w.openCluster(localcluster.Config{
+		OriginURL: "s3://archive/chunks",
+		Settings:  map[string]string{"cycle": "100ms", "heartbeat_interval": "1s", "grace_window": "3s", "max_query_duration": "1s"},
+		GetEnvironment: func(*localcluster.Node) []string {
+			return []string{"AWS_ACCESS_KEY_ID=" + s3.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + s3.SecretAccessKey, "CHUNKSCHED_S3_ENDPOINT=" + s3.Endpoint}
+		},
+	})
+	addNode(t, cluster, newWorkerSpec())
+	const prefix = "chunks/events/"
+	content := strings.NewReader(buildRows(0, 100, 0))
+	_, err := bucket.PutObject(t.Context(), "archive", prefix+foreignObjectName, content, content.Size(), minio.PutObjectOptions{})
+	require.NoError(t, err)
+	w.checkOriginCollection(gateway, func() (names []string) {
+		for object := range bucket.ListObjects(t.Context(), "archive", minio.ListObjectsOptions{Prefix: prefix}) {
+			require.NoError(t, object.Err)
+			names = append(names, path.Base(object.Key))
+		}
+		return names
+	}, func(names []string) {
+		for _, name := range names {
+			require.NoError(t, bucket.RemoveObject(t.Context(), "archive", prefix+name, minio.RemoveObjectOptions{}))
+		}
+	})
+}
