@@ -29,12 +29,26 @@ func (f file) isIntact() bool { return f.state == fileComplete && !f.isCorrupt }
 
 // disk is a worker's data directory.
 type disk struct {
-	files     map[uint64]file
+	diskFaults
+	files map[uint64]file
+	// scratch holds, by version, the bytes of a download that a crash discards.
+	scratch   map[uint64]scratchFile
 	usedBytes int64
 	clusterID string
 	epoch     uint64
 	// undoLog holds the former content of each file that changed recently, oldest first.
 	undoLog []undoRecord
+}
+
+type scratchFile struct {
+	patchBytes int64
+	// extents have arrived before the bytes that precede them in the partial file.
+	extents []extent
+}
+
+type extent struct {
+	offset, length int64
+	object         uint32
 }
 
 type undoRecord struct {
@@ -58,10 +72,57 @@ func (h *workerHost) writeFile(version uint64, content file) {
 	} else {
 		d.files[version] = content
 	}
-	d.usedBytes += content.size - previous.size
-	if d.usedBytes > h.audit.peakDiskBytes {
-		s.checker.checkDiskUse(h)
+	h.addUsedBytes(content.size - previous.size)
+}
+
+func (h *workerHost) addUsedBytes(byteCount int64) {
+	h.disk.usedBytes += byteCount
+	if h.disk.usedBytes > h.audit.peakDiskBytes {
+		h.s.checker.checkDiskUse(h)
 	}
+}
+
+// writeExtent stores downloaded bytes. The partial file has those without a gap before them.
+func (h *workerHost) writeExtent(version uint64, written extent) {
+	previous, scratch := h.disk.files[version], h.disk.scratch[version]
+	if previous.isIntact() {
+		// Overwriting a complete copy destroys it as a deletion does.
+		h.s.checker.checkDeletion(h, version)
+	}
+	if written.offset > previous.size {
+		scratch.extents = append(scratch.extents, written)
+		h.disk.scratch[version] = scratch
+		h.addUsedBytes(written.length)
+		return
+	}
+	end := written.offset + written.length
+	isCorrupt := written.offset > 0 && (previous.isCorrupt || previous.object != written.object)
+	h.writeFile(version, file{size: end, object: written.object, state: filePartial, isCorrupt: isCorrupt})
+	index := slices.IndexFunc(scratch.extents, func(other extent) bool { return other.offset == end })
+	if index < 0 {
+		return
+	}
+	next := scratch.extents[index]
+	scratch.extents = slices.Delete(scratch.extents, index, index+1)
+	h.disk.scratch[version] = scratch
+	h.addUsedBytes(-next.length)
+	h.writeExtent(version, next)
+}
+
+func (h *workerHost) writePatch(version uint64, byteCount int64) {
+	scratch := h.disk.scratch[version]
+	scratch.patchBytes += byteCount
+	h.disk.scratch[version] = scratch
+	h.addUsedBytes(byteCount)
+}
+
+func (h *workerHost) removeScratch(version uint64) {
+	scratch := h.disk.scratch[version]
+	h.disk.usedBytes -= scratch.patchBytes
+	for _, removed := range scratch.extents {
+		h.disk.usedBytes -= removed.length
+	}
+	delete(h.disk.scratch, version)
 }
 
 // replaceDisk gives a stopped worker other files, by version.
@@ -95,7 +156,8 @@ func (h *workerHost) rollBackDisk(age time.Duration) {
 		if record.changedAt < h.s.now-age {
 			break
 		}
-		if files[record.version] = record.previous; record.previous.state == fileAbsent {
+		files[record.version] = record.previous
+		if record.previous.state == fileAbsent {
 			delete(files, record.version)
 		}
 	}

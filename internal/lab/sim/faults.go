@@ -63,7 +63,13 @@ func (h *workerHost) injectFault(event scenario.Event, until time.Duration) {
 	case scenario.SlowWorkers:
 		h.speedFactor, h.slowUntil = min(h.getSpeed(), event.Factor), max(h.slowUntil, until)
 	case scenario.FillDisks:
-		h.diskFullUntil = max(h.diskFullUntil, until)
+		h.disk.fullUntil = max(h.disk.fullUntil, until)
+	case scenario.BreakDisks:
+		h.breakDisk(event.Mode, until)
+	case scenario.DenyOrigin:
+		h.originDeniesUntil = max(h.originDeniesUntil, until)
+	case scenario.ForgeAnswers:
+		h.forgesUntil = max(h.forgesUntil, until)
 	case scenario.PartitionWorkers:
 		for _, end := range map[string][]*time.Duration{
 			scenario.FromSchedulers: {&h.link.partitionedUntil},

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"strconv"
 	"strings"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -15,8 +18,8 @@ const (
 	objectURLPrefix = "http://o/"
 	patchURLSuffix  = ".patch"
 	digestLength    = 64
-	// rootPrefix distinguishes an object's root from its SHA-256.
-	rootPrefix = "b3"
+	// firstRootByte distinguishes an object's root from its SHA-256.
+	firstRootByte = 0xb3
 )
 
 var zeroDigest = strings.Repeat("0", digestLength)
@@ -26,7 +29,18 @@ func formatDigest(object uint32) string {
 	return zeroDigest[len(digits):] + digits
 }
 
-func formatRoot(object uint32) string { return rootPrefix + formatDigest(object)[len(rootPrefix):] }
+func computeRoot(object uint32) proof.Root {
+	root := proof.Root{firstRootByte}
+	binary.BigEndian.PutUint32(root[1:], object)
+	return root
+}
+
+func encodeRoot(object uint32) []byte {
+	root := computeRoot(object)
+	return root[:]
+}
+
+func formatRoot(object uint32) string { return hex.EncodeToString(encodeRoot(object)) }
 
 // describeObject describes a chunk as `chunk put` does.
 func describeObject(chunk scenario.Chunk, spec *pb.ChunkSpec) {

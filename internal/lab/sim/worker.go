@@ -23,7 +23,7 @@ type workerHost struct {
 	link linkFaults
 	// Each fault is active until the given time.
 	gatewaysCutUntil, originCutUntil, peersCutUntil time.Duration
-	diskFullUntil, slowUntil                        time.Duration
+	slowUntil, originDeniesUntil, forgesUntil       time.Duration
 	speedFactor                                     float64
 	// unreachableUntil is the end of the last fault that hid the worker from gateways.
 	unreachableUntil time.Duration
@@ -41,10 +41,13 @@ type workerProcess struct {
 	transfers []*transfer
 	// readCounts holds the number of long reads in flight, by version.
 	readCounts map[uint64]int
+	// diskBusyUntil is when the disk has written the scheduled steps of all builds.
+	diskBusyUntil time.Duration
+	isProbingDisk bool
 }
 
 func (s *simulation) addWorker(worker scenario.Worker) *workerHost {
-	host := &workerHost{s: s, Worker: worker, disk: disk{files: map[uint64]file{}}, audit: newWorkerAudit()}
+	host := &workerHost{s: s, Worker: worker, disk: disk{files: map[uint64]file{}, scratch: map[uint64]scratchFile{}}, audit: newWorkerAudit()}
 	s.workers, s.workersByName[worker.Name] = append(s.workers, host), host
 	s.recorder.AddWorker(worker, s.now)
 	return host
@@ -109,6 +112,9 @@ func (h *workerHost) start() {
 	p.worker = workercore.New(config, p, p.readClock())
 	h.process, h.unreachableUntil = p, max(h.unreachableUntil, s.now)
 	p.start(p, p.worker)
+	if s.now < h.disk.getBreakdownEnd() {
+		p.startDiskProbes()
+	}
 	slices.Sort(corrupt)
 	for _, version := range corrupt {
 		p.scheduleScrub(version)
@@ -118,6 +124,9 @@ func (h *workerHost) start() {
 func (h *workerHost) crash() {
 	h.process.crash()
 	h.process = nil
+	for version := range h.disk.scratch {
+		h.removeScratch(version)
+	}
 }
 
 // leave ends a worker permanently.
@@ -149,75 +158,4 @@ func (p *workerProcess) Reconnect(error) { p.reconnect() }
 
 func (p *workerProcess) SaveCluster(clusterID string, epoch uint64) {
 	p.host.disk.clusterID, p.host.disk.epoch = clusterID, epoch
-}
-
-func (p *workerProcess) Verify(request workercore.VerifyRequest) {
-	p.runAfter(fsyncTime, func() {
-		host, chunk := p.host, request.Order.Chunk
-		content := host.disk.files[request.Version]
-		if object, _ := findObject(chunk.Url); chunk.Size == 0 {
-			// An empty chunk has no range, so nothing has created its file.
-			content = file{object: object, state: filePartial}
-		}
-		fault, message := workercore.FaultNone, ""
-		switch {
-		case p.s.now < host.diskFullUntil:
-			fault, message = workercore.FaultDisk, diskFullMessage
-		case content.state != filePartial || content.isCorrupt || content.size != chunk.Size || formatDigest(content.object) != chunk.Sha256:
-			fault, message = workercore.FaultObject, "the file has another SHA-256 than the order"
-		default:
-			content.state = fileComplete
-			host.writeFile(request.Version, content)
-			delete(host.audit.lostCopies, request.Version)
-		}
-		p.worker.VerifyFinished(request.Version, fault, message, p.readClock())
-	})
-}
-
-func (p *workerProcess) Delete(version uint64, _ workercore.DeleteCause) {
-	if content := p.host.disk.files[version]; content.state != fileAbsent {
-		if content.isIntact() {
-			p.s.checker.checkDeletion(p.host, version)
-		}
-		content.state = fileDeleting
-		p.host.writeFile(version, content)
-	}
-	if p.readCounts[version] == 0 {
-		p.finishDelete(version)
-	}
-}
-
-func (p *workerProcess) finishDelete(version uint64) {
-	p.runAfter(fsyncTime, func() {
-		p.host.writeFile(version, file{})
-		p.worker.DeleteFinished(version, p.readClock())
-	})
-}
-
-// endRead ends a long read, which may be the last one that delays a deletion.
-func (p *workerProcess) endRead(version uint64) {
-	if p.readCounts[version]--; p.readCounts[version] > 0 {
-		return
-	}
-	delete(p.readCounts, version)
-	if p.host.disk.files[version].state == fileDeleting {
-		p.finishDelete(version)
-	}
-}
-
-// readFile returns the version's file if it is complete and passes its checksums.
-// It must be called by an event that the process owns.
-func (p *workerProcess) readFile(version uint64) (content file, isIntact bool) {
-	content = p.host.disk.files[version]
-	if content.state == fileComplete && content.isCorrupt {
-		p.worker.CopyCorrupted(version, p.readClock())
-	}
-	return content, content.isIntact()
-}
-
-// scheduleScrub finds a corrupt copy that no query reads. One pass over the disk
-// is taken to last as long as filling it at the download budget.
-func (p *workerProcess) scheduleScrub(version uint64) {
-	passSeconds := min(float64(p.host.disk.usedBytes)/p.host.Class.DownloadBudget, 1e9)
-	p.runAfter(p.s.drawDuration(time.Duration(passSeconds*float64(time.Second))), func() { p.readFile(version) })
 }

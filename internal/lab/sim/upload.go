@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file has the peer's side of a transfer.
+
+// forgedObject stands for bytes that a worker has altered. The origin has no such object.
+const forgedObject = 1 << 31
+
+// findPeer asks a scheduler for the holders, unless the order names its source.
+func (t *transfer) findPeer() {
+	p, s := t.process, t.process.s
+	if t.request.Peer != nil {
+		t.requestFromPeer()
+		return
+	}
+	p.runAfter(s.getRoundTrip(p.site, s.log.hosts[p.schedulerIndex].site), func() {
+		if t.hasEnded {
+			return
+		}
+		if p.stream == nil || p.isPartitionedFrom(p.stream.scheduler.host) {
+			t.reject(0, workercore.FaultTransient, "no scheduler answers the request for sources")
+			return
+		}
+		// An error means that the version has ended, and so has no holder.
+		sources, _ := p.stream.scheduler.scheduler.GetChunkSources(t.request.Version)
+		holders := slices.DeleteFunc(sources.GetPeers(), func(holder *pb.RoutingWorker) bool { return holder.Name == p.name })
+		if len(holders) == 0 {
+			t.reject(0, workercore.FaultNoPeer, "no other worker holds the version")
+			return
+		}
+		t.request.Peer = holders[t.request.PeerIndex%len(holders)]
+		t.requestFromPeer()
+	})
+}
+
+func (t *transfer) requestFromPeer() {
+	p, s, request := t.process, t.process.s, &t.request
+	host := s.workersByName[request.Peer.Name]
+	t.peer = host.process
+	if t.peer == nil {
+		t.reject(s.getRoundTrip(p.site, host.Site), workercore.FaultTransient, "connection refused")
+		return
+	}
+	responseSize := request.Length
+	if request.Proven {
+		responseSize = proof.GetEncodedSize(request.Order.Chunk.Size, request.Offset, request.Offset+request.Length)
+	}
+	t.proofBytes = responseSize - request.Length
+	requestDelay := s.drawLatency(p.site, host.Site)
+	u := &upload{transfer: t, remainingBytes: responseSize, latency: s.drawLatency(host.Site, p.site)}
+	t.responseDelay = requestDelay + u.latency
+	s.schedule(s.now+requestDelay, &t.peer.process, u, nil)
+}
+
+// upload is the response of a peer, which sends what its own budget allows.
+type upload struct {
+	*transfer
+	remainingBytes int64
+	// latency is that of every part of the response, which keeps them in order.
+	latency    time.Duration
+	hasStarted bool
+}
+
+// receive runs on the peer, at the request and whenever it has budget again.
+func (u *upload) receive(any) {
+	peer, s := u.peer, u.peer.s
+	partitionEnd := max(peer.host.peersCutUntil, u.process.host.peersCutUntil, s.getPartitionEnd(peer.site, u.process.site))
+	if !u.isOpen() || s.now < partitionEnd {
+		return
+	}
+	if peer.host.isDiskHanging() {
+		peer.waitForDisk(func() { u.receive(nil) })
+		return
+	}
+	content, isIntact := peer.readFile(u.request.Version)
+	if !isIntact {
+		u.finishAfter(u.latency, workercore.FetchResult{Fault: workercore.FaultTransient, Message: "the peer cannot read the version", Rejected: !u.hasStarted})
+		return
+	}
+	if s.now < peer.host.forgesUntil {
+		content.object = forgedObject
+	}
+	limit, nextAt := u.remainingBytes, s.now
+	if s.now < peer.host.slowUntil {
+		limit, nextAt = min(limit, peer.host.getSlowPieceSize()), s.now+s.settings.Cycle/piecesPerCycle
+	}
+	granted, retryAt := peer.worker.ChargeUpload(limit, peer.readClock())
+	if granted < limit {
+		nextAt = max(nextAt, retryAt-peer.clockOffset)
+	}
+	if granted > 0 {
+		u.sendBytes(content.object, granted)
+	}
+	if u.remainingBytes > 0 {
+		s.schedule(nextAt, &peer.process, u, nil)
+	}
+}
+
+func (u *upload) sendBytes(object uint32, byteCount int64) {
+	s := u.peer.s
+	u.hasStarted = true
+	u.remainingBytes -= byteCount
+	s.checker.checkWireBytes(u.peer.host, byteCount)
+	s.runAfter(u.latency, func() {
+		u.object = object
+		u.deliverBytes(byteCount)
+	})
+}
