@@ -109,6 +109,18 @@ func (r *Recorder) ListVersions(worker int) []uint64 {
 	return versions
 }
 
+// ListUnrepairedVersions returns the visible versions that are below their floor
+// after a permanent loss, in no particular order.
+func (r *Recorder) ListUnrepairedVersions() []uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	versions := make([]uint64, 0, len(r.placement.losses))
+	for chunk := range r.placement.losses {
+		versions = append(versions, chunk.version)
+	}
+	return versions
+}
+
 func (p *placement) loseCopy(worker *fleetWorker, chunk *visibleChunk) {
 	key := replicaKey{chunk, worker.index}
 	if _, isLost := p.lostCopies[key]; isLost {

@@ -21,6 +21,7 @@ type attempt struct {
 	foundInjectedLoss bool
 	// holdsFile is true while a long read delays the deletion of its file.
 	holdsFile, isCancelled bool
+	isForged               bool
 }
 
 // attemptAnswer is the receiver of an attempt's answer at the gateway.
@@ -70,6 +71,14 @@ func (a *attempt) receive(any) {
 	if a.isCancelled {
 		return
 	}
+	if a.host.isForging() {
+		a.forgeAnswer()
+		return
+	}
+	if a.host.isDiskHanging() {
+		a.process.waitForDisk(func() { a.receive(nil) })
+		return
+	}
 	// A read that the replicas have capacity for is refused only in its first round.
 	isFirstRound := a.number < len(q.chunks[q.chunkIndex].Replicas)
 	if acceptance := load.getLoad(a.host).acceptance; acceptance < 1 && (q.isOverloaded || isFirstRound && load.random.Float64() > acceptance) {
@@ -86,10 +95,25 @@ func (a *attempt) receive(any) {
 		a.answer(gatewaycore.Missing, 0)
 		return
 	}
-	if a.object, a.holdsFile = content.object, q.isLong; a.holdsFile {
+	a.object, a.holdsFile = content.object, q.isLong
+	if a.holdsFile {
 		a.process.readCounts[a.version]++
 	}
 	a.answer(gatewaycore.Succeeded, load.drawResponseTime(a.host))
+}
+
+// forgeAnswer refuses the read, or answers with altered or shortened bytes. Only the
+// true root in the gateway's snapshot exposes those.
+func (a *attempt) forgeAnswer() {
+	q, load := a.query, a.query.s.load
+	outcomes := []gatewaycore.Outcome{gatewaycore.InvalidProof, gatewaycore.InvalidProof, gatewaycore.Missing, gatewaycore.Rejected}
+	outcome := outcomes[load.random.IntN(len(outcomes))]
+	hasTrueRoot := q.chunks[q.chunkIndex].Root == computeRoot(q.s.checker.getVersion(a.version).content)
+	if outcome == gatewaycore.InvalidProof && !hasTrueRoot {
+		outcome = gatewaycore.Succeeded
+	}
+	a.object, a.isForged = forgedObject, true
+	a.answer(outcome, load.drawResponseTime(a.host))
 }
 
 func (a *attempt) cancel() {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
@@ -108,6 +110,7 @@ func (c *checker) checkVisibility(previous *snapshot.Snapshot, delta *pb.Snapsho
 		switch {
 		case chunk.ReplacedAt == 0 && !wasVisible:
 			c.checkFloor(chunk, c.newestState.Dataset(chunk.Dataset).Replicas)
+			c.checkRoot(chunk)
 			if chunk.Dataset != c.gappedDataset {
 				touched = c.checkNewVersion(previous, chunk, touched)
 			}
@@ -124,6 +127,13 @@ func (c *checker) checkVisibility(previous *snapshot.Snapshot, delta *pb.Snapsho
 		}
 	}
 	c.unserved = append(c.unserved, touched...)
+}
+
+// checkRoot checks the premise of P10: gateways verify reads against this root.
+func (c *checker) checkRoot(chunk *pb.RoutingChunk) {
+	if expected := encodeRoot(c.getVersion(chunk.Version).content); !bytes.Equal(chunk.Root, expected) {
+		c.addViolation("P10", "version %d became visible with root %x, expected %x", chunk.Version, chunk.Root, expected)
+	}
 }
 
 func (c *checker) checkNewVersion(previous *snapshot.Snapshot, chunk *pb.RoutingChunk, touched []*trackedChange) []*trackedChange {

@@ -34,6 +34,7 @@ type checker struct {
 	gappedDataset string
 
 	changeTracker
+	unfinishedWork map[workKey]workProgress
 }
 
 type publication struct {

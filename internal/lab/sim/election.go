@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -79,7 +80,12 @@ func (l *replicatedLog) updateMembership() {
 			l.startScheduler(host)
 		}
 	}
-	if deposed := l.leader; deposed != nil && (!l.isVoting(deposed.host) || !hasQuorum(l.listVoters())) {
+	isQuorate := hasQuorum(l.listVoters())
+	l.quorumSince = min(l.quorumSince, l.s.now)
+	if !isQuorate {
+		l.quorumSince = timeline.Never
+	}
+	if deposed := l.leader; deposed != nil && (!l.isVoting(deposed.host) || !isQuorate) {
 		// It keeps acting as the leader until its lease ends, also after a pause.
 		term := l.term
 		l.leader = nil

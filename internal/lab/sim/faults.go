@@ -33,8 +33,7 @@ func (s *simulation) injectEvent(event scenario.Event) {
 	case scenario.SetQueryRate:
 		s.load.setRate(event.Rate)
 	case scenario.ShiftPopularity:
-		s.catalog.ShiftPopularity(event)
-		s.load.updateRates()
+		s.load.shiftPopularity(event)
 	case scenario.StepClocks:
 		// No core has the wall clock as an input, so a step changes nothing. Their
 		// monotonic clocks disagree in every run: see process.clockOffset.
@@ -178,7 +177,7 @@ func (o fleetObserver) IsDownloading(worker int) bool {
 }
 
 func (o fleetObserver) ListHolders(chunk scenario.Chunk) (holders []int) {
-	if visible := o.s.checker.newest.Lookup(o.s.scenario.Datasets[chunk.Dataset].Name, chunk.Start); visible != nil {
+	if visible := o.s.findVisibleChunk(chunk); visible != nil {
 		for _, id := range visible.Replicas {
 			holders = append(holders, o.s.checker.workersByID[id].Index)
 		}

@@ -37,7 +37,7 @@ type gatewayProcess struct {
 func (h *gatewayHost) start() {
 	s := h.s
 	p := &gatewayProcess{streamClient: streamClient{process: s.newProcess(h.name, h.site), faults: &h.link}, host: h, readsCountedAt: s.now}
-	config := gatewaycore.Config{Seed: s.random.Uint64()}
+	config := gatewaycore.Config{Seed: s.random.Uint64(), Site: s.scenario.Sites[h.site].Name}
 	if s.isLarge() {
 		config.Apply = s.checker.applyDelta
 	}
@@ -114,5 +114,10 @@ func (p *gatewayProcess) Probe(worker *snapshot.Worker) {
 	if !isReachable && host.process != nil {
 		delay = s.settings.HeartbeatInterval / 2
 	}
-	p.runAfter(delay, func() { p.gateway.ProbeFinished(worker.ID, isReachable, p.readClock()) })
+	p.runAfter(delay, func() {
+		if isReachable && host.process != nil {
+			p.gateway.ObserveWorkerContact(worker.ID, s.now-host.process.heartbeatAt)
+		}
+		p.gateway.ProbeFinished(worker.ID, isReachable, p.readClock())
+	})
 }

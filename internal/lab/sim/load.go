@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 )
 
@@ -13,8 +13,6 @@ const (
 	// hotChunkCount is the number of ranks whose reads are placed on their own
 	// replicas. The reads of all others are spread in proportion to stored replicas.
 	hotChunkCount = 512
-	// countedChunkCount is the number of ranks whose reads the gateway cores count.
-	countedChunkCount = 24
 	// retryRounds is about how often a gateway tries each overloaded replica.
 	retryRounds = 10
 	// The iteration of loadModel.solveAcceptance ends at either limit.
@@ -38,8 +36,15 @@ type loadModel struct {
 	workers []workerLoad
 	// generation ends the query arrivals of an earlier rate.
 	generation int
-	// countSamplers has one element for each counted rank.
-	countSamplers [countedChunkCount]poissonSampler
+	// siteShares holds each site's share of the gateways, and so of the reads.
+	siteShares []float64
+	// siteAcceptances is the working memory of offerReads.
+	siteAcceptances []float64
+
+	countSamplers [headRankCount]poissonSampler
+	// versionsByRank is zero for a chunk that is not visible. It is empty with one site.
+	versionsByRank []uint64
+	refreshedRank  int
 }
 
 type hotChunk struct {
@@ -49,6 +54,7 @@ type hotChunk struct {
 }
 
 type workerLoad struct {
+	site int
 	// capacity is in reads per second, and coldShare its share of the reads of other chunks.
 	capacity, coldShare float64
 	// offered counts attempts per second, retries included, of which the worker
@@ -57,10 +63,27 @@ type workerLoad struct {
 }
 
 func newLoadModel(s *simulation) *loadModel {
-	return &loadModel{s: s, random: s.scenario.NewRandom("queries")}
+	siteCount := len(s.scenario.Sites)
+	m := &loadModel{s: s, random: s.scenario.NewRandom("queries"), siteShares: make([]float64, siteCount), siteAcceptances: make([]float64, siteCount)}
+	for _, site := range s.scenario.ListGatewaySites() {
+		m.siteShares[site] += 1 / float64(s.scenario.Gateways)
+	}
+	return m
+}
+
+// findVisibleChunk returns the chunk of the newest snapshot that contains chunk.Start, or nil.
+func (s *simulation) findVisibleChunk(chunk scenario.Chunk) *snapshot.Chunk {
+	return s.checker.newest.Lookup(s.scenario.Datasets[chunk.Dataset].Name, chunk.Start)
+}
+
+func (m *loadModel) shiftPopularity(event scenario.Event) {
+	m.s.catalog.ShiftPopularity(event)
+	m.refreshVersions(math.MaxInt)
+	m.updateRates()
 }
 
 func (m *loadModel) start() {
+	m.refreshVersions(math.MaxInt)
 	m.setRate(m.s.scenario.Queries.Rate)
 	m.s.runPeriodically(2*m.s.settings.HeartbeatInterval, m.updateRates)
 }
@@ -76,6 +99,7 @@ func (m *loadModel) setRate(rate float64) {
 func (m *loadModel) updateRates() {
 	s := m.s
 	m.hotChunks, m.holders = m.hotChunks[:0], m.holders[:0]
+	m.refreshVersions(1 + len(m.versionsByRank)/tailRefreshSteps)
 	coldRate := m.readRate
 	for rank := 0; rank < hotChunkCount && m.rate > 0; rank++ {
 		chunk, share, exists := s.catalog.GetChunkByRank(rank)
@@ -83,7 +107,7 @@ func (m *loadModel) updateRates() {
 			break
 		}
 		coldRate -= share * m.rate
-		if visible := s.checker.newest.Lookup(s.scenario.Datasets[chunk.Dataset].Name, chunk.Start); visible != nil {
+		if visible := s.findVisibleChunk(chunk); visible != nil {
 			for _, id := range visible.Replicas {
 				if host := s.checker.workersByID[id]; host.isServing() {
 					m.holders = append(m.holders, int32(host.Index))
@@ -93,7 +117,7 @@ func (m *loadModel) updateRates() {
 		}
 	}
 	for len(m.workers) < len(s.workers) {
-		m.workers = append(m.workers, workerLoad{acceptance: 1})
+		m.workers = append(m.workers, workerLoad{site: s.workers[len(m.workers)].Site, acceptance: 1})
 	}
 	var totalCount float64
 	for index, host := range s.workers {
@@ -129,14 +153,7 @@ func (m *loadModel) solveAcceptance(coldRate float64) {
 		}
 		holdersStart := 0
 		for _, chunk := range m.hotChunks {
-			holders := m.holders[holdersStart:chunk.holdersEnd]
-			var acceptanceSum float64
-			for _, index := range holders {
-				acceptanceSum += m.workers[index].acceptance
-			}
-			for _, index := range holders {
-				m.workers[index].offered += chunk.readRate * countRounds(acceptanceSum)
-			}
+			m.offerReads(chunk.readRate, m.holders[holdersStart:chunk.holdersEnd])
 			holdersStart = chunk.holdersEnd
 		}
 		hasConverged := true
@@ -152,6 +169,26 @@ func (m *loadModel) solveAcceptance(coldRate float64) {
 		if hasConverged {
 			return
 		}
+	}
+}
+
+// offerReads adds the attempts of one chunk's reads to its holders. A gateway tries
+// those at its own site once, and then all of them.
+func (m *loadModel) offerReads(readRate float64, holders []int32) {
+	clear(m.siteAcceptances)
+	var acceptanceSum, unservedShare float64
+	for _, index := range holders {
+		worker := &m.workers[index]
+		m.siteAcceptances[worker.site] += worker.acceptance
+		acceptanceSum += worker.acceptance
+	}
+	for site, share := range m.siteShares {
+		unservedShare += share * max(0, 1-m.siteAcceptances[site])
+	}
+	for _, index := range holders {
+		worker := &m.workers[index]
+		localAttempts := m.siteShares[worker.site] / max(1, m.siteAcceptances[worker.site])
+		worker.offered += readRate * min(retryRounds, localAttempts+unservedShare/acceptanceSum)
 	}
 }
 
@@ -186,37 +223,4 @@ func (m *loadModel) drawResponseTime(host *workerHost) time.Duration {
 		seconds = 1 / max(load.capacity-load.offered, load.capacity/maxQueueFactor)
 	}
 	return convertSeconds(seconds * m.random.ExpFloat64())
-}
-
-// countReads tells a gateway core of its share of the hottest reads during elapsed.
-func (m *loadModel) countReads(gateway *gatewaycore.Core, elapsed time.Duration) {
-	seconds := elapsed.Seconds() / float64(len(m.s.gateways))
-	for index, chunk := range m.hotChunks[:min(len(m.hotChunks), countedChunkCount)] {
-		if count := m.countSamplers[index].drawCount(m.random, chunk.readRate*seconds); count > 0 {
-			gateway.CountReads(chunk.version, count)
-		}
-	}
-}
-
-// poissonSampler keeps exp(-mean) of its last mean, because gateways report together.
-type poissonSampler struct{ mean, zeroProbability float64 }
-
-func (p *poissonSampler) drawCount(random *rand.Rand, mean float64) (count uint32) {
-	const minNormalMean = 20
-	if mean >= minNormalMean {
-		return uint32(max(0, min(mean+math.Sqrt(mean)*random.NormFloat64()+0.5, math.MaxUint32)))
-	}
-	remainder := random.Float64()
-	// 1-mean is a lower bound of the probability of zero, and is cheaper.
-	if remainder < 1-mean {
-		return 0
-	}
-	if mean != p.mean {
-		p.mean, p.zeroProbability = mean, math.Exp(-mean)
-	}
-	for probability := p.zeroProbability; remainder > probability && probability > 0; probability *= mean / float64(count) {
-		remainder -= probability
-		count++
-	}
-	return count
 }

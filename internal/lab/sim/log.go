@@ -49,7 +49,9 @@ type replicatedLog struct {
 	// deliveredCount of them have had their round trip, and wait only for a disk.
 	deliveredCount int
 	lastCommitAt   time.Duration
-	isElecting     bool
+	// quorumSince is when a majority last became able to vote, or never.
+	quorumSince time.Duration
+	isElecting  bool
 }
 
 func newReplicatedLog(s *simulation) *replicatedLog {

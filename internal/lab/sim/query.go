@@ -123,7 +123,7 @@ func (q *query) startRead() {
 	chunk := q.chunks[q.chunkIndex]
 	q.readStartedAt, q.isOverloaded, q.attempts = q.s.now, q.s.load.drawOverload(chunk), q.attempts[:0]
 	q.read = q.gateway.gateway.Selector().StartRead(gatewaycore.ReadRequest{
-		Snapshot: q.snapshot, Chunk: chunk, Deadline: q.deadline + q.gateway.clockOffset, Seed: q.s.load.random.Uint64(),
+		Snapshot: q.snapshot, Chunk: chunk, Deadline: q.deadline + q.gateway.clockOffset, Seed: q.s.load.random.Uint64(), Stale: q.isStale,
 	}, q, q.gateway.readClock())
 	q.armTimer()
 }
@@ -172,6 +172,10 @@ func (q *query) handleAnswer(a *attempt) {
 		q.armTimer()
 		return
 	}
+	q.read.Complete(q.gateway.readClock())
+	if a.isForged {
+		q.s.checker.addViolation("P10", "%s accepted a forged answer of %s for version %d", q.gateway.name, a.host.Name, a.version)
+	}
 	if expected := q.s.checker.getVersion(a.version).content; a.object != expected {
 		q.isWrong = true
 		q.s.checker.addViolation("P6", "%s answered a read of version %d with object %d, expected object %d", a.host.Name, a.version, a.object, expected)
@@ -198,7 +202,7 @@ func (q *query) finishChunk(winner *attempt) {
 	case !q.isRunning():
 	case winner.process.hasCrashed || !winner.host.isServingSite(q.gateway.site):
 		q.resumedAt = q.s.now
-		q.read.Resume(true, q.gateway.readClock())
+		q.read.FailTransfer(gatewaycore.Broken, true, q.gateway.readClock())
 		q.armTimer()
 	case q.chunkIndex+1 == len(q.chunks):
 		q.finish(report.QuerySucceeded)
@@ -236,7 +240,7 @@ func (q *query) FailRead(cause error) {
 		_, isLost := host.audit.lostCopies[chunk.Version]
 		// The worker may have downloaded the copy again since it answered.
 		isLost = isLost || slices.ContainsFunc(q.attempts, func(made *attempt) bool { return made.host == host && made.foundInjectedLoss })
-		reachableFrom := max(host.unreachableUntil, s.getPartitionEnd(q.gateway.site, host.Site))
+		reachableFrom := max(host.unreachableUntil, host.forgesUntil, host.disk.getReadFaultEnd(), s.getPartitionEnd(q.gateway.site, host.Site))
 		if !q.isCovered || isLost || host.process == nil || reachableFrom > q.readStartedAt {
 			continue
 		}
@@ -246,6 +250,9 @@ func (q *query) FailRead(cause error) {
 		}
 		if !q.isOverloaded && s.load.getLoad(host).acceptance == 1 {
 			outcome = report.QueryFailedAvoidable
+			if s.now < q.deadline && slices.ContainsFunc(q.attempts, func(made *attempt) bool { return made.isForged }) {
+				s.checker.addViolation("P10", "a read of version %d failed after a forged answer, and %s could serve it: %v", chunk.Version, host.Name, cause)
+			}
 			if s.checkAvoidableFailure != nil {
 				s.abort(s.checkAvoidableFailure(q, host, cause))
 			}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
@@ -148,18 +147,4 @@ func (p *schedulerProcess) CloseStream(id schedulercore.StreamID, _ error) {
 		p.streams[id] = nil
 		st.sendToNode(streamReset{})
 	}
-}
-
-var errProbeFailed = errors.New("the advertised address does not answer")
-
-func (p *schedulerProcess) Probe(name, _ string, session uint64) {
-	host := p.s.workersByName[name]
-	// TCP, TLS and the request take one round trip each.
-	delay, err := 3*p.s.getRoundTrip(p.site, host.Site), error(nil)
-	if host.process == nil {
-		err = errProbeFailed
-	} else if host.process.isPaused() || host.process.isPartitionedFrom(p.host) {
-		delay, err = p.s.settings.SilenceTimeout(), errProbeFailed
-	}
-	p.runAfter(delay, func() { p.scheduler.ProbeFinished(name, session, err, p.readClock()) })
 }

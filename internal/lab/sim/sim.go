@@ -179,6 +179,7 @@ func (s *simulation) startWarmup() {
 func (s *simulation) startMeasurement() {
 	s.measuredFrom = s.now
 	s.recorder.StartMeasurement(s.now)
+	s.checker.startProgressChecks()
 	s.runTimeline(s.scenario.BuildTimeline())
 	total := s.scenario.Duration + s.scenario.Settle
 	s.runPeriodically(max(total/sampleCount, 1), func() {

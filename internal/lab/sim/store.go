@@ -108,7 +108,7 @@ func (p *workerProcess) reportRoot(version uint64) {
 	if !isIntact {
 		return
 	}
-	if p.s.now < p.host.forgesUntil {
+	if p.host.isForging() {
 		content.object = forgedObject + uint32(p.host.Index)
 	}
 	root := &pb.CopyRoot{Version: version, Root: encodeRoot(content.object), Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}

@@ -85,7 +85,7 @@ func (u *upload) receive(any) {
 		u.finishAfter(u.latency, workercore.FetchResult{Fault: workercore.FaultTransient, Message: "the peer cannot read the version", Rejected: !u.hasStarted})
 		return
 	}
-	if s.now < peer.host.forgesUntil {
+	if peer.host.isForging() {
 		content.object = forgedObject
 	}
 	limit, nextAt := u.remainingBytes, s.now

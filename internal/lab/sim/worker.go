@@ -44,6 +44,8 @@ type workerProcess struct {
 	// diskBusyUntil is when the disk has written the scheduled steps of all builds.
 	diskBusyUntil time.Duration
 	isProbingDisk bool
+	// heartbeatAt is the arrival of the latest heartbeat.
+	heartbeatAt time.Duration
 }
 
 func (s *simulation) addWorker(worker scenario.Worker) *workerHost {
@@ -75,6 +77,8 @@ func (h *workerHost) isServing() bool { return h.process != nil && h.s.now >= h.
 func (h *workerHost) isServingSite(site int) bool {
 	return h.isServing() && !h.s.areSitesPartitioned(site, h.Site)
 }
+
+func (h *workerHost) isForging() bool { return h.s.now < h.forgesUntil }
 
 func (h *workerHost) start() {
 	s := h.s
@@ -142,6 +146,9 @@ func (p *workerProcess) receiveUpdate(message any) {
 	update := message.(*pb.WorkerUpdate)
 	if assignment := update.GetAssignment(); assignment != nil {
 		p.s.checker.checkAssignment(p.name, assignment)
+	}
+	if update.GetHeartbeat() != nil {
+		p.heartbeatAt = p.s.now
 	}
 	p.worker.Receive(update, p.readClock())
 }

@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+)
+
+// This file checks P11. It samples the unfinished work, and counts an interval against
+// a piece of work only if the promise's conditions held throughout: a quorum, an
+// origin, and enough healthy workers with space. Faults and churn need not have stopped.
+
+const (
+	// samplesPerRepairDelay sets the sampling interval.
+	samplesPerRepairDelay = 2
+	// reactionHeartbeats covers every timeout after which a download is assigned
+	// elsewhere, several times over.
+	reactionHeartbeats = 100
+	// transferSlack is how many times longer than their lower bound transfers may take.
+	transferSlack = 8
+	// massSilenceDelays is the most repair delays for which a mass silence holds repairs back, plus one.
+	massSilenceDelays = 11
+	// headroomShare is the share of a disk that the planner may keep free.
+	headroomShare = 0.05
+)
+
+type workKind string
+
+const (
+	workChange   workKind = "change"
+	workRepair   workKind = "repair of version"
+	workDrain    workKind = "drain of worker"
+	workDeletion workKind = "deletion of version"
+)
+
+// workKey identifies a piece of work. id is a change ID, a version or a worker's number.
+type workKey struct {
+	kind workKind
+	id   uint64
+}
+
+type workProgress struct {
+	// waited counts the time in which the work was possible.
+	waited time.Duration
+	// limit is the highest that any sample has given it.
+	limit      time.Duration
+	isReported bool
+}
+
+// progressSample is what the harness sees of the fleet in one interval.
+type progressSample struct {
+	// healthy holds the workers that had no fault and are not draining.
+	healthy []*workerHost
+	// isScheduling means that a quorum and over two thirds of the workers were healthy.
+	isScheduling bool
+	// isPossible holds all unfinished work, and whether its own conditions hold.
+	isPossible map[workKey]bool
+	// backlogBytes is what all of it has to download, and distinctBytes one replica of that.
+	backlogBytes, distinctBytes, largestBytes int64
+	highestFloor                              int
+}
+
+func (c *checker) startProgressChecks() {
+	s, sampledAt := c.s, c.s.now
+	s.runPeriodically(s.settings.RepairDelay/samplesPerRepairDelay, func() {
+		c.checkProgress(c.sampleProgress(sampledAt), s.now-sampledAt)
+		sampledAt = s.now
+	})
+}
+
+// getFaultEnd returns the end of the worker's latest fault or downtime.
+func (h *workerHost) getFaultEnd() time.Duration {
+	return max(h.unreachableUntil, h.link.partitionedUntil, h.link.laggingUntil, h.originCutUntil, h.originDeniesUntil,
+		h.slowUntil, h.forgesUntil, h.disk.fullUntil, h.disk.getBreakdownEnd(), h.s.getPartitionEnd(h.Site, scenario.OriginSite))
+}
+
+func (c *checker) sampleProgress(since time.Duration) *progressSample {
+	s, sample := c.s, &progressSample{isPossible: map[workKey]bool{}}
+	memberCount, healthyCount := 0, 0
+	for _, host := range s.workers {
+		if host.hasLeft {
+			continue
+		}
+		memberCount++
+		isHealthy := host.process != nil && host.getFaultEnd() <= since
+		if isHealthy {
+			healthyCount++
+		}
+		c.sampleWorker(sample, host, isHealthy)
+	}
+	sample.isScheduling = s.log.quorumSince <= since && 3*healthyCount > 2*memberCount
+	for _, dataset := range s.scenario.Datasets {
+		sample.highestFloor = max(sample.highestFloor, c.newestState.Dataset(dataset.Name).Replicas)
+	}
+	for _, version := range s.recorder.ListUnrepairedVersions() {
+		chunk := c.newest.Version(version)
+		sample.addBacklog(chunk.Size, 1)
+		// The recorder knows only the scenario's floor, and no node knows of a copy that nothing has read.
+		hasScenarioFloor := c.newestState.Dataset(chunk.Dataset()).Replicas >= s.scenario.Datasets[s.scenario.FindDataset(chunk.Dataset())].Replicas
+		hasUndetectedLoss := slices.ContainsFunc(chunk.Replicas, func(id uint32) bool { return c.workersByID[id].disk.files[version].isCorrupt })
+		sample.isPossible[workKey{workRepair, version}] = hasScenarioFloor && !hasUndetectedLoss
+	}
+	for _, change := range c.unresolved {
+		c.sampleChange(sample, change)
+	}
+	return sample
+}
+
+func (c *checker) sampleWorker(sample *progressSample, host *workerHost, isHealthy bool) {
+	record := c.newestState.WorkerByName(host.Name)
+	isDraining := host.isDraining || record != nil && record.Draining
+	if isHealthy && !isDraining {
+		sample.healthy = append(sample.healthy, host)
+	} else {
+		// Its replicas are being replaced, or may be.
+		for _, version := range c.s.recorder.ListVersions(host.Index) {
+			sample.addBacklog(c.getVersion(version).size, 1)
+		}
+	}
+	if isDraining {
+		sample.isPossible[workKey{workDrain, uint64(host.Index + 1)}] = isHealthy
+	}
+	for version, retainedUntil := range host.audit.retainedUntil {
+		if isHealthy && retainedUntil < c.s.now && host.disk.files[version].state == fileComplete {
+			sample.isPossible[workKey{workDeletion, version}] = true
+		}
+	}
+}
+
+func (c *checker) sampleChange(sample *progressSample, change *trackedChange) {
+	key := workKey{workChange, change.id}
+	if _, isSampled := sample.isPossible[key]; isSampled {
+		return
+	}
+	for _, chunk := range change.Add {
+		sample.addBacklog(chunk.Size, sample.highestFloor)
+	}
+	sample.isPossible[key] = !slices.ContainsFunc(change.Remove, func(removed scenario.Chunk) bool { return c.unresolved[removed.Object] != nil })
+}
+
+func (p *progressSample) addBacklog(size int64, replicaCount int) {
+	p.backlogBytes += size * int64(replicaCount)
+	p.distinctBytes += size
+	p.largestBytes = max(p.largestBytes, size)
+}
+
+// hasSpace reports whether the healthy workers could take a whole floor of every
+// chunk of the backlog, on distinct operators, without deleting anything.
+func (p *progressSample) hasSpace() bool {
+	freeByOperator := map[string]int64{}
+	for _, host := range p.healthy {
+		usableBytes := int64((1-headroomShare)*float64(host.Class.Capacity)) - p.largestBytes
+		freeByOperator[host.Operator] += max(0, usableBytes-host.disk.usedBytes)
+	}
+	var freeBytes int64
+	for _, byteCount := range freeByOperator {
+		freeBytes += min(byteCount, p.distinctBytes)
+	}
+	return freeBytes >= int64(p.highestFloor)*p.distinctBytes
+}
+
+// computeTransferTime returns the time in which the healthy workers download the
+// backlog, plus that in which the slowest downloads the largest chunk.
+func (p *progressSample) computeTransferTime(originBudget float64) time.Duration {
+	totalRate, lowestRate := 0.0, math.Inf(1)
+	for _, host := range p.healthy {
+		totalRate += host.Class.DownloadBudget
+		lowestRate = min(lowestRate, host.Class.DownloadBudget)
+	}
+	if originBudget > 0 {
+		totalRate = min(totalRate, originBudget)
+	}
+	return convertSeconds(float64(p.backlogBytes)/totalRate + float64(p.largestBytes)/lowestRate)
+}
+
+// computeLimits returns the time that each kind of work may take. It omits the kinds
+// that were not possible in the sample's interval.
+func (c *checker) computeLimits(sample *progressSample) map[workKind]time.Duration {
+	s, current, limits := c.s, c.s.settings, map[workKind]time.Duration{}
+	if !sample.isScheduling || len(sample.healthy) == 0 || c.newestState.IsRestoring() {
+		return limits
+	}
+	reactionTime := reactionHeartbeats * (max(current.HeartbeatInterval, current.Cycle) + s.getMaxRoundTrip() + s.scenario.OriginFirstByte)
+	transferTime := transferSlack * min(sample.computeTransferTime(current.OriginBudget), s.scenario.Duration+s.scenario.Settle)
+	repairWait := massSilenceDelays * current.RepairDelay
+	canDownload := s.now >= s.originDownUntil && !current.PauseDownloads && sample.hasSpace()
+	if canDownload {
+		limits[workChange] = reactionTime + transferTime
+		limits[workRepair] = reactionTime + transferTime + repairWait
+	}
+	if !current.AreDeletionsPaused() {
+		limits[workDeletion] = reactionTime + repairWait
+	}
+	if canDownload && !current.AreDeletionsPaused() {
+		// A drain yields to every repair and change, and then waits for a retention.
+		limits[workDrain] = 2 * (limits[workRepair] + current.Retention())
+	}
+	return limits
+}
+
+func (c *checker) checkProgress(sample *progressSample, interval time.Duration) {
+	limits, unfinished := c.computeLimits(sample), make(map[workKey]workProgress, len(sample.isPossible))
+	var overdue []workKey
+	for key, isPossible := range sample.isPossible {
+		progress := c.unfinishedWork[key]
+		if limit, hasLimit := limits[key.kind]; hasLimit && isPossible {
+			progress.waited += interval
+			progress.limit = max(progress.limit, limit)
+		}
+		if progress.waited > progress.limit && !progress.isReported {
+			progress.isReported, overdue = true, append(overdue, key)
+		}
+		unfinished[key] = progress
+	}
+	c.unfinishedWork = unfinished
+	slices.SortFunc(overdue, func(a, b workKey) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.id, b.id)) })
+	for _, key := range overdue {
+		c.addViolation("P11", "the %s %d has not ended in %s with a quorum and enough healthy workers; the limit is %s",
+			key.kind, key.id, unfinished[key].waited, unfinished[key].limit.Round(time.Millisecond))
+	}
+}

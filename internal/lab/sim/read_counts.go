@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+)
+
+// This file tells the gateway cores of the modelled reads, which they report.
+
+const (
+	// headRankCount is the number of ranks whose reads are drawn as counts. They are
+	// all that hot replicas depend on. Only the placement by site depends on the
+	// other ranks, so their reads are drawn, one by one, only with several sites.
+	headRankCount = 24
+	// tailRefreshSteps is the number of updates of the rates in which every rank's
+	// version is looked up once.
+	tailRefreshSteps = 128
+)
+
+// countReads tells a gateway core of its share of the reads during elapsed.
+func (m *loadModel) countReads(gateway *gatewaycore.Core, elapsed time.Duration) {
+	seconds, tailRate := elapsed.Seconds()/float64(len(m.s.gateways)), m.rate
+	for index, chunk := range m.hotChunks[:min(len(m.hotChunks), headRankCount)] {
+		tailRate -= chunk.readRate
+		if count := m.countSamplers[index].drawCount(m.random, chunk.readRate*seconds); count > 0 {
+			gateway.CountReads(chunk.version, count)
+		}
+	}
+	if len(m.versionsByRank) <= headRankCount {
+		return
+	}
+	tail := newZipfTail(m.s.scenario.Queries.Zipf, headRankCount, len(m.versionsByRank))
+	for range new(poissonSampler).drawCount(m.random, tailRate*seconds) {
+		if version := m.versionsByRank[tail.drawRank(m.random)]; version != 0 {
+			gateway.CountReads(version, 1)
+		}
+	}
+}
+
+// refreshVersions looks up the visible versions of the next rankCount ranks.
+func (m *loadModel) refreshVersions(rankCount int) {
+	if len(m.s.scenario.Sites) == 1 {
+		return
+	}
+	chunkCount := m.s.catalog.CountChunks()
+	m.versionsByRank = extendSlice(m.versionsByRank, chunkCount)[:chunkCount]
+	for range min(rankCount, chunkCount) {
+		m.refreshedRank = (m.refreshedRank + 1) % chunkCount
+		chunk, _, _ := m.s.catalog.GetChunkByRank(m.refreshedRank)
+		m.versionsByRank[m.refreshedRank] = 0
+		if visible := m.s.findVisibleChunk(chunk); visible != nil {
+			m.versionsByRank[m.refreshedRank] = visible.Version
+		}
+	}
+}
+
+// zipfTail draws ranks in [first, end) from the continuous density x^-exponent,
+// which needs no table, and is within 0.1% of Zipf's law from about rank 20 on.
+type zipfTail struct {
+	first, end int
+	// low and high are the density's integral at the two ends: x^power, or log(x) if power is zero.
+	power, low, high float64
+}
+
+func newZipfTail(exponent float64, first, end int) zipfTail {
+	z, low, high := zipfTail{first: first, end: end, power: 1 - exponent}, float64(first)+0.5, float64(end)+0.5
+	if z.power == 0 {
+		z.low, z.high = math.Log(low), math.Log(high)
+	} else {
+		z.low, z.high = math.Pow(low, z.power), math.Pow(high, z.power)
+	}
+	return z
+}
+
+func (z *zipfTail) drawRank(random *rand.Rand) int {
+	logarithm := z.low + (z.high-z.low)*random.Float64()
+	if z.power != 0 {
+		logarithm = math.Log(logarithm) / z.power
+	}
+	return min(max(int(math.Exp(logarithm)-0.5), z.first), z.end-1)
+}
+
+// poissonSampler keeps exp(-mean) of its last mean, because gateways report together.
+type poissonSampler struct{ mean, zeroProbability float64 }
+
+func (p *poissonSampler) drawCount(random *rand.Rand, mean float64) (count uint32) {
+	const minNormalMean = 20
+	if mean >= minNormalMean {
+		return uint32(max(0, min(mean+math.Sqrt(mean)*random.NormFloat64()+0.5, math.MaxUint32)))
+	}
+	remainder := random.Float64()
+	// 1-mean is a lower bound of the probability of zero, and is cheaper.
+	if remainder < 1-mean {
+		return 0
+	}
+	if mean != p.mean {
+		p.mean, p.zeroProbability = mean, math.Exp(-mean)
+	}
+	for probability := p.zeroProbability; remainder > probability && probability > 0; probability *= mean / float64(count) {
+		remainder -= probability
+		count++
+	}
+	return count
+}
