@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/parquet-go/parquet-go/deprecated"
 	parquet "github.com/parquet-go/parquet-go/format"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -31,18 +33,18 @@ func newParquetError(message string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalidParquet, fmt.Sprintf(message, arguments...))
 }
 
-// validateParquet reads the footer only.
-func validateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string) error {
+// ValidateParquet checks a file against the range of chunk. It reads the footer only.
+func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string) (rowCount int64, err error) {
 	footer, err := readFooter(file)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	metadata, err := decodeFooter(footer)
 	if err != nil {
-		return newParquetError("its footer cannot be decoded: %.200v", err)
+		return 0, newParquetError("its footer cannot be decoded: %.200v", err)
 	}
 	dataEnd := file.Size() - parquetTrailerSize - int64(len(footer))
-	keyColumn := findKeyColumn(metadata.Schema, keyField)
+	keyColumn := findKeyColumn(metadata.Schema, cmp.Or(keyField, rows.DefaultKeyField))
 	for groupIndex, group := range metadata.RowGroups {
 		for index := range group.Columns {
 			column := &group.Columns[index].MetaData
@@ -51,11 +53,11 @@ func validateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField strin
 				err = checkKeyStatistics(&column.Statistics, keyColumn, chunk)
 			}
 			if err != nil {
-				return newParquetError("row group %d, column %.80q: %v", groupIndex, strings.Join(column.PathInSchema, "."), err)
+				return 0, newParquetError("row group %d, column %.80q: %v", groupIndex, strings.Join(column.PathInSchema, "."), err)
 			}
 		}
 	}
-	return nil
+	return metadata.NumRows, nil
 }
 
 func readFooter(file *io.SectionReader) ([]byte, error) {

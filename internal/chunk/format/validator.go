@@ -1,7 +1,6 @@
 package format
 
 import (
-	"cmp"
 	"errors"
 	"io"
 
@@ -15,6 +14,8 @@ type Result struct {
 	Format pb.ChunkFormat
 	// Index is nil unless the format is JSONLines.
 	Index *rows.Index
+	// IsEmpty means that the object has no bytes or no rows.
+	IsEmpty bool
 }
 
 // IsInvalid reports whether err is a defect of an object, and not a failure to read it.
@@ -35,7 +36,7 @@ type Validator struct {
 // NewValidator returns a validator for the format, key range and size of chunk. It
 // detects an unspecified format. An empty keyField selects rows.DefaultKeyField.
 func NewValidator(chunk *pb.ChunkSpec, keyField string) *Validator {
-	return &Validator{chunk: chunk, keyField: cmp.Or(keyField, rows.DefaultKeyField), rows: rows.NewValidator(chunk, keyField)}
+	return &Validator{chunk: chunk, keyField: keyField, rows: rows.NewValidator(chunk, keyField)}
 }
 
 // Write consumes the next bytes. From the first invalid line on, it returns a *rows.LineError.
@@ -46,13 +47,15 @@ func (v *Validator) Write(data []byte) (int, error) {
 
 // Finish ends the object. It reads the prefix and a Parquet footer from object, which
 // holds the bytes that were written. The Result is also valid with ErrInvalidParquet.
-// An object of zero bytes is valid in every format.
 func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 	index, err := v.rows.Finish()
-	if err != nil || index != nil {
-		return Result{Format: JSONLines, Index: index}, err
+	if err != nil {
+		return Result{}, err
 	}
-	result := Result{Format: v.chunk.GetFormat()}
+	if index != nil {
+		return Result{Format: JSONLines, Index: index, IsEmpty: index.RowCount == 0}, nil
+	}
+	result := Result{Format: v.chunk.GetFormat(), IsEmpty: v.size == 0}
 	if result.Format == Unspecified {
 		prefix, err := ReadPrefix(object)
 		if err != nil {
@@ -60,8 +63,12 @@ func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 		}
 		result.Format = Detect(prefix)
 	}
-	if result.Format == Parquet && v.size > 0 {
-		err = validateParquet(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
+	if result.Format != Parquet {
+		return result, nil
+	}
+	rowCount, err := ValidateParquet(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
+	if err == nil {
+		result.IsEmpty = rowCount == 0
 	}
 	return result, err
 }

@@ -20,6 +20,9 @@ import (
 	"io"
 )
 
+// MaxBaseCount is the number of bases that a change accepts in a patch.
+const MaxBaseCount = 64
+
 const (
 	formatVersion = 1
 	// maxWindowSize bounds the memory of the zstd decoder.
