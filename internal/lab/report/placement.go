@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -58,6 +59,11 @@ func newPlacement(s *scenario.Scenario) placement {
 // ObserveDelta records a published delta, in order, or a page of a full snapshot.
 // It ignores workers that AddWorker has not named and datasets outside the scenario.
 func (r *Recorder) ObserveDelta(delta *pb.SnapshotDelta, now time.Duration) {
+	chunks, err := snapshot.ListChunks(delta)
+	if err != nil {
+		r.AddViolation("P4", "snapshot %d is invalid: %v", delta.Number, err)
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	p := &r.placement
@@ -66,10 +72,11 @@ func (r *Recorder) ObserveDelta(delta *pb.SnapshotDelta, now time.Duration) {
 		p.fullPages = nil
 	}
 	if !delta.Full {
-		p.applyChanges(delta.Workers, delta.Chunks, delta.ExpiredVersions)
+		p.applyChanges(delta.Workers, chunks, delta.ExpiredVersions)
 		return
 	}
-	if p.fullPages = append(p.fullPages, delta); !delta.MorePages {
+	p.fullPages = append(p.fullPages, &pb.SnapshotDelta{Number: delta.Number, Workers: delta.Workers, Chunks: chunks})
+	if !delta.MorePages {
 		p.applyFullSnapshot()
 	}
 }
@@ -80,9 +87,9 @@ func (p *placement) applyFullSnapshot() {
 	isPresent := map[uint64]bool{}
 	for _, page := range p.fullPages {
 		workers, chunks = append(workers, page.Workers...), append(chunks, page.Chunks...)
-		for _, chunk := range page.Chunks {
-			isPresent[chunk.Version] = true
-		}
+	}
+	for _, chunk := range chunks {
+		isPresent[chunk.Version] = true
 	}
 	var absent []uint64
 	for version := range p.chunks {
@@ -107,9 +114,10 @@ func (p *placement) applyChanges(workers []*pb.RoutingWorker, chunks []*pb.Routi
 		chunk := p.chunks[routing.Version]
 		isNew := chunk == nil
 		if isNew {
-			if chunk = p.addChunk(routing); chunk == nil {
-				continue
-			}
+			chunk = p.addChunk(routing)
+		}
+		if chunk == nil {
+			continue
 		}
 		p.setReplicas(chunk, routing.Replicas)
 		if isNew && chunk.liveCount < chunk.floor {

@@ -84,7 +84,8 @@ func (r *Recorder) AddViolation(promise, format string, arguments ...any) {
 		r.report.Violations[promise] = new(int)
 	}
 	count := r.report.Violations[promise]
-	if *count++; *count <= maxExamplesPerPromise {
+	*count++
+	if *count <= maxExamplesPerPromise {
 		r.report.ViolationExamples = append(r.report.ViolationExamples, promise+": "+fmt.Sprintf(format, arguments...))
 	}
 }
@@ -140,6 +141,15 @@ func (r *Recorder) AddOriginBytes(byteCount int64) {
 	defer r.mutex.Unlock()
 	if r.placement.isMeasuring {
 		r.report.OriginBytes += byteCount
+	}
+}
+
+// AddOriginCheckBytes counts bytes that a scheduler read from the origin to check an object.
+func (r *Recorder) AddOriginCheckBytes(byteCount int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.placement.isMeasuring {
+		r.report.OriginCheckBytes += byteCount
 	}
 }
 

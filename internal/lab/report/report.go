@@ -44,6 +44,7 @@ type Report struct {
 	MoveAmplification       *float64         `json:"move_amplification"`
 	BytesMovedByReason      map[string]int64 `json:"bytes_moved_by_reason"`
 	OriginBytes             int64            `json:"origin_bytes"`
+	OriginCheckBytes        int64            `json:"origin_check_bytes"`
 	RemoteReadFraction      float64          `json:"remote_read_fraction"`
 	MaxBudgetUse            float64          `json:"max_budget_use"`
 	MaxDiskUse              float64          `json:"max_disk_use"`
@@ -167,7 +168,7 @@ func (r *Report) formatRows() []row {
 		{"at the end", fmt.Sprintf("%d unfinished changes, %d chunks below floor", r.UnfinishedChanges, r.ChunksBelowFloor)},
 		{"chunk-seconds", fmt.Sprintf("%.0f below floor, %.0f unavailable", r.BelowFloorChunkSeconds, r.UnavailableChunkSeconds)},
 		{"bytes moved", fmt.Sprintf("%s (%s)", units.FormatSize(r.BytesMoved), strings.Join(reasons, ", "))},
-		{"  from the origin", units.FormatSize(r.OriginBytes)},
+		{"  from the origin", fmt.Sprintf("%s, and %s more to schedulers", units.FormatSize(r.OriginBytes), units.FormatSize(r.OriginCheckBytes))},
 		{"bytes required", fmt.Sprintf("%s, amplification %s", units.FormatSize(r.BytesRequired), amplification)},
 		{"peak use", fmt.Sprintf("budget %.3f, disk %.3f, retired %s", r.MaxBudgetUse, r.MaxDiskUse, units.FormatSize(r.RetiredBytesPeak))},
 		{"fill max/mean", fmt.Sprintf("%.3f", r.FillMaxOverMean)},

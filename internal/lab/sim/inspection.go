@@ -2,6 +2,11 @@ package sim
 
 import (
 	"errors"
+
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file has a scheduler's own requests to workers and to the origin.
@@ -9,8 +14,8 @@ import (
 const (
 	// roundTripsPerRequest counts TCP, TLS and the request itself.
 	roundTripsPerRequest = 3
-	// objectHashRate is the bytes per second at which a scheduler downloads and hashes an object.
-	objectHashRate = 200e6
+	// A scheduler downloads and hashes an object at these bytes per second.
+	objectHashRate, backgroundHashRate = 300e6, 31e6
 )
 
 var (
@@ -31,4 +36,54 @@ func (p *schedulerProcess) askWorker(host *workerHost, answer func(err error)) {
 
 func (p *schedulerProcess) Probe(name, _ string, session uint64) {
 	p.askWorker(p.s.workersByName[name], func(err error) { p.scheduler.ProbeFinished(name, session, err, p.readClock()) })
+}
+
+func (p *schedulerProcess) AuditWorker(audit schedulercore.Audit) {
+	host := p.s.workersByName[audit.Name]
+	p.askWorker(host, func(err error) {
+		result := schedulercore.AuditResult{Outcome: schedulercore.AuditInconclusive, Err: errNoAnswer}
+		if err == nil && host.process != nil && !host.isDiskHanging() {
+			result = host.process.answerAudit(audit)
+		}
+		p.scheduler.AuditFinished(audit, result, p.readClock())
+	})
+}
+
+func (p *workerProcess) answerAudit(audit schedulercore.Audit) schedulercore.AuditResult {
+	defer p.armTimer()
+	for _, stored := range audit.Copies {
+		_, isIntact := p.readFile(stored.Version)
+		if !isIntact || p.host.isForging() {
+			return schedulercore.AuditResult{Outcome: schedulercore.AuditFailed, Version: stored.Version, Err: errInvalidRead}
+		}
+	}
+	return schedulercore.AuditResult{Outcome: schedulercore.AuditPassed}
+}
+
+func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
+	s := p.s
+	result := &pb.ObjectReport{Version: check.Version, State: state.ObjectUnchecked}
+	delay := s.drawRoundTrip(p.site, scenario.OriginSite) + s.scenario.OriginFirstByte
+	object, exists := findObject(check.Spec.Url)
+	switch {
+	case s.areSitesPartitioned(p.site, scenario.OriginSite):
+		result.Error, delay = "the origin does not answer", s.settings.SilenceTimeout()
+	case s.now < s.originDownUntil:
+		result.Error = "the origin answered 503"
+	case !exists:
+		result.State, result.Error = state.ObjectWrong, "the origin answered 404"
+	case !check.ReadsContents:
+		result.State = state.ObjectPresent
+	case formatDigest(object) != check.Spec.Sha256:
+		result.State, result.Error = state.ObjectWrong, errWrongHash.Error()
+	default:
+		result.State, result.Root, result.Format = state.ObjectVerified, encodeRoot(object), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
+		rate := objectHashRate
+		if check.IsBackground {
+			rate = backgroundHashRate
+		}
+		delay += convertSeconds(float64(check.Spec.Size) / rate)
+		s.recorder.AddOriginCheckBytes(check.Spec.Size)
+	}
+	p.runAfter(delay, func() { p.scheduler.ObjectChecked(result, p.readClock()) })
 }
