@@ -22,7 +22,7 @@ const (
 )
 
 // agreementStream returns the blocks of an engine's answer on which two operators agree.
-// It asks a further operator whenever those asked so far fail, differ or hang.
+// It asks a further operator whenever those asked so far fail, differ or are slow.
 type agreementStream struct {
 	query  *Query
 	chunk  *Chunk
@@ -31,6 +31,8 @@ type agreementStream struct {
 	cancel context.CancelFunc
 
 	unaskedOperators []string
+	// timeouts runs across blocks, so that a voter cannot evade it by sending each just in time.
+	timeouts *time.Ticker
 	// A voter is the goroutine that reads one operator's answer. voterCount counts those
 	// that have neither failed nor differed.
 	voters     sync.WaitGroup
@@ -76,6 +78,7 @@ func (q *Query) openAgreement(ctx context.Context, chunk *Chunk, target readTarg
 		return nil, fmt.Errorf("%w: version %d has replicas at only %d known operators", ErrNoAgreement, chunk.Version, len(s.unaskedOperators))
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.timeouts = time.NewTicker(q.snapshot.Settings().SilenceTimeout())
 	for range agreementQuorum {
 		s.startVoter()
 	}
@@ -90,6 +93,7 @@ func (q *Query) openAgreement(ctx context.Context, chunk *Chunk, target readTarg
 func (s *agreementStream) getWorkerName() string { return s.firstWorker }
 
 func (s *agreementStream) closeStream() {
+	s.timeouts.Stop()
 	s.cancel()
 	s.voters.Wait()
 }
@@ -108,8 +112,6 @@ func (s *agreementStream) Read(buffer []byte) (int, error) {
 
 // acceptNextBlock collects votes until a successor of s.accepted has a quorum.
 func (s *agreementStream) acceptNextBlock() error {
-	timeouts := time.NewTicker(s.query.snapshot.Settings().SilenceTimeout())
-	defer timeouts.Stop()
 	// unmatched holds votes for the successor that all differ.
 	var unmatched []vote
 	for {
@@ -123,7 +125,7 @@ func (s *agreementStream) acceptNextBlock() error {
 		select {
 		case <-s.ctx.Done():
 			return s.ctx.Err()
-		case <-timeouts.C:
+		case <-s.timeouts.C:
 			s.startVoter()
 		case next := <-s.votes:
 			match := slices.IndexFunc(unmatched, func(other vote) bool { return other.id == next.id })
@@ -133,7 +135,7 @@ func (s *agreementStream) acceptNextBlock() error {
 			case next.err != nil:
 				s.voterCount--
 				s.failures = append(s.failures, next.err)
-			case next.id.number <= s.accepted.id.number:
+			case next.id.number <= s.accepted.id.number && !next.id.isLast:
 				// The voter has started late, or is slow.
 				next.proceed <- struct{}{}
 			case next.previous != s.accepted.id:

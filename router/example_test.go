@@ -3,9 +3,9 @@ package router_test
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"log"
-	"strings"
 
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -48,15 +48,19 @@ func Example() {
 		}
 		rows := bufio.NewScanner(reader)
 		for rows.Scan() {
-			fmt.Println(strings.TrimSpace(rows.Text()))
+			var row struct{ Key, Version int64 }
+			if err := json.Unmarshal(rows.Bytes(), &row); err != nil {
+				log.Panic(err)
+			}
+			fmt.Printf("%+v\n", row)
 		}
 		if rows.Err() != nil {
 			log.Panic(rows.Err())
 		}
 	}
 	// Output:
-	// {"key":8,"version":1}
-	// {"key":9,"version":1}
-	// {"key":10,"version":2}
-	// {"key":11,"version":2}
+	// {Key:8 Version:1}
+	// {Key:9 Version:1}
+	// {Key:10 Version:2}
+	// {Key:11 Version:2}
 }

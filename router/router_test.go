@@ -33,7 +33,11 @@ type testRouter struct {
 // startRouter returns a router of a new cluster, whose only chunk is version 1 with keys [0, 5000).
 func startRouter(t *testing.T, overrides map[string]string, config router.Config) *testRouter {
 	t.Parallel()
-	cluster, registry := fakecluster.New(t, overrides), prometheus.NewRegistry()
+	return startRouterOf(t, fakecluster.New(t, overrides), config)
+}
+
+func startRouterOf(t *testing.T, cluster *fakecluster.Cluster, config router.Config) *testRouter {
+	registry := prometheus.NewRegistry()
 	cluster.PutChunks(0, 5000)
 	config.JoinToken, config.Registerer, config.Logger = cluster.CreateToken(), registry, slog.New(slog.DiscardHandler)
 	started, err := router.New(config)

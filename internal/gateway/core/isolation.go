@@ -15,7 +15,7 @@ const (
 	// minWitnessAnswers keeps one worker from deciding a round.
 	minWitnessAnswers = 2
 	// isolationRounds consecutive rounds must find the witnesses in contact. After an outage
-	// of the schedulers, that is three times the longest backoff of the gateway's stream.
+	// of the schedulers, that leaves at least twice the longest backoff of the gateway's stream.
 	isolationRounds = 3
 )
 

@@ -216,9 +216,6 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 	r.failingSince = min(r.failingSince, now)
 }
 
-// Resume is FailTransfer with the outcome Broken.
-func (r *Read) Resume(progressed bool, now time.Duration) { r.FailTransfer(Broken, progressed, now) }
-
 // FailTransfer continues on another replica after the winner's answer has failed
 // with outcome. progressed says whether that answer delivered any bytes; without
 // progress the retry period keeps running, so a read cannot loop forever.
@@ -258,8 +255,13 @@ func (r *Read) failRead(err error) {
 	r.output.FailRead(err)
 }
 
+// getAttemptDeadline lets an engine compute for any time, unless its worker is silent and
+// another has refused the query: an invalid query must not wait for a paused process.
 func (r *Read) getAttemptDeadline(entry *candidate) time.Duration {
-	if entry.state != candidatePending || r.request.Engine {
+	if entry.state != candidatePending {
+		return timeline.Never
+	}
+	if r.request.Engine && (entry.worker.Liveness == pb.Liveness_LIVENESS_ALIVE || !r.hasCandidate(candidateExcluded)) {
 		return timeline.Never
 	}
 	return entry.startedAt + r.selector.Snapshot().Settings().AttemptTimeout()

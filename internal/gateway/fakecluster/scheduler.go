@@ -60,7 +60,8 @@ func (s scheduler) StreamGateway(ctx context.Context, stream chunkschedv1connect
 		if err != nil {
 			return err
 		}
-		if report := message.GetReport(); report != nil && !s.Silent.Load() {
+		report := message.GetReport()
+		if report != nil && !s.Silent.Load() && !s.CutOff.Load() {
 			s.LastReport.Store(report)
 			s.mutex.Lock()
 			updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{

@@ -73,17 +73,18 @@ func (c *Connection) DidResume() bool { return c.secured.ConnectionState().DidRe
 // connection while it was idle, so that the request should be repeated.
 func (c *Connection) MayBeStale() bool { return c.mayBeClosed && !c.codec.HasBufferedBytes() }
 
-// Send writes the request. It does not block: a request without a body fits the
-// empty socket buffer, and a body is written concurrently, because a worker can
-// answer without reading it.
+// Send writes the request. One without a body fits the socket buffer, unless the worker
+// has answered earlier ones without reading them; Send then times out. A body is written concurrently.
 func (c *Connection) Send(request *httpcodec.Request) error {
 	c.codec = codecs.Get().(*httpcodec.Codec)
 	c.codec.Reset(c.secured)
 	header := c.codec.EncodeHeader(c.worker.target.Name, request)
 	if len(request.Body) == 0 {
+		_ = c.socket.SetWriteDeadline(time.Now().Add(acknowledgementTimeout)) // The write reports a closed socket.
 		_, err := c.secured.Write(header)
 		return err
 	}
+	_ = c.socket.SetWriteDeadline(time.Time{})
 	// The write can outlast the codec, which owns header.
 	bodySent, parts := make(chan error, 1), net.Buffers{slices.Clone(header), request.Body}
 	c.bodySent = bodySent

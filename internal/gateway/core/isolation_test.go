@@ -1,0 +1,77 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// unreachableAge makes a probe fail.
+const unreachableAge = -1
+
+// measureIsolationDelay cuts a gateway off for ten minutes less a second. Workers 1 to 6
+// have their own operators, and the other 94 share one.
+func measureIsolationDelay(t *testing.T, getContactAge func(id uint32, now time.Duration) time.Duration) time.Duration {
+	delta := new(pb.SnapshotDelta)
+	for id := uint32(1); id <= 100; id++ {
+		worker := newWorker(id, pb.Liveness_LIVENESS_ALIVE)
+		worker.Operator = fmt.Sprint("operator-", min(id, 7))
+		delta.Workers = append(delta.Workers, worker)
+	}
+	fleet, _ := advanceSnapshot(t, snapshot.Empty(), delta)
+	h := newServingHarness(fleet)
+	for h.now < graceWindow-time.Second {
+		h.advanceTime(time.Second)
+		assert.Equal(t, h.View().Isolated, h.View().IsStale(h.now))
+		if h.View().Isolated {
+			return h.now
+		}
+		for _, id := range h.probed {
+			age := getContactAge(id, h.now)
+			if age != unreachableAge {
+				h.ObserveWorkerContact(id, age)
+			}
+		}
+		h.probed = nil
+	}
+	return timeline.Never
+}
+
+func TestIsolationIsDetectedWithinTenSeconds(t *testing.T) {
+	assert.Equal(t, 9*time.Second, measureIsolationDelay(t, func(id uint32, now time.Duration) time.Duration {
+		if id >= 7 {
+			return now
+		}
+		return time.Second
+	}))
+}
+
+func TestOneOperatorCannotTurnAnOutageIntoIsolation(t *testing.T) {
+	for _, honestAge := range []time.Duration{time.Hour, unreachableAge} {
+		assert.Equal(t, timeline.Never, measureIsolationDelay(t, func(id uint32, _ time.Duration) time.Duration {
+			if id >= 7 {
+				return 0
+			}
+			return honestAge
+		}))
+	}
+}
+
+func TestGatewayHasTimeToReconnectAfterAnOutage(t *testing.T) {
+	for outage := time.Second; outage < 30*time.Second; outage += time.Second {
+		delay := measureIsolationDelay(t, func(_ uint32, now time.Duration) time.Duration {
+			if now < outage {
+				return now
+			}
+			return 0
+		})
+		assert.GreaterOrEqual(t, delay, outage+2*heartbeatInterval)
+		assert.Less(t, delay, outage+10*time.Second)
+	}
+}

@@ -1,0 +1,101 @@
+package router_test
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/router"
+)
+
+// engineBody makes an answer of several blocks.
+var (
+	engineBody           = strings.Repeat("0123456789", 10000)
+	expectedEngineAnswer = []byte("1 0 10 " + engineBody + "\n")
+)
+
+func (r *testRouter) runEngine(requireAgreement bool) ([]byte, error) {
+	query, chunk := r.pinNewest()
+	ctx, cancel := context.WithTimeout(r.t.Context(), waitTimeout)
+	defer cancel()
+	return readAll(query.OpenEngine(ctx, chunk, 0, 10, router.EngineRequest{Body: []byte(engineBody), RequireAgreement: requireAgreement}))
+}
+
+func TestEngineAnswers(t *testing.T) {
+	type faults = [3]fakecluster.Fault
+	truncate := func(size int) fakecluster.Fault {
+		return fakecluster.Fault{Alter: func(data []byte) []byte { return data[:size] }}
+	}
+	rejection, overload, breakage := fakecluster.Fault{Status: http.StatusBadRequest}, fakecluster.Fault{Status: http.StatusTooManyRequests}, fakecluster.Fault{BreakAfter: 50000}
+	for name, test := range map[string]struct {
+		requireAgreement bool
+		faults           faults
+		expectedErr      error
+	}{
+		"misconfigured engines":    {false, faults{rejection, rejection}, nil},
+		"invalid query":            {false, faults{rejection, rejection, rejection}, router.ErrRejected},
+		"unconfirmed rejection":    {false, faults{rejection, overload, overload}, router.ErrOverloaded},
+		"broken answers":           {false, faults{breakage, breakage}, nil},
+		"agreement":                {true, faults{}, nil},
+		"early forgery":            {true, faults{{Alter: flipByte(9)}}, nil},
+		"late forgery":             {true, faults{{Alter: flipByte(90000)}}, nil},
+		"end at a block boundary":  {true, faults{truncate(32 << 10)}, nil},
+		"empty answer":             {true, faults{truncate(0)}, nil},
+		"stalled voter":            {true, faults{{BreakAfter: 50000, Stall: true}}, nil},
+		"refusing voter":           {true, faults{rejection}, nil},
+		"three different answers":  {true, faults{{Alter: flipByte(90000)}, truncate(70000)}, router.ErrNoAgreement},
+		"late voter ends early":    {true, faults{{Alter: flipByte(90000)}, truncate(10)}, router.ErrNoAgreement},
+		"one engine":               {true, faults{rejection, rejection}, router.ErrNoAgreement},
+		"agreement, invalid query": {true, faults{rejection, rejection, rejection}, router.ErrRejected},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRouter(t, nil, router.Config{})
+			byName := map[string]fakecluster.Fault{"worker-1": test.faults[0], "worker-2": test.faults[1], "worker-3": test.faults[2]}
+			r.cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) fakecluster.Fault { return byName[worker.Name] })
+			// The order of the replicas is random.
+			deadline := time.Now().Add(time.Second)
+			for count := 0; count < 12 && time.Now().Before(deadline); count++ {
+				answer, err := r.runEngine(test.requireAgreement)
+				require.ErrorIs(t, err, test.expectedErr)
+				require.True(t, bytes.HasPrefix(expectedEngineAnswer, answer))
+				require.Equal(t, err == nil, len(answer) == len(expectedEngineAnswer))
+			}
+		})
+	}
+}
+
+func TestAnswersOfDifferentEnginesAreNotSpliced(t *testing.T) {
+	r := startRouter(t, nil, router.Config{})
+	r.cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) fakecluster.Fault {
+		return fakecluster.Fault{BreakAfter: 50000, Alter: func(data []byte) []byte { return append([]byte(worker.Name), data...) }}
+	})
+	_, err := r.runEngine(false)
+	require.ErrorIs(t, err, router.ErrEngineFailed)
+	assert.ErrorContains(t, err, "its start differs")
+}
+
+func TestWorkersOfOneOperatorAreNoAgreement(t *testing.T) {
+	r := startRouter(t, nil, router.Config{})
+	r.updateWorkers(func(worker *pb.RoutingWorker) {
+		if worker.Id < 3 {
+			worker.Operator = "forger"
+		}
+	})
+	r.cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) (fault fakecluster.Fault) {
+		if worker.Name != "worker-3" {
+			fault.Alter = flipByte(0)
+		}
+		return fault
+	})
+	answer, err := r.runEngine(true)
+	require.ErrorIs(t, err, router.ErrNoAgreement)
+	assert.Empty(t, answer)
+}
