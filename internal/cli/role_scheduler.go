@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/base/gctuner"
 	"github.com/fathom-archive/chunksched/internal/scheduler"
 )
 
@@ -48,7 +47,6 @@ All but the first are refreshed without a restart.`,
 			return fmt.Errorf("--set: %w", err)
 		}
 		config.Logger = logger
-		go gctuner.Run(ctx, gctuner.SchedulerHeadroomBytes)
 		return scheduler.Run(ctx, config)
 	})
 }

@@ -137,7 +137,7 @@ func (v *Version) ToSpec() *pb.ChunkSpec {
 
 // ToDownloadOrder describes a live version to a worker.
 func (v *Version) ToDownloadOrder(reason pb.Reason, number uint64) *pb.DownloadOrder {
-	return &pb.DownloadOrder{Dataset: v.Dataset.Name, KeyField: v.Dataset.KeyField, Chunk: v.ToSpec(), Reason: reason, Number: number}
+	return &pb.DownloadOrder{Dataset: v.Dataset.Name, KeyField: v.Dataset.KeyField, Chunk: v.ToSpec(), Reason: reason, Number: number, Published: v.Phase != Pending}
 }
 
 func (v *Version) hashEntry(replicaState pb.ReplicaState) uint64 {
