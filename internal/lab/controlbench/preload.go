@@ -72,6 +72,7 @@ func (p *preloader) generateRecords(yield func(*pb.CheckpointRecord) bool) error
 	header := &pb.CheckpointHeader{
 		ClusterId: rand.Text(), Number: getCommitNumber(lastVersion), LastVersion: lastVersion,
 		LastWorker: uint32(len(p.fleet.Workers)), Settings: p.scenario.Settings.ToProto(),
+		ProofsRequired: true,
 	}
 	for _, dataset := range p.scenario.Datasets {
 		header.Datasets = append(header.Datasets, &pb.Dataset{Name: dataset.Name, Replicas: uint32(dataset.Replicas), KeyField: rows.DefaultKeyField})
@@ -115,7 +116,7 @@ func (p *preloader) buildVersionRecord(version uint64, chunk scenario.Chunk) (*p
 	p.describeChunk(chunk, spec)
 	record := &pb.VersionRecord{
 		Id: version, Dataset: dataset.Name, Start: chunk.Start, End: chunk.End, Size: chunk.Size, Url: spec.Url, Sha256: hash[:],
-		Format: spec.Format, Phase: uint32(state.Visible), VisibleFrom: getCommitNumber(version),
+		Root: generateRoot(version), Format: spec.Format, Phase: uint32(state.Visible), VisibleFrom: getCommitNumber(version),
 	}
 	holders := p.placer.PlaceChunk(chunk)
 	for _, holder := range holders {

@@ -75,8 +75,9 @@ func (r *run) waitForWorkers(ctx context.Context, minNumber uint64) error {
 		}
 		connectedCount, expectedCount := 0, int(r.fleet.liveCount.Load())
 		for _, member := range nodes.Workers {
-			if status := member.GetStatus(); status.GetLiveness() == pb.Liveness_LIVENESS_ALIVE && status.GetReconciled() && status.GetReachable() &&
-				!status.GetDraining() && member.GetApplied() >= minNumber {
+			status := member.GetStatus()
+			isConnected := status.GetLiveness() == pb.Liveness_LIVENESS_ALIVE && status.GetReconciled() && status.GetReachable()
+			if isConnected && !status.GetDraining() && member.GetApplied() >= minNumber {
 				connectedCount++
 			}
 		}

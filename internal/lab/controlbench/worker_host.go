@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -47,7 +48,7 @@ type workerCommand struct {
 }
 
 func (c workerCommand) buildSpec(address string) *pb.WorkerSpec {
-	return &pb.WorkerSpec{Address: address, Capacity: c.Capacity, DownloadBudget: c.DownloadBudget}
+	return &pb.WorkerSpec{Address: address, Capacity: c.Capacity, DownloadBudget: c.DownloadBudget, FeatureLevel: nodeprotocol.FeatureLevel}
 }
 
 // workerHost runs many workers behind one listener.
