@@ -38,7 +38,7 @@ const (
 
 // cluster is three schedulers in this process, and an origin that serves objectDirectory.
 type cluster struct {
-	t               *testing.T
+	t               testing.TB
 	pki             *pkitest.Cluster
 	members         []*member
 	originURL       string
@@ -90,7 +90,7 @@ func (c pausableConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func newLogger(t *testing.T) *slog.Logger {
+func newLogger(t testing.TB) *slog.Logger {
 	if os.Getenv("CHUNKSCHED_TEST_LOG") == "" {
 		return slog.New(slog.DiscardHandler)
 	}
@@ -98,7 +98,7 @@ func newLogger(t *testing.T) *slog.Logger {
 }
 
 // newCluster returns stopped schedulers.
-func newCluster(t *testing.T, heartbeatInterval string) *cluster {
+func newCluster(t testing.TB, heartbeatInterval string) *cluster {
 	c := &cluster{t: t, objectDirectory: t.TempDir()}
 	origin := httptest.NewServer(http.FileServer(http.Dir(c.objectDirectory)))
 	t.Cleanup(origin.Close)
@@ -138,7 +138,7 @@ func startCluster(t *testing.T) *cluster {
 }
 
 // openPort returns a further address of the member, whose traffic stops while isPaused.
-func (m *member) openPort(t *testing.T, isPaused func() bool) string {
+func (m *member) openPort(t testing.TB, isPaused func() bool) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -259,7 +259,9 @@ func (c *cluster) sendHTTP(client *http.Client, m *member, path, body string) (i
 	return response.StatusCode, string(answer)
 }
 
-func newHello() *pb.Hello { return &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion} }
+func newHello() *pb.Hello {
+	return &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion, FeatureLevel: nodeprotocol.FeatureLevel}
+}
 
 func (c *cluster) newStreamContext() context.Context {
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
@@ -290,7 +292,7 @@ func drainStream[Update any](receive func() (Update, error)) error {
 	}
 }
 
-func assertCode(t *testing.T, expected connect.Code, err error, messageParts ...string) {
+func assertCode(t testing.TB, expected connect.Code, err error, messageParts ...string) {
 	t.Helper()
 	if assert.Error(t, err, messageParts) {
 		assert.Equal(t, expected, connect.CodeOf(err), "%v", err)

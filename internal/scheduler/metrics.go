@@ -1,12 +1,12 @@
 package scheduler
 
 import (
+	runtimemetrics "runtime/metrics"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/fathom-archive/chunksched/internal/base/gctuner"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -89,7 +89,9 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	emit("log_entries", "Entries in the Raft log.", float64(usage.LogEntryCount), nil)
 	emit("log_bytes", "Bytes of the commands in the Raft log, without the overhead and the free pages of its file.", float64(usage.LogBytes), nil)
 	emit("checkpoint_bytes", "Size of the newest checkpoint.", float64(usage.SnapshotBytes), nil)
-	emit("live_heap_bytes", "Heap that the last garbage collection found reachable.", float64(gctuner.ReadLiveHeapBytes()), nil)
+	liveHeap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	runtimemetrics.Read(liveHeap)
+	emit("live_heap_bytes", "Heap that the last garbage collection found reachable.", float64(liveHeap[0].Value.Uint64()), nil)
 	if err != nil {
 		return
 	}

@@ -20,10 +20,10 @@ import (
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
-func (c *cluster) startWorker(m *member, name string) {
+func (c *cluster) startWorker(schedulerAddress, name string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	config := worker.Config{
-		DataDirectory: c.t.TempDir(), JoinToken: c.pki.CreateToken(pki.RoleWorker, name, m.address),
+		DataDirectory: c.t.TempDir(), JoinToken: c.pki.CreateToken(pki.RoleWorker, name, schedulerAddress),
 		ListenAddress: "127.0.0.1:0", Capacity: 1 << 30, DownloadBudget: 1e8, Logger: newLogger(c.t),
 	}
 	var running sync.WaitGroup
@@ -42,7 +42,7 @@ func TestChangeIsServedOnceGatewayAppliesIt(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
 	leader, follower := c.findLeader()
 	c.createDatasets(follower, "blocks")
-	c.startWorker(follower, "worker")
+	c.startWorker(follower.address, "worker")
 	stream := c.openGatewayStream(follower, "gateway", newHello())
 	require.NoError(t, sendGatewayReport(stream, &pb.GatewayReport{Name: "another", Sequence: 1}))
 	c.waitUntil("the gateway is in contact", func() bool { return len(c.listNodes(leader).Gateways) == 1 })

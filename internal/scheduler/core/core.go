@@ -80,7 +80,7 @@ type Config struct {
 	GetCommonCommandVersion func() uint32
 	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
 	ReadWallClock func() time.Time
-	DefersProofs bool
+	DefersProofs  bool
 	// NewPlanner is called at the start of each term. Nil selects planner.New.
 	NewPlanner func(current *state.State, now time.Duration) Planner
 }

@@ -21,6 +21,7 @@ type gatewayTable struct {
 
 type gatewayTracker struct {
 	site              string
+	featureLevel      uint32
 	sequence, applied uint64
 	// firstHeardAt is the start of the gateway's process or of this term.
 	firstHeardAt, heardAt time.Duration
@@ -44,7 +45,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 		// A later batch has overtaken this one.
 		return
 	}
-	tracker.site = truncateMessage(report.GetSite())
+	tracker.site, tracker.featureLevel = truncateMessage(report.GetSite()), report.GetFeatureLevel()
 	// A process starts at a random sequence, so a jump either way is a restart.
 	if !found || report.GetSequence()-tracker.sequence > maxSequenceGap {
 		tracker.firstHeardAt = now

@@ -15,6 +15,7 @@ const maxSharedSnapshotAge = 64
 
 type gatewayStream struct {
 	streamHeader
+	featureLevel uint32
 	// isSynchronized means that the gateway has been sent the newest snapshot.
 	isSynchronized bool
 	// unacknowledged holds the reports that no barrier has followed, oldest first.
@@ -32,14 +33,14 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, _ ti
 	if err != nil {
 		return err
 	}
-	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}}
+	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, featureLevel: hello.GetFeatureLevel()}
 	c.gateways.add(stream, c.output)
 	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
 	c.synchronizeGateway(stream)
 	return nil
 }
 
-// ReceiveGatewayReport takes ownership of the report, and sets its name.
+// ReceiveGatewayReport takes ownership of the report, and sets its name and feature level.
 func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now time.Duration) {
 	const maxListEntries = 1 << 16
 	stream := c.gateways.byID[id]
@@ -51,7 +52,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 		c.closeStream(id, state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, maxListEntries))
 		return
 	}
-	report.Name = stream.name
+	report.Name, report.FeatureLevel = stream.name, stream.featureLevel
 	if len(stream.unacknowledged) == maxUnacknowledged {
 		stream.unacknowledged = stream.unacknowledged[1:]
 	}

@@ -9,9 +9,9 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file makes proofs mandatory. That happens at once if no worker is outdated, as in
-// a new cluster. Otherwise there are two stages, and each has a timeout, so that no
-// worker can delay it or opt out:
+// This file makes proofs mandatory, once every gateway in contact has upgraded. That
+// happens at once if no worker is outdated, as in a new cluster. Otherwise there are two
+// stages, and each has a timeout, so that no worker can prevent it or opt out:
 //
 //  1. Few workers are outdated. At the timeout they are quarantined, and proofs become
 //     mandatory once their chunks can be read elsewhere.
@@ -60,18 +60,26 @@ func (l *leader) advanceUpgrade(step *planner.Step) {
 	l.upgrade.nextReviewAt = step.Now + l.settings.HeartbeatInterval
 	outdated, areFew := l.listOutdatedWorkers()
 	switch {
-	case len(outdated) == 0:
-		step.Add(&pb.Operation{Kind: state.OpRequireProofs})
-	case !areFew:
+	case len(outdated) > 0 && !areFew:
 		l.upgrade.stageStartedAt = step.Now
+	case slices.ContainsFunc(l.gateways.byName.Values(), func(gateway *gatewayTracker) bool { return gateway.featureLevel < proofsFeatureLevel }):
+		// The others would list chunk URLs that an outdated gateway does not serve.
+	case len(outdated) == 0:
+		l.requireProofs(step)
 	case !hasTimedOut:
 	case slices.ContainsFunc(outdated, isNeededForReads):
 		for _, worker := range outdated {
 			l.quarantineWorker(worker, outdatedReason)
 		}
 	default:
-		step.Add(&pb.Operation{Kind: state.OpRequireProofs})
+		l.requireProofs(step)
 	}
+}
+
+func (l *leader) requireProofs(step *planner.Step) {
+	step.Add(&pb.Operation{Kind: state.OpRequireProofs})
+	// The cycle may be rejected.
+	l.upgrade.nextReviewAt = step.Now
 }
 
 // listOutdatedWorkers ignores the dead ones.

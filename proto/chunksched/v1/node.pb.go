@@ -137,8 +137,7 @@ type Hello struct {
 	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The highest number that the node has applied. The scheduler sends no state
 	// until it has reached that number itself.
-	Applied        uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	AcceptsColumns bool   `protobuf:"varint,4,opt,name=accepts_columns,json=acceptsColumns,proto3" json:"accepts_columns,omitempty"`
+	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	// nodeprotocol.FeatureLevel of the node's release.
 	FeatureLevel  uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -194,13 +193,6 @@ func (x *Hello) GetApplied() uint64 {
 		return x.Applied
 	}
 	return 0
-}
-
-func (x *Hello) GetAcceptsColumns() bool {
-	if x != nil {
-		return x.AcceptsColumns
-	}
-	return false
 }
 
 func (x *Hello) GetFeatureLevel() uint32 {
@@ -1985,7 +1977,9 @@ type GatewayReport struct {
 	UnreachableWorkers []uint32 `protobuf:"varint,7,rep,packed,name=unreachable_workers,json=unreachableWorkers,proto3" json:"unreachable_workers,omitempty"`
 	Site               string   `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
 	// Workers that the gateway has ejected as faulty, repeated while they are.
-	WorkerFaults  []*WorkerFault `protobuf:"bytes,9,rep,name=worker_faults,json=workerFaults,proto3" json:"worker_faults,omitempty"`
+	WorkerFaults []*WorkerFault `protobuf:"bytes,9,rep,name=worker_faults,json=workerFaults,proto3" json:"worker_faults,omitempty"`
+	// Set by the receiving scheduler from the Hello.
+	FeatureLevel  uint32 `protobuf:"varint,10,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2081,6 +2075,13 @@ func (x *GatewayReport) GetWorkerFaults() []*WorkerFault {
 		return x.WorkerFaults
 	}
 	return nil
+}
+
+func (x *GatewayReport) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 type VersionReads struct {
@@ -3023,14 +3024,13 @@ var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xb9\x01\n" +
+	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\x96\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12'\n" +
-	"\x0faccepts_columns\x18\x04 \x01(\bR\x0eacceptsColumns\x12#\n" +
-	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\x88\x01\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12#\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevelJ\x04\b\x04\x10\x05\"\x88\x01\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -3163,7 +3163,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\x86\x03\n" +
+	"\x06update\"\xab\x03\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3174,7 +3174,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"hot_window\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\thotWindow\x12/\n" +
 	"\x13unreachable_workers\x18\a \x03(\rR\x12unreachableWorkers\x12\x12\n" +
 	"\x04site\x18\b \x01(\tR\x04site\x12?\n" +
-	"\rworker_faults\x18\t \x03(\v2\x1a.chunksched.v1.WorkerFaultR\fworkerFaults\"G\n" +
+	"\rworker_faults\x18\t \x03(\v2\x1a.chunksched.v1.WorkerFaultR\fworkerFaults\x12#\n" +
+	"\rfeature_level\x18\n" +
+	" \x01(\rR\ffeatureLevel\"G\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
