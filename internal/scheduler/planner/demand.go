@@ -184,7 +184,7 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 	case len(r.failedOn) < len(task.failedOn):
 		// Every suitable worker has failed. They are tried again after a pause.
 		task.failedOn = nil
-		p.postponeTask(task, "the last download failed: "+task.failureMessage, p.settings.HeartbeatInterval)
+		p.postponeTask(task, task.describeFailure(), p.settings.HeartbeatInterval)
 		return demandEnded
 	case selected.node == nil || p.fleet.isQueueFull(selected.node, r.reason):
 		task.waitingReason = p.describeBusyWorkers()
@@ -238,18 +238,25 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 		p.backOff(task, "")
 		return
 	}
+	isCancelling := func(replica state.Replica) bool {
+		return slices.Contains(task.failedOn, replica.Worker) && (replica.State == state.Assigned || replica.State == state.Cancelling)
+	}
+	if slices.ContainsFunc(task.version.Replicas, isCancelling) {
+		// That worker can try again once its record is gone.
+		p.backOff(task, task.describeFailure())
+		return
+	}
 	reason := fmt.Sprintf("no connected worker without a copy has %s free", units.FormatSize(task.version.Size))
 	if len(r.excludedOperators) > 0 {
 		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(r.excludedOperators)))
-	}
-	if len(task.failedOn) > 0 {
-		reason = "the last download failed: " + task.failureMessage + "; " + reason
 	}
 	p.backOff(task, reason+p.describeUnusableWorkers())
 	if task.change != nil && !r.isExtra {
 		p.resolveStarvation(task.change)
 	}
 }
+
+func (t *task) describeFailure() string { return "the last download failed: " + t.failureMessage }
 
 func (p *Planner) describeBusyWorkers() string {
 	const reason = "waiting for download budget: the suitable workers are busy"

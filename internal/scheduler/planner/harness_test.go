@@ -2,12 +2,14 @@ package planner_test
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
@@ -35,7 +37,11 @@ type harness struct {
 	// bytesPerCycle overrides a worker's rate, which is otherwise its budget.
 	bytesPerCycle map[*state.Worker]int64
 	// failure, if set, makes every download fail.
-	failure  *pb.DownloadFailure
+	failure *pb.DownloadFailure
+	// failures overrides failure for single workers.
+	failures map[*state.Worker]*pb.DownloadFailure
+	// hung workers receive every byte, and never confirm.
+	hung     map[*state.Worker]bool
 	reports  map[*state.Worker]*pb.WorkerReport
 	received map[*state.Worker]map[uint64]int64
 	// assignedCount counts new downloads by reason.
@@ -47,6 +53,7 @@ func newHarness(t *testing.T) *harness {
 		t: t, now: time.Second, stalled: map[*state.Worker]bool{}, lagging: map[*state.Worker]bool{}, overdue: map[*state.Worker]bool{},
 		reports: map[*state.Worker]*pb.WorkerReport{}, received: map[*state.Worker]map[uint64]int64{}, assignedCount: map[pb.Reason]int{},
 	}
+	h.failures, h.hung, h.bytesPerCycle = map[*state.Worker]*pb.DownloadFailure{}, map[*state.Worker]bool{}, map[*state.Worker]int64{}
 	h.Fixture = statetest.New(t, func(_ *pb.Command, result *state.Result) {
 		if h.planner != nil {
 			h.planner.ObserveCommit(result, h.now)
@@ -95,23 +102,60 @@ func (h *harness) runWorker(worker *state.Worker, step *planner.Step) {
 	}
 	if len(downloads) > 0 {
 		version := slices.MinFunc(downloads, func(a, b *state.Version) int {
-			return int(a.FindReplica(worker).Since) - int(b.FindReplica(worker).Since)
+			first, second := a.FindReplica(worker), b.FindReplica(worker)
+			return cmp.Or(nodeprotocol.ComparePriority(first.Reason, second.Reason), cmp.Compare(first.Since, second.Since))
 		})
-		report.BusyNanoseconds += int64(time.Second)
-		if h.failure != nil {
-			report.Failures = []*pb.DownloadFailure{{Version: version.ID, Kind: h.failure.GetKind(), Message: h.failure.GetMessage()}}
-		} else if !h.stalled[worker] {
-			byteCount := cmp.Or(h.bytesPerCycle[worker], 100)
-			h.received[worker][version.ID] += byteCount
-			report.ReceivedBytes += byteCount
-		}
-		report.Progress = []*pb.DownloadProgress{{Version: version.ID, Received: h.received[worker][version.ID]}}
-		if h.received[worker][version.ID] >= version.Size {
-			step.Add(h.NewOperation(state.OpRecordComplete, version, worker))
-		}
+		h.runDownload(worker, version, report, step)
 	}
 	h.reports[worker] = report
 	h.planner.ObserveReport(worker, report, planner.Lag{IsLagging: h.lagging[worker], Delay: h.delays[worker]}, h.now)
+}
+
+// runDownload spends one cycle on the version. A local build takes one cycle.
+func (h *harness) runDownload(worker *state.Worker, version *state.Version, report *pb.WorkerReport, step *planner.Step) {
+	report.BusyNanoseconds += int64(time.Second)
+	if failure := cmp.Or(h.failures[worker], h.failure); failure != nil {
+		report.Failures = []*pb.DownloadFailure{{Version: version.ID, Kind: failure.GetKind(), Message: failure.GetMessage()}}
+		return
+	}
+	byteCount, progress := int64(worker.Spec.GetDownloadBudget()), &pb.DownloadProgress{Version: version.ID}
+	for _, source := range h.FindLocalSources(version) {
+		if source.Worker == worker {
+			byteCount, progress.Source, progress.TransferSize = version.Size, pb.TransferSource_TRANSFER_SOURCE_PATCH, source.TransferSize
+		}
+	}
+	if !h.stalled[worker] {
+		byteCount = cmp.Or(h.bytesPerCycle[worker], byteCount)
+		h.received[worker][version.ID] += byteCount
+		report.ReceivedBytes += byteCount
+	}
+	progress.Received, progress.Written = h.received[worker][version.ID], h.received[worker][version.ID]
+	report.Progress = []*pb.DownloadProgress{progress}
+	if progress.Written >= version.Size && !h.hung[worker] {
+		step.Add(h.NewOperation(state.OpRecordComplete, version, worker))
+	}
+}
+
+// registerWorker starts a worker of the current release, whose operator has its name.
+func (h *harness) registerWorker(name, site string, capacity int64, budget float64) *state.Worker {
+	spec := &pb.WorkerSpec{Address: name + ":1", Capacity: capacity, DownloadBudget: budget, UploadLimit: budget, Site: site, FeatureLevel: nodeprotocol.FeatureLevel}
+	h.RunCycle(&pb.Operation{Kind: state.OpRegisterWorker, Registration: &pb.Registration{Name: name, Operator: name, Session: h.Number(), Spec: spec}})
+	return h.Connect(h.WorkerByName(name))
+}
+
+func (h *harness) addCurrentWorkers(count int, site string, capacity int64, budget float64) (workers []*state.Worker) {
+	for range count {
+		workers = append(workers, h.registerWorker(fmt.Sprint("current-", h.Number()), site, capacity, budget))
+	}
+	return workers
+}
+
+// newChunks describes count adjacent chunks, from the range that addChunks gives firstIndex.
+func (h *harness) newChunks(firstIndex, count int64) (chunks []*pb.ChunkSpec) {
+	for index := firstIndex; index < firstIndex+count; index++ {
+		chunks = append(chunks, h.NewChunk(10*index, 10*index+10, chunkSize))
+	}
+	return chunks
 }
 
 func (h *harness) planCycle() *planner.Step {

@@ -95,7 +95,8 @@ func (p *Planner) improveSites(version *state.Version) {
 			continue
 		}
 		candidate := current.byCost[balance].findFirst(func(candidate *node) bool { return p.canHold(&r, candidate) && candidate.entry.isAvailable })
-		if candidate == nil || !p.staysInBand(candidate, version.Size) {
+		// A worker that this takes beyond the band sheds a chunk that its site does not need.
+		if candidate == nil || candidate.entry.fill > p.fleet.getMeanFill()*shedRatio {
 			continue
 		}
 		isImprovement := p.getSiteSpread(version, others, []*state.Worker{candidate.worker}).misplacedCount < spread.misplacedCount
@@ -119,12 +120,6 @@ func (p *Planner) selectMisplacedHolder(version *state.Version, holders []*state
 		}
 	}
 	return selected
-}
-
-// staysInBand accepts a worker at or below the mean even if one chunk is a large part of its disk.
-func (p *Planner) staysInBand(candidate *node, size int64) bool {
-	meanFill := p.fleet.getMeanFill()
-	return candidate.entry.fill <= meanFill || candidate.entry.fill+candidate.getShare(size) <= meanFill*shedRatio
 }
 
 // listHolders returns the workers of the listed replicas.

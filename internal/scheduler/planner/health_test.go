@@ -1,0 +1,85 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestWorkerThatClaimsProgressAndNeverConfirmsIsReplacedAndNamed(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	h.addChunks(10, h.AddWorkers(6, 40*chunkSize))
+	broken := h.AddWorkers(1, 40*chunkSize)[0]
+	h.hung[broken] = true
+	assert.Greater(t, h.runUntilVisible(50, h.Put(h.NewChunk(0, 10, chunkSize))), 11)
+	assert.Contains(t, h.planner.ExplainWorker(broken), "nothing was completed")
+	assert.Equal(t, 11, h.runUntilVisible(50, h.Put(h.NewChunk(0, 10, chunkSize))))
+}
+
+func TestFailingWorkersFailNoValidChange(t *testing.T) {
+	for _, kind := range []pb.FailureKind{pb.FailureKind_FAILURE_KIND_ACCESS, pb.FailureKind_FAILURE_KIND_OBJECT, pb.FailureKind_FAILURE_KIND_DISK} {
+		t.Run(kind.String(), func(t *testing.T) {
+			h := newHarness(t)
+			h.SetSetting("pause_rebalance", "true")
+			h.addChunks(40, h.AddWorkers(30, 40*chunkSize))
+			failing := h.AddWorkers(6, 40*chunkSize)
+			for _, worker := range failing {
+				h.failures[worker] = &pb.DownloadFailure{Kind: kind, Message: "injected failure"}
+			}
+			for _, chunk := range h.newChunks(0, 20) {
+				h.runUntilVisible(20, h.Put(chunk))
+			}
+			for _, worker := range failing {
+				assert.Contains(t, h.planner.ExplainWorker(worker), "injected failure")
+			}
+		})
+	}
+}
+
+func TestFaultyObjectFailsItsChangeInALargeFleetAndBlamesNoWorker(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(30, 10*chunkSize)
+	h.failure = &pb.DownloadFailure{Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: "wrong SHA-256"}
+	change := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runUntil(5, func() bool { return change.State == pb.ChangeState_CHANGE_STATE_FAILED })
+	assert.Equal(t, 6, h.assignedCount[pb.Reason_REASON_CHANGE])
+	for _, worker := range workers {
+		assert.Empty(t, h.planner.ExplainWorker(worker))
+	}
+}
+
+func TestOriginThatRefusesEveryWorkerIsTheWaitingReasonUntilItRecovers(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(3, 10*chunkSize)
+	h.failure = &pb.DownloadFailure{Kind: pb.FailureKind_FAILURE_KIND_ACCESS, Message: "origin answered 403"}
+	change := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runCycles(2)
+	for range 200 {
+		h.runCycles(1)
+		require.Contains(t, h.getWaitingReason(change), "origin answered 403")
+		require.NotContains(t, h.getWaitingReason(change), "free")
+	}
+	assert.Less(t, h.assignedCount[pb.Reason_REASON_CHANGE], 200)
+	h.failure = nil
+	h.runUntilVisible(30, change)
+	assert.Empty(t, h.planner.ExplainWorker(workers[0]))
+}
+
+func TestQuarantinedWorkerLosesItsReplicasAndGetsNoDownload(t *testing.T) {
+	h := newHarness(t)
+	workers := h.addCurrentWorkers(5, "", 10*chunkSize, 100)
+	version := h.addChunks(1, workers)[0]
+	h.RunCycle(&pb.Operation{Kind: state.OpSetQuarantine, Worker: workers[0].ID, Message: "invalid proof"})
+	h.runCycles(3)
+	assert.Equal(t, []*state.Version{version}, h.planner.ListEndangered(10))
+	assert.EqualValues(t, chunkSize-200, h.planner.SumRemainingBytes())
+	assert.NotEqual(t, workers[0].ID, version.FindReplica(listWorkers(version, state.Assigned)[0]).Source)
+	h.runUntilVisible(40, h.Put(h.newChunks(1, 3)...))
+	assert.Equal(t, 3, version.CountEligible(state.Listed))
+	assert.Zero(t, workers[0].Usage.ActiveBytes())
+}
