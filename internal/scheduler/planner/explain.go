@@ -118,19 +118,29 @@ func (p *Planner) ExplainVersion(version *state.Version) string {
 	case task.queuedAs != noReason:
 		return "queued for download"
 	}
-	reason := ""
-	for _, replica := range version.Replicas {
-		if entry := p.findDownload(version, replica.Worker); entry != nil && (reason == "" || entry.lastError != "") {
-			reason = fmt.Sprintf("worker %s is %s", replica.Worker.Name, p.ExplainDownload(version, replica.Worker))
-		}
-	}
-	if reason == "" && version.Phase == state.Pending {
+	downloads := p.describeDownloads(version)
+	switch {
+	case downloads != "" && task.failureMessage != "":
+		return downloads + "; " + task.describeFailure()
+	case downloads != "":
+		return downloads
+	case version.Phase == state.Pending:
 		return p.state.ExplainUnverified(version)
-	}
-	if reason == "" && task.isBelowFloor {
+	case task.isBelowFloor:
 		return "waiting for silent workers to return, or for repair_delay"
 	}
-	return reason
+	return ""
+}
+
+// describeDownloads describes one of the version's downloads, preferably one with an error.
+func (p *Planner) describeDownloads(version *state.Version) (text string) {
+	for _, replica := range version.Replicas {
+		entry := p.findDownload(version, replica.Worker)
+		if entry != nil && (text == "" || entry.lastError != "") {
+			text = fmt.Sprintf("worker %s is %s", replica.Worker.Name, p.ExplainDownload(version, replica.Worker))
+		}
+	}
+	return text
 }
 
 // ExplainDownload describes the progress of an assigned replica.
