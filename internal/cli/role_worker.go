@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"net/url"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +12,14 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/worker"
 )
+
+func parseProxyURL(text string) (*url.URL, error) {
+	proxy, err := url.Parse(text)
+	if err != nil || proxy.Scheme != "http" || proxy.Port() == "" {
+		return nil, errors.New("expected http://[USER:PASSWORD@]HOST:PORT")
+	}
+	return proxy, nil
+}
 
 func newWorkerCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -25,6 +35,8 @@ func newWorkerCommand() *cobra.Command {
 	addListenFlags(flags, &config.ListenAddress, &config.MetricsAddress, ":7401")
 	addProfilingFlag(flags, &config.Profiling)
 	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`HOST[:PORT]` at which other nodes reach this one (default: --listen, if it names a host)")
+	flags.StringVar(&config.Site, "site", "", "`NAME` of this worker's region, such as eu-west; gateways prefer workers of their own site")
+	addParsedFlag(flags, &config.DownloadProxy, parseProxyURL, "download-proxy", "", "`URL` of an HTTP proxy for all downloads, from the origin and from peers (default: none)")
 	addParsedFlag(flags, &config.Capacity, parsePositiveSize, "capacity", "", capacityUsage)
 	addParsedFlag(flags, &config.DownloadBudget, parsePositiveRate, "download-budget", "", downloadBudgetUsage)
 	addParsedFlag(flags, &config.UploadLimit, units.ParseByteRate, "upload-limit", "", uploadLimitUsage)

@@ -34,31 +34,35 @@ type Range struct{ Offset, Length, ObjectSize int64 }
 // reader yields exactly the range and then io.EOF, or fails. Errors of both are
 // classified by GetKind; those of OpenRange contain an *Error.
 func (c *Client) OpenRange(ctx context.Context, objectURL string, selected Range) (io.ReadCloser, error) {
-	body, err := c.openRange(ctx, objectURL, selected)
-	if err != nil {
-		return nil, fmt.Errorf("GET %s: %w", redactURL(objectURL), err)
-	}
-	return &exactReader{ReadCloser: body, remaining: selected.Length}, nil
-}
-
-func (c *Client) openRange(ctx context.Context, objectURL string, selected Range) (io.ReadCloser, error) {
-	if selected.Offset < 0 || selected.Length < min(1, max(selected.ObjectSize, 0)) || selected.Length > selected.ObjectSize-selected.Offset {
+	isInvalidLength := selected.Length < min(1, max(selected.ObjectSize, 0)) || selected.Length > selected.ObjectSize-selected.Offset
+	if selected.Offset < 0 || isInvalidLength {
 		return nil, &Error{Kind: KindObject, Rejected: true, Err: fmt.Errorf("invalid range %+v", selected)}
 	}
 	rangeHeader := "" // No range of an empty object is satisfiable.
 	if selected.Length > 0 {
 		rangeHeader = fmt.Sprintf("bytes=%d-%d", selected.Offset, selected.Offset+selected.Length-1)
 	}
+	return c.openResponse(ctx, objectURL, rangeHeader, selected)
+}
+
+// OpenBody is OpenRange for a whole response of size bytes, without a Range header.
+func (c *Client) OpenBody(ctx context.Context, objectURL string, size int64) (io.ReadCloser, error) {
+	return c.openResponse(ctx, objectURL, "", Range{Length: size, ObjectSize: size})
+}
+
+func (c *Client) openResponse(ctx context.Context, objectURL, rangeHeader string, selected Range) (io.ReadCloser, error) {
 	response, err := c.send(ctx, http.MethodGet, objectURL, rangeHeader)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = checkResponse(response, selected)
 	}
-	if err := checkResponse(response, selected); err != nil {
+	if err == nil {
+		return &exactReader{ReadCloser: response.Body, remaining: selected.Length}, nil
+	}
+	if response != nil {
 		// Closing an unread body closes the connection, which ends the transfer.
 		response.Body.Close()
-		return nil, err
 	}
-	return response.Body, nil
+	return nil, fmt.Errorf("GET %s: %w", redactURL(objectURL), err)
 }
 
 func (c *Client) send(ctx context.Context, method, objectURL, rangeHeader string) (*http.Response, error) {
@@ -86,11 +90,11 @@ func checkResponse(response *http.Response, selected Range) error {
 	case http.StatusPartialContent:
 		return checkContentRange(response, selected)
 	case http.StatusOK:
+		if selected.Length != selected.ObjectSize {
+			return newAccessError("the server ignores the Range header, which downloads need to keep their budget")
+		}
 		if response.ContentLength >= 0 && response.ContentLength != selected.ObjectSize {
 			return newSizeError(response.ContentLength, selected)
-		}
-		if selected.Length != selected.ObjectSize {
-			return newObjectError("the server ignores the Range header, which downloads need to keep their budget")
 		}
 		return nil
 	}
@@ -106,14 +110,14 @@ func checkContentRange(response *http.Response, selected Range) error {
 		text = prefix + "/" + strconv.FormatInt(selected.ObjectSize, 10)
 	}
 	if _, err := fmt.Sscanf(text, "bytes %d-%d/%d", &first, &last, &size); err != nil {
-		return newObjectError("invalid Content-Range %.80q: expected bytes FIRST-LAST/SIZE", header)
+		return newAccessError("invalid Content-Range %.80q: expected bytes FIRST-LAST/SIZE", header)
 	}
 	switch {
 	case size != selected.ObjectSize:
 		return newSizeError(size, selected)
 	case first != selected.Offset || last != selected.Offset+selected.Length-1,
 		response.ContentLength >= 0 && response.ContentLength != selected.Length:
-		return newObjectError("the server answered with Content-Range %.80q and Content-Length %d, expected %d bytes at offset %d",
+		return newAccessError("the server answered with Content-Range %.80q and Content-Length %d, expected %d bytes at offset %d",
 			header, response.ContentLength, selected.Length, selected.Offset)
 	}
 	return nil
@@ -134,7 +138,7 @@ func (r *exactReader) Read(buffer []byte) (int, error) {
 		if _, err := io.ReadFull(r.ReadCloser, make([]byte, 1)); err != nil {
 			return 0, err
 		}
-		return 0, newObjectError("the response is longer than the requested range")
+		return 0, newAccessError("the response is longer than the requested range")
 	}
 	byteCount, err := r.ReadCloser.Read(buffer[:min(int64(len(buffer)), r.remaining)])
 	r.remaining -= int64(byteCount)

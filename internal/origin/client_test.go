@@ -33,7 +33,7 @@ func TestOpenRangeClassifiesResponses(t *testing.T) {
 		retryAfter time.Duration
 	}{
 		"missing":         {status: 404, kind: origin.KindObject, message: "404"},
-		"forbidden":       {status: 403, body: formatS3Error("AccessDenied", "Access Denied"), kind: origin.KindObject, message: "AccessDenied"},
+		"forbidden":       {status: 403, body: formatS3Error("AccessDenied", "Access Denied"), kind: origin.KindAccess, message: "AccessDenied"},
 		"expired":         {status: 403, body: formatS3Error("AccessDenied", "Request has expired"), kind: origin.KindExpired, message: "expired"},
 		"signer is ahead": {status: 403, body: formatS3Error("AccessDenied", "Request is not valid yet"), kind: origin.KindExpired, message: "not valid yet"},
 		"expired session": {status: 400, body: formatS3Error("ExpiredToken", ""), kind: origin.KindExpired, message: "ExpiredToken"},
@@ -44,14 +44,14 @@ func TestOpenRangeClassifiesResponses(t *testing.T) {
 			message: "429", retryAfter: 9 * time.Second,
 		},
 		"throttled for days": {status: 503, headers: headers{"Retry-After": "999999"}, message: "503", retryAfter: 5 * time.Minute},
-		"redirect":           {status: 302, headers: headers{"Location": "/other"}, kind: origin.KindObject, message: "redirects are not followed"},
-		"range ignored":      {status: 200, body: "0123456789", kind: origin.KindObject, message: "ignores the Range header"},
+		"redirect":           {status: 302, headers: headers{"Location": "/other"}, kind: origin.KindAccess, message: "redirects are not followed"},
+		"range ignored":      {status: 200, body: "0123456789", kind: origin.KindAccess, message: "ignores the Range header"},
 		"unsatisfiable":      {status: 416, kind: origin.KindObject, message: "shorter"},
 		"other size":         {status: 206, headers: headers{"Content-Range": "bytes 2-5/11"}, body: "2345", kind: origin.KindObject, message: "has 11 bytes"},
-		"other range":        {status: 206, headers: headers{"Content-Range": "bytes 0-3/10"}, body: "0123", kind: origin.KindObject, message: "at offset 2"},
-		"no Content-Range":   {status: 206, body: "2345", kind: origin.KindObject, message: "invalid Content-Range"},
+		"other range":        {status: 206, headers: headers{"Content-Range": "bytes 0-3/10"}, body: "0123", kind: origin.KindAccess, message: "at offset 2"},
+		"no Content-Range":   {status: 206, body: "2345", kind: origin.KindAccess, message: "invalid Content-Range"},
 		"short body":         {status: 206, headers: headers{"Content-Range": "bytes 2-5/10", "Transfer-Encoding": "chunked"}, body: "23", message: "2 bytes before"},
-		"long body":          {status: 206, headers: headers{"Content-Range": "bytes 2-5/10", "Transfer-Encoding": "chunked"}, body: "234567", kind: origin.KindObject, message: "longer"},
+		"long body":          {status: 206, headers: headers{"Content-Range": "bytes 2-5/10", "Transfer-Encoding": "chunked"}, body: "234567", kind: origin.KindAccess, message: "longer"},
 		"broken connection":  {status: 206, headers: headers{"Content-Range": "bytes 2-5/10", "Content-Length": "4"}, body: "23", message: "unexpected EOF"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -21,9 +21,12 @@ const (
 	KindTransient Kind = iota
 	// KindExpired means that the origin no longer accepts the presigned URL: get a new one.
 	KindExpired
-	// KindObject means that the object is missing, forbidden, of another size, or on
-	// a server without range requests. It fails a change once it persists.
+	// KindObject means that the object is missing or of another size. It fails a change
+	// once it persists.
 	KindObject
+	// KindAccess means that this client is refused, redirected or sent no valid range. A
+	// firewall or a proxy can cause each of those, so it says nothing about the object.
+	KindAccess
 )
 
 const (
@@ -61,6 +64,10 @@ func newObjectError(format string, arguments ...any) *Error {
 	return &Error{Kind: KindObject, Err: fmt.Errorf(format, arguments...)}
 }
 
+func newAccessError(format string, arguments ...any) *Error {
+	return &Error{Kind: KindAccess, Err: fmt.Errorf(format, arguments...)}
+}
+
 func isTransientStatus(status int) bool {
 	return status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
 }
@@ -69,7 +76,7 @@ func isTransientStatus(status int) bool {
 func classifyResponse(response *http.Response) *Error {
 	status := response.StatusCode
 	code, detail := ReadErrorBody(response)
-	result := &Error{Kind: KindObject, Rejected: true}
+	result := &Error{Kind: KindAccess, Rejected: true}
 	switch {
 	case isTransientStatus(status), code == CodeRequestTimeout:
 		result.Kind, result.RetryAfter = KindTransient, parseRetryAfter(response.Header)
@@ -78,7 +85,10 @@ func classifyResponse(response *http.Response) *Error {
 		result.Kind = KindTransient
 	case response.Request.URL.Query().Has("X-Amz-Signature") && IsSignatureError(code, detail):
 		result.Kind = KindExpired
+	case status == http.StatusNotFound, status == http.StatusGone:
+		result.Kind = KindObject
 	case status == http.StatusRequestedRangeNotSatisfiable:
+		result.Kind = KindObject
 		detail = fmt.Sprintf("the object is shorter than its declared size (Content-Range %q)", response.Header.Get("Content-Range"))
 	case status/100 == 3:
 		detail = "redirects are not followed: configure the target as the origin"

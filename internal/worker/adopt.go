@@ -20,14 +20,13 @@ const maxOfferHeartbeats = 16
 var errNoLocalFile = errors.New("no file of the adopt directory has this SHA-256")
 
 func (w *worker) adoptFile(version uint64, order *pb.DownloadOrder) error {
-	found, err := w.adopter.Adopt(w.ctx, version, order.Chunk, order.KeyField)
+	found, err := w.adopter.Adopt(w.ctx, version, order)
 	if err != nil {
 		return err
 	}
 	if !found {
 		return errNoLocalFile
 	}
-	w.fetcher.forgetVersion(version)
 	w.metrics.adoptedBytes.Add(float64(order.Chunk.Size))
 	return nil
 }

@@ -5,15 +5,27 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/enumname"
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// fetchBufferSize is two TLS records. A read of an HTTPS body returns one at most.
-const fetchBufferSize = 32 << 10
+const (
+	// fetchBufferSize is two TLS records. A read of an HTTPS body returns one at most.
+	fetchBufferSize = 32 << 10
+	// connectionWindow is within Linux's default limits on the socket buffers of both ends.
+	connectionWindow = 2 << 20
+
+	sourcePeer  = pb.TransferSource_TRANSFER_SOURCE_PEER
+	sourcePatch = pb.TransferSource_TRANSFER_SOURCE_PATCH
+)
 
 var (
 	errDisk      = errors.New("store the download")
@@ -22,36 +34,35 @@ var (
 
 // Fetch implements workercore.Output.
 func (w *worker) Fetch(request workercore.FetchRequest) {
-	ctx, cancel := context.WithCancel(w.ctx)
-	w.cancelFetches[request.Version] = cancel
-	w.startTask(func() {
-		defer cancel()
-		received, err := w.fetchRange(ctx, request)
-		source := "origin"
-		if request.FromPeer {
-			source = "peer"
+	t := w.getTransfer(request.Version)
+	if t.ctx == nil {
+		t.ctx, t.cancel = context.WithCancel(w.ctx)
+	}
+	ctx := t.ctx
+	w.startFileTask(func() {
+		var result workercore.FetchResult
+		err := w.fetchRange(ctx, t, request, &result)
+		source := enumname.Format(request.Source)
+		w.metrics.downloadedBytes.WithLabelValues(source).Add(float64(result.Received))
+		if !errors.Is(err, errNoPeer) {
+			w.metrics.downloadRequests.WithLabelValues(source).Inc()
 		}
-		w.metrics.downloadedBytes.WithLabelValues(source).Add(float64(received))
-		result := workercore.FetchResult{Received: received}
 		if err != nil {
-			classifyFetchError(&result, err, request.FromPeer)
-			w.fetcher.forgetVersion(request.Version)
+			classifyFetchError(&result, err, request.Source)
+			t.sources.isCurrent.Store(false)
 			w.metrics.fetchFailures.WithLabelValues(source).Inc()
 			if ctx.Err() == nil && result.Fault != workercore.FaultNoPeer {
 				w.fetchLog.Do(func() { w.logger.Warn("download failed", "version", request.Version, "source", source, "error", err) })
 			}
 		}
-		w.runEvent(func(now time.Duration) {
-			delete(w.cancelFetches, request.Version)
-			w.core.FetchFinished(request.Version, result, now)
-		})
+		w.runEvent(func(now time.Duration) { w.core.RangeFinished(request.Version, request.Offset, result, now) })
 	})
 }
 
 // CancelFetch implements workercore.Output.
-func (w *worker) CancelFetch(version uint64) { w.cancelFetches[version]() }
+func (w *worker) CancelFetch(version uint64) { w.getTransfer(version).cancelRanges() }
 
-func classifyFetchError(result *workercore.FetchResult, err error, fromPeer bool) {
+func classifyFetchError(result *workercore.FetchResult, err error, source pb.TransferSource) {
 	result.Fault, result.Message = workercore.FaultTransient, err.Error()
 	if failure, ok := errors.AsType[*origin.Error](err); ok {
 		result.Rejected, result.RetryAfter = failure.Rejected, failure.RetryAfter
@@ -61,31 +72,49 @@ func classifyFetchError(result *workercore.FetchResult, err error, fromPeer bool
 		result.Fault = workercore.FaultDisk
 	case errors.Is(err, errNoPeer):
 		result.Fault = workercore.FaultNoPeer
-	case !fromPeer && origin.GetKind(err) == origin.KindObject:
+	case errors.Is(err, proof.ErrInvalid):
+		result.Fault = workercore.FaultInvalidProof
+	case source == sourcePeer:
+		// What a peer says is no evidence about the object.
+	case origin.GetKind(err) == origin.KindObject:
 		result.Fault = workercore.FaultObject
+	case origin.GetKind(err) == origin.KindAccess:
+		result.Fault = workercore.FaultAccess
 	}
 }
 
-// fetchRange returns the number of bytes that it has appended to the partial file.
-func (w *worker) fetchRange(ctx context.Context, request workercore.FetchRequest) (received int64, err error) {
-	body, err := w.fetcher.openRange(ctx, request)
+// fetchRange sets the fields of result that do not describe an error.
+func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore.FetchRequest, result *workercore.FetchResult) (err error) {
+	startedAt := time.Now()
+	sentAt := startedAt
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sentAt = time.Now() }})
+	var body io.ReadCloser
+	if request.Source == sourcePeer {
+		body, result.PeerID, err = w.fetcher.openPeerRange(ctx, &t.sources, request)
+	} else {
+		body, err = w.fetcher.openOriginRange(ctx, &t.sources, request)
+	}
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer body.Close()
+	result.ResponseDelay = time.Since(sentAt)
 	// The file is opened last, so a long queue holds no files open during an outage.
-	partial, err := w.openPartial(request.Version, request.Order)
-	if err == nil && partial.Offset() < request.Offset {
-		err = fmt.Errorf("the partial file has %d bytes, expected %d", partial.Offset(), request.Offset)
-	}
+	destination, err := t.openDestination(request)
 	if err != nil {
-		return 0, fmt.Errorf("%w: %w", errDisk, err)
+		return fmt.Errorf("%w: %w", errDisk, err)
 	}
+	ctxtime.Sleep(ctx, request.MinDelay-time.Since(startedAt))
+	result.Received, err = w.storeRange(destination, body, request)
+	return err
+}
+
+func (w *worker) storeRange(destination io.WriterAt, body io.Reader, request workercore.FetchRequest) (received int64, err error) {
 	buffer := fetchBuffers.Get().(*[fetchBufferSize]byte)
 	defer fetchBuffers.Put(buffer)
 	for {
 		byteCount, readErr := body.Read(buffer[:])
-		if _, err := partial.WriteAt(buffer[:byteCount], request.Offset+received); err != nil {
+		if _, err := destination.WriteAt(buffer[:byteCount], request.Offset+received); err != nil {
 			return received, fmt.Errorf("%w: %w", errDisk, err)
 		}
 		received += int64(byteCount)
@@ -95,6 +124,6 @@ func (w *worker) fetchRange(ctx context.Context, request workercore.FetchRequest
 		if readErr != nil {
 			return received, fmt.Errorf("read a range of version %d: %w", request.Version, readErr)
 		}
-		w.runEvent(func(now time.Duration) { w.core.FetchProgressed(request.Version, received, now) })
+		w.runEvent(func(now time.Duration) { w.core.RangeProgressed(request.Version, request.Offset, received, now) })
 	}
 }

@@ -59,6 +59,7 @@ func BenchmarkDownload(b *testing.B) {
 	data, err := io.ReadAll(object.NewReader())
 	require.NoError(b, err)
 	order := &pb.DownloadOrder{Chunk: &pb.ChunkSpec{End: chunkSize, Size: chunkSize, Sha256: object.ComputeSHA256(), Url: fmt.Sprintf("https://%s/object", listener.Addr())}}
+	order.Sources = &pb.GetChunkSourcesResponse{Url: order.Chunk.Url}
 	var requests []workercore.FetchRequest
 	var responses [][]byte
 	for part := range slices.Chunk(data, rangeSize) {
@@ -74,19 +75,18 @@ func BenchmarkDownload(b *testing.B) {
 	// A worker whose context has ended passes no event to its core.
 	stopped, stop := context.WithCancel(b.Context())
 	stop()
-	w := &worker{ctx: stopped, store: store, fetcher: newFetcher(cluster.Issue(pki.RoleWorker, "alpha"), nil)}
+	w := &worker{ctx: stopped, store: store, fetcher: newFetcher(cluster.Issue(pki.RoleWorker, "alpha"), nil, nil)}
 	defer w.fetcher.closeConnections()
 
 	b.ReportAllocs()
 	var cpuTime time.Duration
 	for b.Loop() {
 		cpuTime -= readCPUTime(b)
+		download := &transfer{store: store, version: 1}
 		for _, request := range requests {
-			_, err := w.fetchRange(b.Context(), request)
-			require.NoError(b, err)
+			require.NoError(b, w.fetchRange(b.Context(), download, request, &workercore.FetchResult{}))
 		}
-		partial, _ := w.partials.LoadAndDelete(uint64(1))
-		require.NoError(b, partial.(*chunkstore.Partial).Commit())
+		require.NoError(b, download.partial.Commit())
 		cpuTime += readCPUTime(b)
 		b.StopTimer()
 		require.NoError(b, store.Delete(b.Context(), 1))

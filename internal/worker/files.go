@@ -19,105 +19,159 @@ const (
 // maxVerifyCount bounds the threads that wait for an fsync.
 const maxVerifyCount = 16
 
-// openPartial returns the open partial file of a version. The core runs one
-// operation at a time on a version, so the file cannot be opened twice.
-func (w *worker) openPartial(version uint64, order *pb.DownloadOrder) (*chunkstore.Partial, error) {
-	if partial, isOpen := w.partials.Load(version); isOpen {
-		return partial.(*chunkstore.Partial), nil
-	}
-	partial, err := w.store.OpenPartial(version, order.Chunk, order.KeyField)
-	if err == nil {
-		w.partials.Store(version, partial)
-	}
-	return partial, err
-}
-
-// closePartials makes the bytes received so far resumable.
-func (w *worker) closePartials() {
-	for version, partial := range w.partials.Range {
-		if err := partial.(*chunkstore.Partial).Close(); err != nil {
-			w.logger.Warn("cannot save a partial download", "version", version, "error", err)
-		}
-	}
+var methodNames = map[workercore.Method]string{
+	workercore.VerifyDownload: "download", workercore.VerifyAdopted: "adoption", workercore.VerifyLink: "link", workercore.VerifyPatch: "patch",
 }
 
 // Verify implements workercore.Output.
 func (w *worker) Verify(request workercore.VerifyRequest) {
-	w.startTask(func() {
-		verify := w.commitPartial
-		if request.Local {
-			verify = w.adoptFile
+	t := w.removeTransfer(request.Version)
+	w.startFileTask(func() {
+		err := w.createCopy(t, request)
+		fault, message := w.classifyVerification(request, err)
+		var root *pb.CopyRoot
+		if err == nil && request.NeedsRoot {
+			// After an error here, the core asks again.
+			root, _ = w.store.ComputeRoot(w.ctx, request.Version)
 		}
-		fault, message := workercore.FaultNone, ""
-		if err := verify(request.Version, request.Order); err != nil {
-			fault, message = workercore.FaultDisk, err.Error()
-			if errors.Is(err, chunkstore.ErrInvalidObject) {
-				fault = workercore.FaultObject
-			}
-			if w.ctx.Err() == nil && !errors.Is(err, errNoLocalFile) {
-				w.logger.Warn("verification failed", "version", request.Version, "local", request.Local, "error", err)
+		if errors.Is(err, chunkstore.ErrCorrupt) {
+			for _, base := range request.Bases {
+				w.reportCorruption(base, err)
 			}
 		}
-		w.runEvent(func(now time.Duration) { w.core.VerifyFinished(request.Version, fault, message, now) })
+		w.runEvent(func(now time.Duration) {
+			if root != nil {
+				w.core.RootComputed(root, now)
+			}
+			w.core.VerifyFinished(request.Version, fault, message, now)
+		})
 	})
 }
 
-func (w *worker) commitPartial(version uint64, order *pb.DownloadOrder) error {
+// classifyVerification also counts and logs the outcome.
+func (w *worker) classifyVerification(request workercore.VerifyRequest, err error) (fault workercore.Fault, message string) {
+	method := methodNames[request.Method]
+	if err == nil {
+		w.metrics.createdCopies.WithLabelValues(method).Inc()
+		return workercore.FaultNone, ""
+	}
+	if w.ctx.Err() == nil && !errors.Is(err, errNoLocalFile) {
+		w.metrics.failedCopies.WithLabelValues(method).Inc()
+		w.logger.Warn("verification failed", "version", request.Version, "method", method, "error", err)
+	}
+	if errors.Is(err, chunkstore.ErrInvalidObject) {
+		return workercore.FaultObject, err.Error()
+	}
+	return workercore.FaultDisk, err.Error()
+}
+
+func (w *worker) createCopy(t *transfer, request workercore.VerifyRequest) error {
+	switch request.Method {
+	case workercore.VerifyAdopted:
+		return w.adoptFile(request.Version, request.Order)
+	case workercore.VerifyPatch:
+		return w.buildCopy(t, request)
+	}
 	if err := w.verifySlots.Acquire(w.ctx, 1); err != nil {
 		return err
 	}
 	defer w.verifySlots.Release(1)
-	w.fetcher.forgetVersion(version)
-	partial, err := w.openPartial(version, order)
+	if request.Method == workercore.VerifyLink {
+		return w.store.LinkCopy(w.ctx, request.Version, request.Order, request.Bases[0])
+	}
+	partial, err := t.openPartial(request.Order)
 	if err != nil {
 		return err
 	}
-	w.partials.Delete(version)
 	return partial.Commit()
+}
+
+func (w *worker) buildCopy(t *transfer, request workercore.VerifyRequest) error {
+	patch, err := t.openPatch()
+	if err != nil {
+		return err
+	}
+	defer patch.Close()
+	if err := w.buildSlot.Acquire(w.ctx, 1); err != nil {
+		return err
+	}
+	defer w.buildSlot.Release(1)
+	return w.store.BuildCopy(w.ctx, chunkstore.Build{
+		Version: request.Version, Order: request.Order, Patch: patch, Bases: request.Bases,
+		OnProgress: func(byteCount int64) {
+			w.runEvent(func(time.Duration) { w.core.VerifyProgressed(request.Version, byteCount) })
+		},
+	})
+}
+
+// retryFileOperation repeats operation until it succeeds, or reports false if the worker stops.
+func (w *worker) retryFileOperation(description string, operation func() error) bool {
+	for {
+		err := operation()
+		if err == nil {
+			return true
+		}
+		if w.ctx.Err() == nil {
+			w.diskLog.Do(func() { w.logger.Error("cannot "+description+"; retrying", "error", err) })
+		}
+		if !ctxtime.Sleep(w.ctx, w.settings.Load().HeartbeatInterval) {
+			return false
+		}
+	}
 }
 
 // Delete implements workercore.Output.
 func (w *worker) Delete(version uint64, cause workercore.DeleteCause) {
-	retryInterval := w.core.GetSettings().HeartbeatInterval
-	w.startTask(func() {
-		for {
-			err := w.deleteFile(version, cause)
-			if err == nil {
-				break
-			}
-			if w.ctx.Err() == nil {
-				w.logger.Error("cannot delete a file", "version", version, "error", err)
-			}
-			if !ctxtime.Sleep(w.ctx, retryInterval) {
-				return
-			}
+	t := w.removeTransfer(version)
+	deleteFiles := func() error {
+		switch {
+		case cause != workercore.DeletePartial:
+			return w.store.Delete(w.ctx, version)
+		case t.partial != nil || t.patch != nil:
+			return t.closeFiles((*chunkstore.Partial).Discard)
 		}
-		w.runEvent(func(now time.Duration) { w.core.DeleteFinished(version, now) })
+		return w.store.DeletePartial(version)
+	}
+	w.startFileTask(func() {
+		if w.retryFileOperation("delete a file", deleteFiles) {
+			w.runEvent(func(now time.Duration) { w.core.DeleteFinished(version, now) })
+		}
 	})
-}
-
-func (w *worker) deleteFile(version uint64, cause workercore.DeleteCause) error {
-	if cause != workercore.DeletePartial {
-		return w.store.Delete(w.ctx, version)
-	}
-	w.fetcher.forgetVersion(version)
-	if partial, isOpen := w.partials.LoadAndDelete(version); isOpen {
-		return partial.(*chunkstore.Partial).Discard()
-	}
-	return w.store.DeletePartial(version)
 }
 
 // reportCorruption can be late, when the version has been downloaded again, so it
 // asks the store about the current copy.
 func (w *worker) reportCorruption(version uint64, cause error) {
 	w.runEvent(func(now time.Duration) {
-		pin, err := w.store.Pin(version)
-		if err == nil {
-			pin.Release()
+		if !w.store.IsCorrupt(version) {
+			return
 		}
-		if errors.Is(err, chunkstore.ErrCorrupt) && w.core.CopyCorrupted(version, now) {
+		isDiscarded := w.core.CopyCorrupted(version, now)
+		if isDiscarded {
 			w.metrics.corruptCopies.Inc()
 			w.logger.Error("discarding a corrupt copy", "version", version, "error", cause)
 		}
+	})
+}
+
+// monitorDisk passes each change of the disk's condition to the core.
+func (w *worker) monitorDisk() {
+	var reported string
+	w.store.MonitorDisk(w.ctx, func(err error) {
+		var message string
+		if err != nil {
+			message = err.Error()
+		}
+		if message == reported {
+			return
+		}
+		reported = message
+		w.runEvent(func(now time.Duration) {
+			w.core.SetDiskError(message, now)
+			if err == nil {
+				// The repair of the disk may have lost copies.
+				w.startTask(func() { w.store.InspectCopies(w.reportCorruption) })
+			}
+		})
 	})
 }

@@ -9,8 +9,9 @@ import (
 const metricPrefix = "chunksched_worker_"
 
 type metrics struct {
-	downloadedBytes, fetchFailures *prometheus.CounterVec
-	adoptedBytes, corruptCopies    prometheus.Counter
+	downloadedBytes, downloadRequests, fetchFailures *prometheus.CounterVec
+	createdCopies, failedCopies                      *prometheus.CounterVec
+	adoptedBytes, corruptCopies                      prometheus.Counter
 }
 
 func newMetrics() metrics {
@@ -18,17 +19,20 @@ func newMetrics() metrics {
 		return prometheus.CounterOpts{Name: metricPrefix + name, Help: help}
 	}
 	return metrics{
-		downloadedBytes: prometheus.NewCounterVec(describe("downloaded_bytes_total", "Bytes downloaded, by source."), []string{"source"}),
-		fetchFailures:   prometheus.NewCounterVec(describe("fetch_failures_total", "Range requests that failed, timed out or were cancelled, by source."), []string{"source"}),
-		adoptedBytes:    prometheus.NewCounter(describe("adopted_bytes_total", "Bytes of the files taken from the adopt directory.")),
-		corruptCopies:   prometheus.NewCounter(describe("corrupt_copies_total", "Copies discarded after a read or the scrub found them corrupt.")),
+		downloadedBytes:  prometheus.NewCounterVec(describe("downloaded_bytes_total", "Bytes downloaded, by source: origin, peer or patch."), []string{"source"}),
+		downloadRequests: prometheus.NewCounterVec(describe("download_requests_total", "Range requests, by source."), []string{"source"}),
+		createdCopies:    prometheus.NewCounterVec(describe("created_copies_total", "Copies completed, by method: download, patch, link or adoption."), []string{"method"}),
+		failedCopies:     prometheus.NewCounterVec(describe("failed_copies_total", "Copies whose build or verification failed, by method."), []string{"method"}),
+		fetchFailures:    prometheus.NewCounterVec(describe("fetch_failures_total", "Range requests that failed, timed out or were cancelled, by source."), []string{"source"}),
+		adoptedBytes:     prometheus.NewCounter(describe("adopted_bytes_total", "Bytes of the files taken from the adopt directory.")),
+		corruptCopies:    prometheus.NewCounter(describe("corrupt_copies_total", "Copies discarded after a read or the scrub found them corrupt.")),
 	}
 }
 
 func (w *worker) newRegistry() *prometheus.Registry {
 	registry := httpserver.NewRegistry()
-	registry.MustRegister(w.credentials.Collector(), w.metrics.downloadedBytes, w.metrics.fetchFailures, w.metrics.adoptedBytes, w.metrics.corruptCopies,
-		prometheus.CollectorFunc(w.collectStatus))
+	registry.MustRegister(w.credentials.Collector(), w.metrics.downloadedBytes, w.metrics.downloadRequests, w.metrics.fetchFailures,
+		w.metrics.createdCopies, w.metrics.failedCopies, w.metrics.adoptedBytes, w.metrics.corruptCopies, prometheus.CollectorFunc(w.collectStatus))
 	return registry
 }
 
@@ -39,8 +43,9 @@ func (w *worker) collectStatus(output chan<- prometheus.Metric) {
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	toNumber := map[bool]float64{true: 1}
 	status, served := w.getStatus(false), w.queryServer.Load().GetStatistics()
-	collect(gauge, "ready", "1 if the worker is in contact, reconciled and reachable.", toNumber[status.Problem == ""])
+	collect(gauge, "ready", "1 if the worker is in contact, reconciled and reachable, and its disk works.", toNumber[status.Problem == ""])
 	collect(gauge, "in_contact", "1 if the worker receives heartbeats and has its assignment.", toNumber[status.InContact])
+	collect(gauge, "disk_failed", "1 while file operations persistently fail or hang.", toNumber[status.DiskError != ""])
 	collect(gauge, "applied_number", "Number of the assignment in force.", float64(status.Applied))
 	collect(gauge, "capacity_bytes", "Configured capacity.", float64(status.Capacity))
 	collect(gauge, "used_bytes", "Bytes of copies, and of downloads at their full size.", float64(status.UsedBytes))

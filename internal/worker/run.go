@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"net/url"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -39,6 +40,10 @@ type Config struct {
 	// AdvertiseAddress is the host:port that other nodes dial. A host alone takes
 	// the listener's port. The default is the listener's address, if it has one host.
 	AdvertiseAddress string
+	// Site names the worker's region, or is empty.
+	Site string
+	// DownloadProxy is an HTTP proxy for all downloads, or nil.
+	DownloadProxy *url.URL
 	// MetricsAddress is the host:port of /healthz, /readyz and /metrics, or empty.
 	MetricsAddress string
 	// Profiling adds /debug/pprof/ to those endpoints.
@@ -184,6 +189,8 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 	w.startTask(func() {
 		store.Scrub(ctx, cmp.Or(config.ScrubRate, DefaultScrubRate), cmp.Or(config.ScrubInterval, DefaultScrubInterval), w.reportCorruption)
 	})
+	w.startTask(w.monitorDisk)
+	w.startTask(w.buildMissingTrees)
 	if w.adopter != nil {
 		w.startTask(w.offerLocalFiles)
 	}

@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	queryserver "github.com/fathom-archive/chunksched/internal/worker/server"
 )
-
-// budgetPollsPerCycle is how often an upload that has no budget asks again.
-const budgetPollsPerCycle = 16
 
 // ServeHTTP serves a request that has passed authorization.
 func (w *worker) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -25,11 +23,20 @@ func (w *worker) replaceQueryServer(uploadLimit float64) error {
 		Store: w.store, UploadLimit: uploadLimit, QueryCapacity: w.config.QueryCapacity, EngineURL: w.config.EngineURL,
 		IsRefused: w.isRefused, OnCorrupt: w.reportCorruption, IsPeer: isPeer, WaitPeerBudget: w.waitPeerBudget,
 		GetMaxQueryDuration: func() time.Duration { return w.settings.Load().MaxQueryDuration },
+		GetContactAge:       w.getContactAge,
 	})
 	if err == nil {
 		w.queryServer.Store(server)
 	}
 	return err
+}
+
+func (w *worker) getContactAge() time.Duration {
+	heartbeatAt := time.Duration(w.lastHeartbeatAt.Load())
+	if heartbeatAt == 0 {
+		return timeline.Never
+	}
+	return time.Since(w.startedAt) - heartbeatAt
 }
 
 func isPeer(request *http.Request) bool {
@@ -48,18 +55,15 @@ func (w *worker) isRefused(version uint64, query workerapi.StaleQuery) bool {
 func (w *worker) waitPeerBudget(ctx context.Context, maxByteCount int) (int, error) {
 	for {
 		var granted int64
-		w.runEvent(func(now time.Duration) {
-			if granted = w.core.BeginUpload(int64(maxByteCount), now); granted > 0 {
-				w.core.FinishUpload(granted, now)
-			}
-		})
+		var retryAt time.Duration
+		w.runEvent(func(now time.Duration) { granted, retryAt = w.core.ChargeUpload(int64(maxByteCount), now) })
 		if granted > 0 {
 			return int(granted), nil
 		}
 		if err := w.ctx.Err(); err != nil {
 			return 0, err
 		}
-		if !ctxtime.Sleep(ctx, w.settings.Load().Cycle/budgetPollsPerCycle) {
+		if !ctxtime.Sleep(ctx, retryAt-time.Since(w.startedAt)) {
 			return 0, ctx.Err()
 		}
 	}

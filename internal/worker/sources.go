@@ -1,16 +1,19 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
@@ -19,8 +22,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// movedLookupTimeout limits the delay that silent schedulers add to a retry.
-const movedLookupTimeout = time.Second
+// optionalLookupTimeout limits the delay that silent schedulers add while a URL is known.
+const optionalLookupTimeout = time.Second
 
 var errNoPeer = errors.New("no other worker holds the version")
 
@@ -29,99 +32,156 @@ type fetcher struct {
 	name          string
 	schedulers    *controlstream.Client
 	origin, peers *origin.Client
-	// sources maps a version to its *pb.GetChunkSourcesResponse, until a range fails.
-	sources sync.Map
-	// originMayHaveMoved is set until a request to a chunk's own URL succeeds.
-	originMayHaveMoved atomic.Bool
 }
 
-func newFetcher(credentials *pki.Credentials, schedulers *controlstream.Client) *fetcher {
+// sourceCache holds the URLs and the holders of one version.
+type sourceCache struct {
+	// mutex lets concurrent ranges share one lookup.
+	mutex sync.Mutex
+	known *pb.GetChunkSourcesResponse
+	// isCurrent is cleared when a range fails: a URL can expire, and an origin can move.
+	isCurrent atomic.Bool
+}
+
+func newFetcher(credentials *pki.Credentials, schedulers *controlstream.Client, proxy *url.URL) *fetcher {
 	name := credentials.Identity().Name
 	userAgent := "chunksched-worker/" + name
-	// Any worker of the cluster will do, because the SHA-256 authenticates the bytes.
+	// Any worker of the cluster will do, because the hashes authenticate the bytes.
 	transport := &http.Transport{
-		TLSClientConfig: credentials.ClientTLS(pki.RoleWorker, ""), DisableCompression: true,
+		Proxy: http.ProxyURL(proxy), TLSClientConfig: credentials.ClientTLS(pki.RoleWorker, ""), DisableCompression: true,
 		TLSHandshakeTimeout: 30 * time.Second, IdleConnTimeout: 30 * time.Second,
+		MaxIdleConnsPerHost: origin.MaxIdleConnections, MaxResponseHeaderBytes: 64 << 10,
 	}
 	peerClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return &fetcher{
 		name: name, schedulers: schedulers,
-		origin: origin.NewClient(credentials, userAgent),
+		origin: &origin.Client{HTTP: origin.NewProxiedHTTPClient(credentials, proxy), UserAgent: userAgent},
 		peers:  &origin.Client{HTTP: peerClient, UserAgent: userAgent},
 	}
 }
-
-func (f *fetcher) forgetVersion(version uint64) { f.sources.Delete(version) }
 
 func (f *fetcher) closeConnections() {
 	f.origin.HTTP.CloseIdleConnections()
 	f.peers.HTTP.CloseIdleConnections()
 }
 
-func (f *fetcher) getSources(ctx context.Context, version uint64) (*pb.GetChunkSourcesResponse, error) {
-	if cached, ok := f.sources.Load(version); ok {
-		return cached.(*pb.GetChunkSourcesResponse), nil
+// refreshSources asks a scheduler unless cache is current. The caller holds cache.mutex.
+func (f *fetcher) refreshSources(ctx context.Context, cache *sourceCache, version uint64) error {
+	if cache.isCurrent.Load() {
+		return nil
 	}
-	sources, err := f.schedulers.GetChunkSources(ctx, version)
+	// The call gets the cancellation of ctx, but not the trace that times the range's request.
+	lookupContext, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	sources, err := f.schedulers.GetChunkSources(lookupContext, version)
 	if err != nil {
-		return nil, &origin.Error{Rejected: true, Err: err}
+		return &origin.Error{Rejected: true, Err: err}
 	}
-	f.sources.Store(version, sources)
-	return sources, nil
+	cache.known = sources
+	cache.isCurrent.Store(true)
+	return nil
 }
 
-func (f *fetcher) openRange(ctx context.Context, request workercore.FetchRequest) (io.ReadCloser, error) {
+// getURL returns "" if the URL has yet to be presigned.
+func (c *sourceCache) getURL(request workercore.FetchRequest) string {
 	chunk := request.Order.Chunk
-	selected := origin.Range{Offset: request.Offset, Length: request.Length, ObjectSize: chunk.Size}
-	switch {
-	case request.FromPeer:
-		return f.openPeerRange(ctx, request, selected)
-	case !strings.HasPrefix(strings.ToLower(chunk.Url), "s3://"):
-		return f.openHTTPRange(ctx, request.Version, chunk.Url, selected)
+	known := cmp.Or(c.known.GetUrl(), chunk.Url)
+	if request.Source == sourcePatch {
+		known = cmp.Or(c.known.GetPatchUrl(), chunk.Patch.Url)
 	}
-	body, err := f.openPresignedRange(ctx, request.Version, selected)
-	if origin.GetKind(err) == origin.KindExpired {
-		f.forgetVersion(request.Version)
-		return f.openPresignedRange(ctx, request.Version, selected)
+	if strings.HasPrefix(strings.ToLower(known), "s3://") {
+		return ""
 	}
-	return body, err
+	return known
 }
 
-// openHTTPRange needs no scheduler while the origin answers. After a failure it
-// asks one for the URL, because the origin may have moved.
-func (f *fetcher) openHTTPRange(ctx context.Context, version uint64, chunkURL string, selected origin.Range) (io.ReadCloser, error) {
-	currentURL := chunkURL
-	if f.originMayHaveMoved.Load() {
-		lookupContext, cancel := context.WithTimeout(ctx, movedLookupTimeout)
-		defer cancel()
-		if sources, err := f.getSources(lookupContext, version); err == nil && sources.Url != "" {
-			currentURL = sources.Url
+// resolveURL needs no scheduler while it knows a URL.
+func (f *fetcher) resolveURL(ctx context.Context, cache *sourceCache, request workercore.FetchRequest) (string, error) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.known == nil && request.Order.Sources != nil {
+		cache.known = request.Order.Sources
+		cache.isCurrent.Store(cache.getURL(request) != "")
+	}
+	if cache.getURL(request) == "" {
+		err := f.refreshSources(ctx, cache, request.Version)
+		return cache.getURL(request), err
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalLookupTimeout)
+	defer cancel()
+	if f.refreshSources(ctx, cache, request.Version) != nil {
+		cache.isCurrent.Store(true)
+	}
+	return cache.getURL(request), nil
+}
+
+func (f *fetcher) openOriginRange(ctx context.Context, cache *sourceCache, request workercore.FetchRequest) (io.ReadCloser, error) {
+	selected := origin.Range{Offset: request.Offset, Length: request.Length, ObjectSize: request.Order.Chunk.Size}
+	if request.Source == sourcePatch {
+		selected.ObjectSize = request.Order.Chunk.Patch.Size
+	}
+	sendRequest := func() (io.ReadCloser, error) {
+		objectURL, err := f.resolveURL(ctx, cache, request)
+		if err != nil {
+			return nil, err
 		}
+		return f.origin.OpenRange(ctx, objectURL, selected)
 	}
-	body, err := f.origin.OpenRange(ctx, currentURL, selected)
-	f.originMayHaveMoved.Store(currentURL != chunkURL || err != nil && !errors.Is(err, context.Canceled))
+	body, err := sendRequest()
+	if origin.GetKind(err) == origin.KindExpired {
+		cache.isCurrent.Store(false)
+		return sendRequest()
+	}
 	return body, err
 }
 
-func (f *fetcher) openPresignedRange(ctx context.Context, version uint64, selected origin.Range) (io.ReadCloser, error) {
-	sources, err := f.getSources(ctx, version)
-	if err != nil {
+func (f *fetcher) selectPeer(ctx context.Context, cache *sourceCache, request workercore.FetchRequest) (*pb.RoutingWorker, error) {
+	if request.Peer != nil {
+		return request.Peer, nil
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if err := f.refreshSources(ctx, cache, request.Version); err != nil {
 		return nil, err
 	}
-	return f.origin.OpenRange(ctx, sources.Url, selected)
-}
-
-func (f *fetcher) openPeerRange(ctx context.Context, request workercore.FetchRequest, selected origin.Range) (io.ReadCloser, error) {
-	sources, err := f.getSources(ctx, request.Version)
-	if err != nil {
-		return nil, err
-	}
-	peers := slices.DeleteFunc(slices.Clone(sources.Peers), func(peer *pb.RoutingWorker) bool {
+	peers := slices.DeleteFunc(slices.Clone(cache.known.GetPeers()), func(peer *pb.RoutingWorker) bool {
 		return peer.Name == f.name || peer.Liveness == pb.Liveness_LIVENESS_DEAD
 	})
 	if len(peers) == 0 {
 		return nil, &origin.Error{Rejected: true, Err: errNoPeer}
 	}
-	peer := peers[request.PeerIndex%len(peers)]
-	return f.peers.OpenRange(ctx, "https://"+peer.Address+workerapi.GetVersionPath(request.Version), selected)
+	return peers[request.PeerIndex%len(peers)], nil
+}
+
+func (f *fetcher) openPeerRange(ctx context.Context, cache *sourceCache, request workercore.FetchRequest) (body io.ReadCloser, peerID uint32, err error) {
+	peer, err := f.selectPeer(ctx, cache, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	peerURL := "https://" + peer.Address
+	if request.Proven {
+		body, err = f.openProvenRange(ctx, peerURL, request)
+		return body, peer.Id, err
+	}
+	selected := origin.Range{Offset: request.Offset, Length: request.Length, ObjectSize: request.Order.Chunk.Size}
+	body, err = f.peers.OpenRange(ctx, peerURL+workerapi.GetVersionPath(request.Version), selected)
+	return body, peer.Id, err
+}
+
+// openProvenRange returns a reader that yields only verified bytes.
+func (f *fetcher) openProvenRange(ctx context.Context, peerURL string, request workercore.FetchRequest) (io.ReadCloser, error) {
+	root, err := proof.ParseRoot(request.Order.Chunk.Root)
+	if err != nil {
+		return nil, &origin.Error{Rejected: true, Err: err}
+	}
+	size, start, end := request.Order.Chunk.Size, request.Offset, request.Offset+request.Length
+	body, err := f.peers.OpenBody(ctx, peerURL+workerapi.GetProofPath(request.Version, start, end), proof.GetEncodedSize(size, start, end))
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{proof.NewVerifier(body, root, size, start, end), body}, nil
 }

@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
+	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
 )
 
 const (
@@ -46,50 +48,51 @@ func (s *storedState) applyConfigured(configured Limits) {
 
 // stateFile holds the storedState of a data directory.
 type stateFile struct {
+	store *chunkstore.Store
 	path  string
-	mutex sync.Mutex
-	state storedState
+	// writeMutex orders the updates. Readers do not take it, because a write can hang.
+	writeMutex sync.Mutex
+	state      atomic.Pointer[storedState]
 }
 
-func openStateFile(directory string) (*stateFile, error) {
-	file := &stateFile{path: filepath.Join(directory, stateFileName), state: storedState{Format: stateFormat}}
+func openStateFile(store *chunkstore.Store, directory string) (*stateFile, error) {
+	file, state := &stateFile{store: store, path: filepath.Join(directory, stateFileName)}, &storedState{Format: stateFormat}
+	file.state.Store(state)
 	data, err := os.ReadFile(file.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return file, nil
 	}
 	if err == nil {
-		err = json.Unmarshal(data, &file.state)
+		err = json.Unmarshal(data, state)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", file.path, err)
 	}
-	if file.state.Format != stateFormat {
-		return nil, fmt.Errorf("%s has format %d, and this release reads format %d", file.path, file.state.Format, stateFormat)
+	if state.Format != stateFormat {
+		return nil, fmt.Errorf("%s has format %d, and this release reads format %d", file.path, state.Format, stateFormat)
 	}
 	return file, nil
 }
 
-func (f *stateFile) getState() storedState {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.state
-}
+func (f *stateFile) getState() storedState { return *f.state.Load() }
 
 // updateState applies change durably or not at all. It writes only if the state
 // differs, so that a worker restarts on a full disk.
 func (f *stateFile) updateState(change func(state *storedState)) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	next := f.state
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	next := f.getState()
+	previousData, previousErr := json.Marshal(next)
 	change(&next)
-	previousData, previousErr := json.Marshal(f.state)
 	data, err := json.Marshal(next)
-	if err := errors.Join(previousErr, err); err != nil || slices.Equal(data, previousData) {
+	err = errors.Join(previousErr, err)
+	if err != nil || slices.Equal(data, previousData) {
 		return err
 	}
-	if err := fsync.WriteFile(f.path, data, 0o644); err != nil {
+	err = f.store.TrackOperation(func() error { return fsync.WriteFile(f.path, data, 0o644) })
+	if err != nil {
 		return fmt.Errorf("write %s: %w", f.path, err)
 	}
-	f.state = next
+	f.state.Store(&next)
 	return nil
 }

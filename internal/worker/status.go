@@ -20,6 +20,7 @@ type Status struct {
 	Name      string `json:"name"`
 	Operator  string `json:"operator"`
 	Address   string `json:"address"`
+	Site      string `json:"site"`
 	ClusterID string `json:"cluster_id"`
 	Limits
 	// UsedBytes counts downloads in progress at their full size.
@@ -28,9 +29,10 @@ type Status struct {
 	Applied   uint64 `json:"applied"`
 	InContact bool   `json:"in_contact"`
 	// Problem says why the worker is not ready, and is empty if it is.
-	Problem  string `json:"problem"`
-	Leaving  bool   `json:"leaving"`
-	Draining bool   `json:"draining"`
+	Problem   string `json:"problem"`
+	DiskError string `json:"disk_error"`
+	Leaving   bool   `json:"leaving"`
+	Draining  bool   `json:"draining"`
 	// DrainedByAdministrator means that only `node undrain` ends the drain.
 	DrainedByAdministrator bool `json:"drained_by_administrator"`
 	// SafeToSwitchOff means that the cluster drains the worker and has no record
@@ -78,11 +80,11 @@ func (w *worker) getStatus(listReplicas bool) *Status {
 	}
 	w.mutex.Unlock()
 	status := &Status{
-		Name: identity.Name, Operator: identity.Operator, Address: core.Spec.Address, ClusterID: core.ClusterID,
+		Name: identity.Name, Operator: identity.Operator, Address: core.Spec.Address, Site: core.Spec.Site, ClusterID: core.ClusterID,
 		Limits: limits, UsedBytes: core.UsedBytes, Applied: core.Applied, InContact: core.InContact, Problem: problem,
 		Leaving: core.Leaving, Draining: core.Worker.GetDraining(), SafeToSwitchOff: isDrained(core),
-		DrainedByAdministrator: isDrainedByAdministrator(core),
-		EntryCount:             core.EntryCount, DownloadCount: core.DownloadCount, FailureCount: core.FailureCount,
+		DrainedByAdministrator: isDrainedByAdministrator(core), DiskError: core.DiskError,
+		EntryCount: core.EntryCount, DownloadCount: core.DownloadCount, FailureCount: core.FailureCount,
 	}
 	for _, replica := range replicas {
 		status.Replicas = append(status.Replicas, describeReplica(replica))
@@ -123,6 +125,8 @@ func isDrained(core workercore.Status) bool {
 
 func describeProblem(core workercore.Status, streamError error) string {
 	switch {
+	case core.DiskError != "":
+		return "the disk has failed, so this worker gets no chunks until it works again: " + core.DiskError
 	case core.Session == 0:
 		return "the scheduler has ended this worker's session: another process has registered under its name, or its record was removed"
 	case !core.InContact && streamError != nil:

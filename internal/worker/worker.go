@@ -1,9 +1,9 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -44,13 +45,17 @@ type worker struct {
 	// settings lets a query read the core's settings without mutex.
 	settings atomic.Pointer[settings.Settings]
 	metrics  metrics
-	// fetchLog limits the log during an outage of the origin.
-	fetchLog rate.Sometimes
+	// lastHeartbeatAt is a time of the core's clock, or zero.
+	lastHeartbeatAt atomic.Int64
+	revokedNodes    atomic.Pointer[[]string]
+	// fetchLog and diskLog limit the log during an outage of the origin or the disk.
+	fetchLog, diskLog rate.Sometimes
 
-	// partials maps a version to its open *chunkstore.Partial.
-	partials    sync.Map
 	verifySlots *semaphore.Weighted
-	tasks       sync.WaitGroup
+	// buildSlot runs one build from a patch at a time, which bounds their memory. One
+	// build already saturates the disk.
+	buildSlot *semaphore.Weighted
+	tasks     sync.WaitGroup
 	// controlMutex orders the changes that arrive on the control socket.
 	controlMutex sync.Mutex
 
@@ -61,7 +66,9 @@ type worker struct {
 	timer     *time.Timer
 	// timerDeadline is when timer fires, which may be before the core's deadline.
 	timerDeadline time.Duration
-	cancelFetches map[uint64]context.CancelFunc
+	transfers     map[uint64]*transfer
+	// clusterSaved is closed once the last SaveCluster is durable.
+	clusterSaved chan struct{}
 	// reconnecting means that the core has abandoned the current connection.
 	reconnecting bool
 	// streamError is why the core last abandoned a connection.
@@ -77,18 +84,23 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 		logger:        config.Logger.With("worker", credentials.Identity().Name),
 		metrics:       newMetrics(),
 		fetchLog:      rate.Sometimes{First: 10, Interval: 10 * time.Second},
+		diskLog:       rate.Sometimes{First: 10, Interval: 10 * time.Second},
 		verifySlots:   semaphore.NewWeighted(maxVerifyCount),
-		cancelFetches: map[uint64]context.CancelFunc{},
+		buildSlot:     semaphore.NewWeighted(1),
+		transfers:     map[uint64]*transfer{},
+		clusterSaved:  make(chan struct{}),
 		loggedProblem: startingProblem,
 	}
+	close(w.clusterSaved)
 	var err error
-	if w.state, err = openStateFile(config.DataDirectory); err != nil {
+	if w.state, err = openStateFile(store, config.DataDirectory); err != nil {
 		return nil, err
 	}
 	if err := w.state.updateState(func(state *storedState) { state.applyConfigured(config.getLimits()) }); err != nil {
 		return nil, err
 	}
 	state := w.state.getState()
+	w.revokedNodes.Store(&state.RevokedNodes)
 	credentials.SetRevokedNames(state.RevokedNodes)
 	if err := w.replaceQueryServer(state.Limits.UploadLimit); err != nil {
 		return nil, err
@@ -97,7 +109,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 		return nil, err
 	}
 	w.stream = controlstream.NewWorkerStream(w.schedulers, w)
-	w.fetcher = newFetcher(credentials, w.schedulers)
+	w.fetcher = newFetcher(credentials, w.schedulers, config.DownloadProxy)
 	coreConfig, err := w.buildCoreConfig(state)
 	if err != nil {
 		return nil, err
@@ -112,7 +124,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 
 func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 	config := workercore.Config{
-		Seed: rand.Uint64(), Spec: w.buildSpec(state.Limits),
+		Seed: rand.Uint64(), Spec: w.buildSpec(state.Limits), ConnectionWindow: connectionWindow,
 		ClusterID: w.store.ClusterID(), Epoch: state.Epoch, Leaving: state.Leaving,
 	}
 	for _, held := range w.store.ListCopies() {
@@ -133,6 +145,8 @@ func (w *worker) buildSpec(limits Limits) *pb.WorkerSpec {
 	return &pb.WorkerSpec{
 		Address: w.config.AdvertiseAddress, Capacity: limits.Capacity, DownloadBudget: limits.DownloadBudget,
 		QueryCapacity: w.config.QueryCapacity, SoftwareVersion: w.config.SoftwareVersion, Adopts: w.config.AdoptDirectory != "",
+		Site: w.config.Site, UploadLimit: min(cmp.Or(limits.UploadLimit, limits.DownloadBudget), limits.DownloadBudget),
+		FeatureLevel: nodeprotocol.FeatureLevel,
 	}
 }
 
@@ -157,12 +171,23 @@ func (w *worker) runTimers() {
 	})
 }
 
-// startTask starts nothing once the worker has stopped, so no file changes after
-// a failed SaveCluster.
+// startTask starts nothing once the worker has stopped.
 func (w *worker) startTask(task func()) {
 	if w.ctx.Err() == nil {
 		w.tasks.Go(task)
 	}
+}
+
+// startFileTask runs task once the last SaveCluster is durable. The caller holds mutex.
+func (w *worker) startFileTask(task func()) {
+	saved := w.clusterSaved
+	w.startTask(func() {
+		select {
+		case <-saved:
+			task()
+		case <-w.ctx.Done():
+		}
+	})
 }
 
 func (w *worker) finishTasks() {
@@ -172,7 +197,7 @@ func (w *worker) finishTasks() {
 	w.timer.Stop()
 	w.mutex.Unlock()
 	w.tasks.Wait()
-	w.closePartials()
+	w.suspendTransfers()
 	w.fetcher.closeConnections()
 }
 
@@ -198,14 +223,22 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 		if update.GetHeartbeat() == nil {
 			w.settings.Store(new(w.core.GetSettings()))
 			revoked, hasRevoked = w.core.GetRevokedNodes()
+		} else if !w.reconnecting {
+			w.lastHeartbeatAt.Store(int64(now))
 		}
 		w.logCondition()
 	})
-	if hasRevoked && !slices.Equal(revoked, w.state.getState().RevokedNodes) {
+	if hasRevoked && !slices.Equal(revoked, *w.revokedNodes.Load()) {
+		w.revokedNodes.Store(&revoked)
 		w.credentials.SetRevokedNames(revoked)
-		if err := w.state.updateState(func(state *storedState) { state.RevokedNodes = revoked }); err != nil {
-			w.logger.Warn("cannot store the revoked nodes", "error", err)
-		}
+		w.startTask(w.saveRevokedNodes)
+	}
+}
+
+func (w *worker) saveRevokedNodes() {
+	err := w.state.updateState(func(state *storedState) { state.RevokedNodes = *w.revokedNodes.Load() })
+	if err != nil {
+		w.logger.Warn("cannot store the revoked nodes", "error", err)
 	}
 }
 
@@ -231,7 +264,8 @@ func (w *worker) logCondition() {
 		}
 	}
 	if drained := isDrained(status); drained != w.loggedDrained {
-		if w.loggedDrained = drained; drained {
+		w.loggedDrained = drained
+		if drained {
 			w.logger.Info("drained: it is safe to switch this worker off")
 		}
 	}
@@ -269,14 +303,19 @@ func (w *worker) Reconnect(reason error) {
 	w.stream.Reconnect()
 }
 
-// SaveCluster implements workercore.Output. It blocks the core for an fsync, at
-// the first contact and after a restore only.
+// SaveCluster implements workercore.Output.
 func (w *worker) SaveCluster(clusterID string, epoch uint64) {
-	err := w.store.SetClusterID(clusterID)
-	if err == nil {
-		err = w.state.updateState(func(state *storedState) { state.Epoch = epoch })
+	saved := make(chan struct{})
+	saveValues := func() error {
+		if err := w.store.SetClusterID(clusterID); err != nil {
+			return err
+		}
+		return w.state.updateState(func(state *storedState) { state.Epoch = epoch })
 	}
-	if err != nil {
-		w.stop(fmt.Errorf("store cluster ID %s and epoch %d: %w", clusterID, epoch, err))
-	}
+	w.startFileTask(func() {
+		if w.retryFileOperation("store the cluster ID and the epoch", saveValues) {
+			close(saved)
+		}
+	})
+	w.clusterSaved = saved
 }

@@ -66,7 +66,7 @@ type FetchResult struct {
 	// RetryAfter is the delay that a throttling origin has asked for.
 	RetryAfter time.Duration
 	// ResponseDelay is the time from sending the request on an open connection to the
-	// response's header, without a peer's wait for its budget. Zero means unknown.
+	// response's header. Zero means unknown.
 	ResponseDelay time.Duration
 	// PeerID is the worker that caused a FaultInvalidProof.
 	PeerID uint32

@@ -19,9 +19,6 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// adoptionStepSize is the number of bytes hashed between checks for cancellation.
-const adoptionStepSize = 16 << 20
-
 // Adopter turns files of another directory into complete copies, by symbolic
 // links. It opens the originals for reading only.
 type Adopter struct {
@@ -116,31 +113,35 @@ func (a *Adopter) addFile(path string) error {
 // GetListing does not block.
 func (a *Adopter) GetListing() Listing { return a.listing }
 
-// Adopt makes a file with the size and hash of chunk the complete copy of
-// version, and reports whether it found one. Invalid rows give ErrInvalidObject.
-func (a *Adopter) Adopt(ctx context.Context, version uint64, chunk *pb.ChunkSpec, keyField string) (bool, error) {
+// Adopt makes a file with the size and hash of the order the complete copy of
+// version, and reports whether it found one. An invalid format gives ErrInvalidObject.
+func (a *Adopter) Adopt(ctx context.Context, version uint64, order *pb.DownloadOrder) (bool, error) {
+	chunk := order.Chunk
 	if len(a.filesBySize[chunk.GetSize()]) == 0 {
 		return false, nil
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for file := range a.listCandidates(chunk) {
-		digest := newDigest(chunk, keyField)
-		if err := digestFile(ctx, file.path, digest); err != nil {
-			if ctx.Err() != nil {
-				return false, ctx.Err()
-			}
+		digest := newDigest(order)
+		original, err := a.store.openDigested(ctx, file.path, digest)
+		if err != nil && ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+		if err != nil {
 			continue
 		}
-		if a.setHash(file, digest.getSHA256()); !strings.EqualFold(file.sha256, chunk.GetSha256()) {
+		a.setHash(file, digest.getSHA256())
+		metadata, tree, err := digest.finish(version, original)
+		original.Close()
+		if !strings.EqualFold(file.sha256, chunk.GetSha256()) {
 			continue
 		}
-		metadata, err := digest.buildMetadata(version)
 		if err == nil {
 			err = a.store.DeletePartial(version)
 		}
 		if err == nil {
-			err = a.store.publishCopy(metadata, func() error { return syncOriginal(file.path) }, func(path string) error { return os.Symlink(file.path, path) })
+			err = a.store.publishCopy(metadata, tree, func() error { return syncOriginal(file.path) }, func(path string) error { return os.Symlink(file.path, path) })
 		}
 		return err == nil, err
 	}
@@ -169,8 +170,10 @@ func (a *Adopter) hashFile(ctx context.Context, file *foreignFile, size int64) s
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if file.sha256 == "" {
-		digest := newDigest(&pb.ChunkSpec{Size: size, Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}, "")
-		if digestFile(ctx, file.path, digest) == nil {
+		digest := newDigest(&pb.DownloadOrder{Chunk: &pb.ChunkSpec{Size: size, Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}})
+		original, err := a.store.openDigested(ctx, file.path, digest)
+		if err == nil {
+			original.Close()
 			a.setHash(file, digest.getSHA256())
 		}
 	}
@@ -208,25 +211,24 @@ func (a *Adopter) listCandidates(chunk *pb.ChunkSpec) iter.Seq[*foreignFile] {
 	}
 }
 
-func digestFile(ctx context.Context, path string, digest *digest) error {
-	file, err := os.Open(path)
+// openDigested passes a file through digest, and returns it open.
+func (s *Store) openDigested(ctx context.Context, path string, digest *digest) (*trackedFile, error) {
+	file, err := s.openFile(path, os.O_RDONLY)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer file.Close()
-	info, err := file.Stat()
+	size, err := file.getSize()
+	if err == nil && size != digest.order.Chunk.Size {
+		err = fmt.Errorf("%s has %d bytes, expected %d", path, size, digest.order.Chunk.Size)
+	}
+	if err == nil {
+		err = digest.consumeFile(ctx, file, size)
+	}
 	if err != nil {
-		return err
+		file.Close()
+		return nil, err
 	}
-	if info.Size() != digest.chunk.GetSize() {
-		return fmt.Errorf("%s has %d bytes, expected %d", path, info.Size(), digest.chunk.GetSize())
-	}
-	for err == nil && digest.size < info.Size() {
-		if err = ctx.Err(); err == nil {
-			err = digest.consumeFile(file, min(info.Size(), digest.size+adoptionStepSize))
-		}
-	}
-	return err
+	return file, nil
 }
 
 // syncOriginal flushes a file that may have been copied into place moments ago.

@@ -23,14 +23,14 @@ func TestAdoptLeavesOriginalIntact(t *testing.T) {
 	require.NoError(t, err)
 
 	for _, absent := range [][]byte{make([]byte, len(data)), own} {
-		adopted, err := adopter.Adopt(t.Context(), 1, describeChunk(absent), "")
+		adopted, err := adopter.Adopt(t.Context(), 1, newOrder(describeChunk(absent)))
 		require.NoError(t, err)
 		assert.False(t, adopted)
 	}
-	_, err = adopter.Adopt(t.Context(), 1, describeChunk(data), "id")
+	_, err = adopter.Adopt(t.Context(), 1, newOrder(describeChunk(data)))
 	assert.ErrorIs(t, err, ErrInvalidObject)
 	for _, version := range []uint64{1, 2} {
-		adopted, err := adopter.Adopt(t.Context(), version, describeChunk(data), "")
+		adopted, err := adopter.Adopt(t.Context(), version, newOrder(describeChunk(data)))
 		require.NoError(t, err)
 		require.True(t, adopted)
 	}
@@ -58,7 +58,7 @@ func TestAdoptUsesADuplicateOfAChangedFile(t *testing.T) {
 	adopter.HashFiles(t.Context(), func(string) {})
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "a"), bytes.ToUpper(data), 0o600))
 
-	adopted, err := adopter.Adopt(t.Context(), 1, describeChunk(data), "")
+	adopted, err := adopter.Adopt(t.Context(), 1, newOrder(describeChunk(data)))
 	require.NoError(t, err)
 	require.True(t, adopted)
 	requireCopy(t, store, 1, data)

@@ -52,9 +52,9 @@ func TestDamagedCopyReturnsNoBadByte(t *testing.T) {
 
 func TestEveryDamageToMetadataIsDetected(t *testing.T) {
 	data := generateRows(20_000)
-	digest := newDigest(describeChunk(data), "")
+	digest := newDigest(newOrder(describeChunk(data)))
 	digest.consumeBytes(data)
-	expected, err := digest.buildMetadata(1)
+	expected, _, err := digest.finish(1, bytes.NewReader(data))
 	require.NoError(t, err)
 	encoded := expected.encode()
 	actual, err := decodeMetadata(encoded, 1)
@@ -89,7 +89,7 @@ func TestInventoryDiscardsOnlyCorruptCopies(t *testing.T) {
 
 	store = reopenStore(t, store)
 	assert.Len(t, store.ListDiscarded(), 3)
-	assert.Equal(t, []string{"chunks/0", "chunks/4", "chunks/notes", "metadata/0", "metadata/4"}, listFiles(t, store))
+	assert.Equal(t, []string{"chunks/0", "chunks/4", "chunks/notes", "metadata/0", "metadata/4", "trees/0", "trees/4"}, listFiles(t, store))
 	requireCopy(t, store, 0, data)
 	_, err := store.Pin(4)
 	assert.ErrorIs(t, err, ErrCorrupt)

@@ -1,6 +1,9 @@
 package store
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
 // Delete durably deletes the complete copy of version, if there is one. It
 // refuses new pins at once, and waits for the existing ones. After an error the
@@ -25,11 +28,14 @@ func (s *Store) Delete(ctx context.Context, version uint64) error {
 		// A concurrent call has finished, and the paths may hold a newer copy.
 		return nil
 	}
-	if err := s.removeFiles(version); err != nil {
-		return err
-	}
+	err := s.removeFiles(version)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err != nil {
+		entry.deleteError = err
+		entry.deleteFailureCount++
+		return err
+	}
 	delete(s.entries, version)
 	return nil
 }
@@ -52,11 +58,10 @@ func (s *Store) beginDelete(version uint64) *entry {
 }
 
 func (s *Store) removeFiles(version uint64) error {
-	if err := removeIfExists(s.getPath(chunksDirectory, version)); err != nil {
+	if err := s.removeDurably(chunksDirectory, version); err != nil {
 		return err
 	}
-	if err := s.syncDirectory(chunksDirectory); err != nil {
-		return err
-	}
-	return removeIfExists(s.getPath(metadataDirectory, version))
+	return s.TrackOperation(func() error {
+		return errors.Join(removeIfExists(s.getPath(metadataDirectory, version)), removeIfExists(s.getPath(treesDirectory, version)))
+	})
 }

@@ -1,24 +1,33 @@
 package store
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"hash"
 	"hash/crc32"
 	"io"
 	"strings"
+	"sync"
 
-	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// digest computes the SHA-256, the block checksums and the index in one pass.
+// minParallelSize is the smallest write whose hashing takes much longer than waking a thread.
+const minParallelSize = 256 << 10
+
+// digest computes the SHA-256, the Merkle tree, the block checksums and the index in one pass.
 type digest struct {
-	chunk     *pb.ChunkSpec
+	order     *pb.DownloadOrder
 	sha256    hash.Hash
-	validator *rows.Validator
+	tree      proof.Builder
+	validator *format.Validator
 	blockSize int64
 	checksums []byte
 	// blockChecksum covers the bytes of the unfinished block.
@@ -26,20 +35,39 @@ type digest struct {
 	size          int64
 }
 
-func newDigest(chunk *pb.ChunkSpec, keyField string) *digest {
-	return &digest{chunk: chunk, sha256: sha256.New(), validator: rows.NewValidator(chunk, keyField), blockSize: chooseBlockSize(chunk.GetSize())}
+func newDigest(order *pb.DownloadOrder) *digest {
+	return &digest{
+		order: order, sha256: sha256.New(), validator: format.NewValidator(order.Chunk, order.KeyField),
+		blockSize: chooseBlockSize(order.Chunk.Size),
+	}
 }
 
 func (d *digest) consumeBytes(data []byte) {
+	if len(data) < minParallelSize {
+		d.sha256.Write(data)
+		d.hashBlocks(data)
+		d.validateRows(data)
+		return
+	}
+	var stages sync.WaitGroup
+	stages.Go(func() { d.validateRows(data) })
+	stages.Go(func() { d.hashBlocks(data) })
 	d.sha256.Write(data)
-	// buildMetadata reports invalid rows, and only if the hash is right: a
-	// damaged transfer must not be reported as a fault of the publisher's rows.
-	_, _ = d.validator.Write(data)
+	stages.Wait()
+}
+
+// validateRows leaves its error to finish, which reports it only if the hash is right: a
+// damaged transfer must not be reported as a fault of the publisher's rows.
+func (d *digest) validateRows(data []byte) { _, _ = d.validator.Write(data) }
+
+func (d *digest) hashBlocks(data []byte) {
+	_, _ = d.tree.Write(data) // It never fails.
 	for len(data) > 0 {
 		count := min(int64(len(data)), d.blockSize-d.size%d.blockSize)
 		d.blockChecksum = crc32.Update(d.blockChecksum, castagnoli, data[:count])
 		data = data[count:]
-		if d.size += count; d.size%d.blockSize == 0 || d.size == d.chunk.GetSize() {
+		d.size += count
+		if d.size%d.blockSize == 0 || d.size == d.order.Chunk.Size {
 			d.checksums = binary.LittleEndian.AppendUint32(d.checksums, d.blockChecksum)
 			d.blockChecksum = 0
 		}
@@ -47,32 +75,44 @@ func (d *digest) consumeBytes(data []byte) {
 }
 
 // consumeFile reads file from the current size up to the offset end.
-func (d *digest) consumeFile(file io.ReaderAt, end int64) error {
-	if d.size >= end {
-		return nil
-	}
-	buffer := readBuffers.Get().(*readBuffer)
-	defer readBuffers.Put(buffer)
-	for d.size < end {
-		data := buffer[:min(int64(len(buffer)), end-d.size)]
-		if _, err := file.ReadAt(data, d.size); err != nil {
-			return err
-		}
+func (d *digest) consumeFile(ctx context.Context, file io.ReaderAt, end int64) error {
+	length := max(0, end-d.size)
+	return streamBlocks(ctx, io.NewSectionReader(file, d.size, length), length, func(data []byte) error {
 		d.consumeBytes(data)
-	}
-	return nil
+		return nil
+	})
 }
 
 func (d *digest) getSHA256() string { return hex.EncodeToString(d.sha256.Sum(nil)) }
 
-// buildMetadata follows the last byte. Its errors match ErrInvalidObject.
-func (d *digest) buildMetadata(version uint64) (*metadata, error) {
-	if actual := d.getSHA256(); !strings.EqualFold(actual, d.chunk.GetSha256()) {
-		return nil, fmt.Errorf("%w: its SHA-256 is %s, expected %s", ErrInvalidObject, actual, d.chunk.GetSha256())
+// finish follows the last byte, and returns the metadata and the contents of the tree file.
+// file holds the consumed bytes. A defect of the object gives ErrInvalidObject.
+func (d *digest) finish(version uint64, file io.ReaderAt) (*metadata, []byte, error) {
+	chunk := d.order.Chunk
+	if actual := d.getSHA256(); !strings.EqualFold(actual, chunk.Sha256) {
+		return nil, nil, fmt.Errorf("%w: its SHA-256 is %s, expected %s", ErrInvalidObject, actual, chunk.Sha256)
 	}
-	index, err := d.validator.Finish()
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidObject, err)
+	root, nodes := d.tree.Finish()
+	if err := checkRoot(root, chunk); err != nil {
+		return nil, nil, err
 	}
-	return &metadata{Copy: Copy{version, d.size}, sha256: [sha256.Size]byte(d.sha256.Sum(nil)), blockSize: d.blockSize, checksums: d.checksums, index: index}, nil
+	result, err := d.validator.Finish(file)
+	switch {
+	case errors.Is(err, format.ErrInvalidParquet) && nodeprotocol.GetCategory(d.order.Reason) != "change":
+		// An earlier release has published the version unchecked, and it must remain repairable.
+	case format.IsInvalid(err):
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidObject, err)
+	case err != nil:
+		return nil, nil, err
+	}
+	sum := [sha256.Size]byte(d.sha256.Sum(nil))
+	described := &metadata{Copy: Copy{version, d.size}, sha256: sum, blockSize: d.blockSize, checksums: d.checksums, index: result.Index}
+	return described, encodeTree(sum, root, nodes), nil
+}
+
+func checkRoot(actual proof.Root, chunk *pb.ChunkSpec) error {
+	if chunk.Root != "" && !strings.EqualFold(actual.String(), chunk.Root) {
+		return fmt.Errorf("%w: its root (BLAKE3 hash) is %s, expected %s", ErrInvalidObject, actual, chunk.Root)
+	}
+	return nil
 }

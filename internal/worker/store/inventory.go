@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,8 +11,10 @@ import (
 
 // loadInventory finds the complete copies, and removes what a crash left behind.
 func (s *Store) loadInventory() error {
-	for _, name := range []string{chunksDirectory, metadataDirectory, partialDirectory, resumeDirectory} {
-		if err := os.MkdirAll(filepath.Join(s.directory, name), directoryMode); err != nil {
+	for _, name := range subdirectories {
+		err := os.MkdirAll(filepath.Join(s.directory, name), directoryMode)
+		canWait := name == treesDirectory && IsNoSpace(err)
+		if err != nil && !canWait {
 			return err
 		}
 	}
@@ -36,7 +39,8 @@ func (s *Store) loadInventory() error {
 	if err := errors.Join(s.syncDirectory("."), s.syncDirectory(chunksDirectory)); err != nil {
 		return err
 	}
-	if err := s.removeVersions(metadataDirectory, func(version uint64) bool { return !s.HasCopy(version) }); err != nil {
+	hasNoCopy := func(version uint64) bool { return !s.HasCopy(version) }
+	if err := errors.Join(s.removeVersions(metadataDirectory, hasNoCopy), s.removeVersions(treesDirectory, hasNoCopy)); err != nil {
 		return err
 	}
 	if err := s.removeVersions(partialDirectory, s.HasCopy); err != nil {
@@ -69,7 +73,23 @@ func (s *Store) inspectCopy(version uint64) (*entry, error) {
 	if err != nil {
 		return nil, classifyReadError(version, err)
 	}
-	return &entry{Copy: Copy{version, header.Size}, sha256: header.SHA256}, checkFileSize(version, info, header.Size)
+	return &entry{Copy: Copy{version, header.Size}, sha256: header.SHA256}, checkFileSize(version, info.Size(), header.Size)
+}
+
+// InspectCopies repeats the checks of Open, and calls onCorrupt for each copy that fails them.
+func (s *Store) InspectCopies(onCorrupt func(version uint64, err error)) {
+	s.mutex.Lock()
+	entries := slices.Collect(maps.Values(s.entries))
+	s.mutex.Unlock()
+	for _, entry := range entries {
+		err := s.TrackOperation(func() error {
+			_, err := s.inspectCopy(entry.Version)
+			return s.recordCorruption(entry, err)
+		})
+		if errors.Is(err, ErrCorrupt) {
+			onCorrupt(entry.Version, err)
+		}
+	}
 }
 
 // ListDiscarded returns one error for each corrupt copy that Open removed.

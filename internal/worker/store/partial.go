@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -10,17 +11,10 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const (
-	// checkpointInterval bounds the bytes that a crash loses, and that Commit has to flush.
-	checkpointInterval = 16 << 20
-	resumeMagic        = 0x31525343 // "CSR1"
-)
+const resumeMagic = 0x31525343 // "CSR1"
 
 // resumeRecord is written after the fsync that makes it true. It needs no fsync
 // of its own: a lost or torn record only restarts the download.
@@ -36,17 +30,18 @@ type extent struct{ start, end int64 }
 // Partial is an unfinished download. Its methods are safe for concurrent use.
 // Every Partial ends with Commit, Close or Discard; a further Close has no effect.
 type Partial struct {
-	store   *Store
-	version uint64
+	store    *Store
+	version  uint64
+	objectID [sha256.Size]byte
 
 	mutex sync.Mutex
 	// file is nil once the Partial has ended.
-	file *os.File
+	file *trackedFile
 	// digest has consumed the contiguous prefix, which is never written again.
 	digest *digest
 	// pending holds the extents written beyond the prefix, sorted by start.
-	pending []extent
-	record  resumeRecord
+	pending   []extent
+	writeback writeback
 	// err is the first I/O error. A failed fsync drops dirty pages and a second
 	// one succeeds, so no checkpoint or commit may follow it.
 	err error
@@ -73,47 +68,67 @@ func (s *Store) ListPartials() ([]PartialFile, error) {
 func (s *Store) readResumeRecord(version uint64) resumeRecord {
 	var record resumeRecord
 	data, err := os.ReadFile(s.getPath(resumeDirectory, version))
-	if err != nil || decodeRecord(data, &record) != nil || record.Magic != resumeMagic {
+	if err == nil {
+		err = decodeRecord(data, &record)
+	}
+	if err != nil || record.Magic != resumeMagic {
 		return resumeRecord{}
 	}
-	if info, err := os.Stat(s.getPath(partialDirectory, version)); err != nil || info.Size() < record.Offset {
+	info, err := os.Stat(s.getPath(partialDirectory, version))
+	if err != nil || info.Size() < record.Offset {
 		return resumeRecord{}
 	}
 	return record
 }
 
-// OpenPartial starts or resumes the download of a version; Offset tells where.
-// Resuming rereads the bytes so far, which takes seconds for a large file.
+// OpenPartial is OpenDownload for a chunk and its key field.
 func (s *Store) OpenPartial(version uint64, chunk *pb.ChunkSpec, keyField string) (*Partial, error) {
+	return s.OpenDownload(version, &pb.DownloadOrder{Chunk: chunk, KeyField: keyField})
+}
+
+// OpenDownload starts or resumes the download of a version; Offset tells where.
+// Resuming rereads the bytes so far, which takes seconds for a large file.
+func (s *Store) OpenDownload(version uint64, order *pb.DownloadOrder) (*Partial, error) {
 	if s.HasCopy(version) {
 		return nil, fmt.Errorf("version %d: %w", version, ErrAlreadyHeld)
 	}
-	objectID := sha256.Sum256([]byte(strings.ToLower(chunk.GetSha256())))
-	record := s.readResumeRecord(version)
-	if record.ObjectID != objectID || record.Offset > chunk.GetSize() {
-		record = resumeRecord{Magic: resumeMagic, ObjectID: objectID}
-		if err := s.removeResumeRecord(version); err != nil {
-			return nil, classifyError(err)
+	p := &Partial{store: s, version: version, digest: newDigest(order), objectID: sha256.Sum256([]byte(strings.ToLower(order.Chunk.Sha256)))}
+	err := s.TrackOperation(p.openFile)
+	if err == nil {
+		err = p.digest.consumeFile(context.Background(), p.file, p.writeback.startedSize)
+	}
+	if err != nil {
+		return nil, errors.Join(classifyError(err), p.Discard())
+	}
+	return p, nil
+}
+
+// openFile cuts the partial file to the bytes that can be resumed.
+func (p *Partial) openFile() (err error) {
+	record := p.store.readResumeRecord(p.version)
+	if record.ObjectID != p.objectID || record.Offset > p.digest.order.Chunk.Size {
+		record.Offset = 0
+		if err := p.store.removeResumeRecord(p.version); err != nil {
+			return err
 		}
 	}
-	file, err := os.OpenFile(s.getPath(partialDirectory, version), os.O_RDWR|os.O_CREATE, fileMode)
+	p.writeback = writeback{flush: p.writeCheckpoint, startedSize: record.Offset}
+	p.file, err = p.store.openFile(p.store.getPath(partialDirectory, p.version), os.O_RDWR|os.O_CREATE)
 	if err != nil {
-		return nil, classifyError(err)
+		return err
 	}
-	partial := &Partial{store: s, version: version, file: file, digest: newDigest(chunk, keyField), record: record}
-	if err := errors.Join(file.Truncate(record.Offset), partial.digest.consumeFile(file, record.Offset)); err != nil {
-		return nil, errors.Join(classifyError(err), partial.Discard())
-	}
-	return partial, nil
+	return p.file.file.Truncate(record.Offset)
 }
 
 // removeResumeRecord is durable, so the record cannot describe a later partial file.
 func (s *Store) removeResumeRecord(version uint64) error {
-	err := os.Remove(s.getPath(resumeDirectory, version))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return errors.Join(err, s.syncDirectory(resumeDirectory))
+	return s.TrackOperation(func() error {
+		err := os.Remove(s.getPath(resumeDirectory, version))
+		if errors.Is(err, os.ErrNotExist) {
+			return nil
+		}
+		return errors.Join(err, s.syncDirectory(resumeDirectory))
+	})
 }
 
 // DeletePartial durably deletes the partial file of version, if there is one.
@@ -121,7 +136,7 @@ func (s *Store) DeletePartial(version uint64) error {
 	if err := s.removeResumeRecord(version); err != nil {
 		return err
 	}
-	return errors.Join(removeIfExists(s.getPath(partialDirectory, version)), s.syncDirectory(partialDirectory))
+	return s.removeDurably(partialDirectory, version)
 }
 
 // Offset returns the length of the contiguous prefix written so far.
@@ -139,7 +154,7 @@ func (p *Partial) WriteAt(data []byte, offset int64) (int, error) {
 	if p.file == nil {
 		return 0, os.ErrClosed
 	}
-	if size := p.digest.chunk.GetSize(); offset < 0 || offset > size-int64(len(data)) {
+	if size := p.digest.order.Chunk.Size; offset < 0 || offset > size-int64(len(data)) {
 		return 0, fmt.Errorf("%w: %d bytes at offset %d exceed its size %d", ErrInvalidObject, len(data), offset, size)
 	}
 	if repeated := max(0, p.digest.size-offset); p.err == nil && repeated < int64(len(data)) {
@@ -156,40 +171,63 @@ func (p *Partial) writeExtent(data []byte, offset int64) error {
 		return err
 	}
 	if offset > p.digest.size {
-		index, _ := slices.BinarySearchFunc(p.pending, offset, func(e extent, start int64) int { return cmp.Compare(e.start, start) })
-		p.pending = slices.Insert(p.pending, index, extent{offset, offset + int64(len(data))})
+		p.addPending(extent{offset, offset + int64(len(data))})
 		return nil
 	}
 	p.digest.consumeBytes(data)
-	for ; len(p.pending) > 0 && p.pending[0].start <= p.digest.size; p.pending = p.pending[1:] {
-		if err := p.digest.consumeFile(p.file, p.pending[0].end); err != nil {
+	end := p.digest.size
+	for len(p.pending) > 0 && p.pending[0].start <= end {
+		end, p.pending = max(end, p.pending[0].end), p.pending[1:]
+	}
+	if err := p.consumePending(end); err != nil {
+		return err
+	}
+	return p.writeback.advance(p.digest.size)
+}
+
+func (p *Partial) addPending(written extent) {
+	index, _ := slices.BinarySearchFunc(p.pending, written.start, func(e extent, start int64) int { return cmp.Compare(e.start, start) })
+	if index > 0 && p.pending[index-1].end == written.start {
+		p.pending[index-1].end = written.end
+	} else {
+		p.pending = slices.Insert(p.pending, index, written)
+	}
+}
+
+// consumePending digests the bytes up to end, which arrived out of order. That happens for
+// most ranges, so it uses a pooled buffer and not the blocks of digest.consumeFile.
+func (p *Partial) consumePending(end int64) error {
+	for p.digest.size < end {
+		buffer := readBuffers.Get().(*readBuffer)
+		count, err := p.file.ReadAt(buffer[:min(int64(len(buffer)), end-p.digest.size)], p.digest.size)
+		p.digest.consumeBytes(buffer[:count])
+		readBuffers.Put(buffer)
+		if err != nil {
 			return err
 		}
-	}
-	if p.digest.size-p.record.Offset >= checkpointInterval {
-		return p.writeCheckpoint()
 	}
 	return nil
 }
 
-func (p *Partial) writeCheckpoint() error {
+// writeCheckpoint makes the first size bytes resumable. It can run without mutex.
+func (p *Partial) writeCheckpoint(size int64) error {
 	if err := p.file.Sync(); err != nil {
 		return err
 	}
-	p.record.Offset = p.digest.size
-	return os.WriteFile(p.store.getPath(resumeDirectory, p.version), encodeRecord(p.record), fileMode)
+	record := encodeRecord(resumeRecord{Magic: resumeMagic, ObjectID: p.objectID, Offset: size})
+	return p.store.TrackOperation(func() error { return os.WriteFile(p.store.getPath(resumeDirectory, p.version), record, fileMode) })
 }
 
-// Close suspends the download, so that OpenPartial resumes it at Offset.
+// Close suspends the download, so that OpenDownload resumes it at Offset.
 func (p *Partial) Close() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.file == nil {
 		return nil
 	}
-	var err error
-	if p.err == nil && p.digest.size > p.record.Offset {
-		err = p.writeCheckpoint()
+	err := p.writeback.wait()
+	if err == nil && p.err == nil && p.digest.size > p.writeback.startedSize {
+		err = p.writeCheckpoint(p.digest.size)
 	}
 	return classifyError(errors.Join(err, p.closeFile()))
 }
@@ -203,13 +241,16 @@ func (p *Partial) Discard() error {
 }
 
 func (p *Partial) closeFile() error {
-	file := p.file
+	if p.file == nil {
+		return nil
+	}
+	err := errors.Join(p.writeback.wait(), p.file.Close())
 	p.file = nil
-	return file.Close()
+	return err
 }
 
 // Commit verifies the finished download and makes it a durable, complete copy.
-// A wrong hash or invalid rows give ErrInvalidObject. After any failure, the
+// A wrong hash or root, or an invalid format, gives ErrInvalidObject. After any failure, the
 // partial file is deleted.
 func (p *Partial) Commit() error {
 	p.mutex.Lock()
@@ -231,46 +272,15 @@ func (p *Partial) publishFile() error {
 	if p.err != nil {
 		return p.err
 	}
-	if size := p.digest.chunk.GetSize(); p.digest.size != size {
+	if size := p.digest.order.Chunk.Size; p.digest.size != size {
 		return fmt.Errorf("%w: received %d bytes, expected %d", ErrInvalidObject, p.digest.size, size)
 	}
-	metadata, err := p.digest.buildMetadata(p.version)
+	metadata, tree, err := p.digest.finish(p.version, p.file)
 	if err != nil {
 		return err
 	}
-	return p.store.publishCopy(metadata, p.file.Sync, func(path string) error {
+	syncBytes := func() error { return errors.Join(p.file.Sync(), p.writeback.wait()) }
+	return p.store.publishCopy(metadata, tree, syncBytes, func(path string) error {
 		return os.Rename(p.store.getPath(partialDirectory, p.version), path)
 	})
-}
-
-// publishCopy makes the bytes and the metadata durable, and only then calls
-// createName with the path in chunks/.
-func (s *Store) publishCopy(metadata *metadata, syncBytes func() error, createName func(path string) error) error {
-	version := metadata.Version
-	if s.HasCopy(version) {
-		return fmt.Errorf("version %d: %w", version, ErrAlreadyHeld)
-	}
-	metadataPath := s.getPath(metadataDirectory, version)
-	err := os.WriteFile(metadataPath, metadata.encode(), fileMode)
-	if err == nil {
-		// Concurrent fsyncs share a commit of the file system's journal.
-		var group errgroup.Group
-		group.Go(syncBytes)
-		group.Go(func() error { return fsync.SyncPath(metadataPath) })
-		group.Go(func() error { return s.syncDirectory(metadataDirectory) })
-		err = group.Wait()
-	}
-	if err == nil {
-		err = createName(s.getPath(chunksDirectory, version))
-	}
-	if err == nil {
-		err = s.syncDirectory(chunksDirectory)
-	}
-	if err != nil {
-		return errors.Join(classifyError(err), s.removeFiles(version))
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.entries[version] = &entry{Copy: metadata.Copy, sha256: metadata.sha256}
-	return nil
 }

@@ -30,7 +30,9 @@ type entry struct {
 	// corruption is the first sign that the copy is corrupt.
 	corruption error
 	// unpinned is set once a delete has begun, and closed when no pin is left.
-	unpinned chan struct{}
+	unpinned           chan struct{}
+	deleteFailureCount int
+	deleteError        error
 
 	// fileMutex serializes opening and deleting the files.
 	fileMutex sync.Mutex
@@ -48,6 +50,8 @@ type Pin struct {
 	store  *Store
 	entry  *entry
 	reader *reader
+	// tree is the one that OpenTree last returned.
+	tree *tree
 }
 
 // Pin opens a version for reading. It fails with ErrNotHeld or ErrCorrupt. The
@@ -76,14 +80,15 @@ func (s *Store) addPin(version uint64) (*Pin, error) {
 	}
 	entry.pinCount++
 	s.removeFromIdleList(entry)
-	return &Pin{s, entry, entry.reader}, nil
+	return &Pin{store: s, entry: entry, reader: entry.reader}, nil
 }
 
 func (p *Pin) loadReader() (err error) {
 	p.entry.fileMutex.Lock()
 	defer p.entry.fileMutex.Unlock()
 	// While the entry is pinned, only a holder of fileMutex sets its reader.
-	if p.reader = p.entry.reader; p.reader != nil {
+	p.reader = p.entry.reader
+	if p.reader != nil {
 		return nil
 	}
 	if p.reader, err = p.store.openReader(p.entry.Version); err != nil {
@@ -104,7 +109,8 @@ func (p *Pin) Release() {
 	p.entry, p.reader = nil, nil
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	if entry.pinCount--; entry.pinCount > 0 {
+	entry.pinCount--
+	if entry.pinCount > 0 {
 		return
 	}
 	if entry.unpinned != nil {
@@ -134,7 +140,8 @@ func (s *Store) removeFromIdleList(entry *entry) {
 func (s *Store) closeReader(entry *entry) {
 	s.removeFromIdleList(entry)
 	if entry.reader != nil {
-		entry.reader.file.Close()
+		// A close can hang, and the caller holds the mutex.
+		go entry.reader.closeFiles()
 		entry.reader = nil
 	}
 }
@@ -149,6 +156,14 @@ func (s *Store) recordCorruption(entry *entry, err error) error {
 		}
 	}
 	return err
+}
+
+// IsCorrupt reports whether a read has found the current copy of version corrupt. It does not block.
+func (s *Store) IsCorrupt(version uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry := s.entries[version]
+	return entry != nil && entry.unpinned == nil && entry.corruption != nil
 }
 
 // Size returns the size of the copy in bytes.

@@ -10,8 +10,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-
-	"github.com/fathom-archive/chunksched/internal/base/rawio"
 )
 
 // readBuffer holds a whole number of blocks of any size.
@@ -22,11 +20,17 @@ var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
 // reader is an open copy with its verified metadata.
 type reader struct {
 	*metadata
-	file *os.File
+	file *trackedFile
+	// tree is guarded by Store.mutex, and changes only while the copy is pinned.
+	tree *tree
 }
 
 func (s *Store) openReader(version uint64) (*reader, error) {
-	data, err := os.ReadFile(s.getPath(metadataDirectory, version))
+	var data []byte
+	err := s.TrackOperation(func() (err error) {
+		data, err = os.ReadFile(s.getPath(metadataDirectory, version))
+		return err
+	})
 	if err != nil {
 		return nil, classifyReadError(version, err)
 	}
@@ -34,19 +38,33 @@ func (s *Store) openReader(version uint64) (*reader, error) {
 	if err != nil {
 		return nil, newCorruptionError(version, err)
 	}
-	file, err := os.Open(s.getPath(chunksDirectory, version))
+	file, err := s.openFile(s.getPath(chunksDirectory, version), os.O_RDONLY)
 	if err != nil {
 		return nil, classifyReadError(version, err)
 	}
-	info, err := file.Stat()
+	size, err := file.getSize()
 	if err == nil {
-		err = checkFileSize(version, info, metadata.Size)
+		err = checkFileSize(version, size, metadata.Size)
 	}
 	if err != nil {
 		file.Close()
 		return nil, err
 	}
-	return &reader{metadata, file}, nil
+	return &reader{metadata: metadata, file: file}, nil
+}
+
+func (r *reader) getMemorySize() int {
+	if r.tree == nil {
+		return r.metadata.getMemorySize()
+	}
+	return r.metadata.getMemorySize() + r.tree.memorySize
+}
+
+func (r *reader) closeFiles() {
+	r.file.Close()
+	if r.tree != nil && r.tree.file != nil {
+		r.tree.file.Close()
+	}
 }
 
 // readRange passes the bytes [offset, end) to consume, in slices that are valid
@@ -74,10 +92,8 @@ func (r *reader) readRange(offset, end int64, consume func(data []byte) error) e
 }
 
 func (r *reader) readBlocks(data []byte, offset int64) error {
-	if !rawio.ReadCached(r.file, data, offset) {
-		if _, err := r.file.ReadAt(data, offset); err != nil {
-			return classifyReadError(r.Version, err)
-		}
+	if _, err := r.file.ReadAt(data, offset); err != nil {
+		return classifyReadError(r.Version, err)
 	}
 	for index := offset / r.blockSize; len(data) > 0; index++ {
 		size := min(int64(len(data)), r.blockSize)
@@ -89,9 +105,9 @@ func (r *reader) readBlocks(data []byte, offset int64) error {
 	return nil
 }
 
-func checkFileSize(version uint64, info fs.FileInfo, expected int64) error {
-	if info.Size() != expected {
-		return newCorruptionError(version, fmt.Errorf("the file has %d bytes, expected %d", info.Size(), expected))
+func checkFileSize(version uint64, size, expected int64) error {
+	if size != expected {
+		return newCorruptionError(version, fmt.Errorf("the file has %d bytes, expected %d", size, expected))
 	}
 	return nil
 }

@@ -4,6 +4,7 @@
 //	store.lock          excludes a second process
 //	chunks/<version>    the bytes of a complete copy, or a symbolic link to an adopted file
 //	metadata/<version>  its size, block checksums and key index
+//	trees/<version>     its Merkle tree, which is built if it is missing
 //	partial/<version>   the bytes of an unfinished download
 //	resume/<version>    how many leading bytes of the partial file are durable
 //
@@ -12,7 +13,7 @@
 // in chunks/ is complete.
 //
 // All methods are safe for concurrent use, except that the caller serializes
-// OpenPartial, Commit, DeletePartial and Adopt for any one version.
+// OpenDownload, Commit, DeletePartial, BuildCopy, LinkCopy and Adopt for any one version.
 package store
 
 import (
@@ -31,6 +32,7 @@ import (
 	"syscall"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 )
@@ -44,10 +46,13 @@ const (
 	metadataDirectory = "metadata"
 	partialDirectory  = "partial"
 	resumeDirectory   = "resume"
+	treesDirectory    = "trees"
 
 	directoryMode = 0o755
 	fileMode      = 0o644
 )
+
+var subdirectories = []string{partialDirectory, resumeDirectory, treesDirectory, metadataDirectory, chunksDirectory}
 
 // Errors to test with errors.Is. Any other error is a failure of the disk.
 var (
@@ -76,12 +81,14 @@ type Store struct {
 	directory string
 	lock      *flock.Flock
 	// discarded is constant after Open.
-	discarded []error
+	discarded     []error
+	operations    operationTracker
+	treeBuildSlot *semaphore.Weighted
 
 	manifestMutex sync.Mutex
 	clusterID     string
 
-	// mutex guards the fields below and every entry. No read or fsync runs under it.
+	// mutex guards the fields below and every entry. No file operation runs under it.
 	mutex   sync.Mutex
 	entries map[uint64]*entry
 	// idle lists the unpinned entries with an open file, most recently used first.
@@ -99,7 +106,10 @@ func Open(directory string) (*Store, error) {
 	if err := os.MkdirAll(directory, directoryMode); err != nil {
 		return nil, classifyError(err)
 	}
-	store := &Store{directory: directory, lock: flock.New(filepath.Join(directory, lockName)), entries: map[uint64]*entry{}}
+	store := &Store{
+		directory: directory, lock: flock.New(filepath.Join(directory, lockName)),
+		entries: map[uint64]*entry{}, treeBuildSlot: semaphore.NewWeighted(1),
+	}
 	locked, err := store.lock.TryLock()
 	if err == nil && !locked {
 		err = ErrLocked
@@ -129,7 +139,7 @@ func (s *Store) loadManifest() error {
 	data, err := os.ReadFile(filepath.Join(s.directory, manifestName))
 	if errors.Is(err, fs.ErrNotExist) {
 		// The inventory would delete files that it has no metadata for.
-		for _, name := range []string{chunksDirectory, metadataDirectory, partialDirectory, resumeDirectory} {
+		for _, name := range subdirectories {
 			if files, _ := os.ReadDir(filepath.Join(s.directory, name)); len(files) > 0 {
 				return fmt.Errorf("%s/ has files but %s is missing: use an empty directory, and --adopt to reuse chunk files", name, manifestName)
 			}
@@ -155,7 +165,7 @@ func (s *Store) writeManifest(clusterID string) error {
 	if err != nil {
 		return err
 	}
-	return fsync.WriteFile(filepath.Join(s.directory, manifestName), data, fileMode)
+	return s.TrackOperation(func() error { return fsync.WriteFile(filepath.Join(s.directory, manifestName), data, fileMode) })
 }
 
 // ClusterID returns the stored cluster ID, which is empty in a new directory.
@@ -220,6 +230,20 @@ func (s *Store) getPath(subdirectory string, version uint64) string {
 
 func (s *Store) syncDirectory(subdirectory string) error {
 	return fsync.SyncPath(filepath.Join(s.directory, subdirectory))
+}
+
+// writeSynced makes the contents of the file durable, but not its name.
+func writeSynced(path string, contents []byte) error {
+	if err := os.WriteFile(path, contents, fileMode); err != nil {
+		return err
+	}
+	return fsync.SyncPath(path)
+}
+
+func (s *Store) removeDurably(subdirectory string, version uint64) error {
+	return s.TrackOperation(func() error {
+		return errors.Join(removeIfExists(s.getPath(subdirectory, version)), s.syncDirectory(subdirectory))
+	})
 }
 
 func removeIfExists(path string) error {

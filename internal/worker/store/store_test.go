@@ -34,6 +34,8 @@ func describeChunk(data []byte) *pb.ChunkSpec {
 	return &pb.ChunkSpec{End: 1 << 40, Size: int64(len(data)), Sha256: fmt.Sprintf("%x", sha256.Sum256(data))}
 }
 
+func newOrder(chunk *pb.ChunkSpec) *pb.DownloadOrder { return &pb.DownloadOrder{Chunk: chunk} }
+
 func openStore(t testing.TB, directory string) *Store {
 	store, err := Open(directory)
 	require.NoError(t, err)
@@ -47,7 +49,7 @@ func reopenStore(t *testing.T, store *Store) *Store {
 }
 
 func writePartial(t require.TestingT, store *Store, version uint64, chunk *pb.ChunkSpec, data []byte) *Partial {
-	partial, err := store.OpenPartial(version, chunk, "")
+	partial, err := store.OpenDownload(version, &pb.DownloadOrder{Chunk: chunk})
 	require.NoError(t, err)
 	_, err = partial.WriteAt(data[partial.Offset():], partial.Offset())
 	require.NoError(t, err)
@@ -104,7 +106,7 @@ func TestDirectoryGuards(t *testing.T) {
 	require.NoError(t, os.Remove(manifestPath))
 	_, err = Open(store.directory)
 	assert.ErrorContains(t, err, "store.json is missing")
-	assert.Equal(t, []string{"chunks/1", "metadata/1"}, listFiles(t, store))
+	assert.Equal(t, []string{"chunks/1", "metadata/1", "trees/1"}, listFiles(t, store))
 }
 
 func TestUnorderedWritesAndRangedReads(t *testing.T) {
@@ -113,7 +115,7 @@ func TestUnorderedWritesAndRangedReads(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		version++
 		data := generateRows(rapid.IntRange(1, 300_000).Draw(t, "size"))
-		partial, err := store.OpenPartial(version, describeChunk(data), "")
+		partial, err := store.OpenDownload(version, &pb.DownloadOrder{Chunk: describeChunk(data)})
 		require.NoError(t, err)
 		cuts := append(rapid.SliceOfN(rapid.IntRange(0, len(data)), 0, 8).Draw(t, "cuts"), 0, len(data))
 		slices.Sort(cuts)
@@ -156,7 +158,7 @@ func TestCommitRefusesInvalidObject(t *testing.T) {
 	_, err := partial.WriteAt([]byte("x"), int64(len(valid)))
 	assert.ErrorIs(t, err, ErrInvalidObject)
 	require.NoError(t, partial.Commit())
-	_, err = store.OpenPartial(1, describeChunk(valid), "")
+	_, err = store.OpenDownload(1, &pb.DownloadOrder{Chunk: describeChunk(valid)})
 	assert.ErrorIs(t, err, ErrAlreadyHeld)
 }
 
@@ -176,7 +178,7 @@ func TestResumeAfterCrashDropsUnsyncedBytes(t *testing.T) {
 	require.Equal(t, []PartialFile{{1, checkpointInterval + 5}}, partials)
 	require.NoError(t, writePartial(t, store, 1, chunk, data).Commit())
 	requireCopy(t, store, 1, data)
-	assert.Equal(t, []string{"chunks/1", "metadata/1"}, listFiles(t, store))
+	assert.Equal(t, []string{"chunks/1", "metadata/1", "trees/1"}, listFiles(t, store))
 }
 
 func TestResumeOffset(t *testing.T) {
@@ -193,7 +195,7 @@ func TestResumeOffset(t *testing.T) {
 		store, chunk := openStore(t, t.TempDir()), describeChunk(data)
 		require.NoError(t, writePartial(t, store, 1, chunk, data[:5000]).Close())
 		require.NoError(t, test.damage(store, chunk))
-		partial, err := store.OpenPartial(1, chunk, "")
+		partial, err := store.OpenDownload(1, &pb.DownloadOrder{Chunk: chunk})
 		require.NoError(t, err)
 		assert.Equal(t, test.expected, partial.Offset(), name)
 		require.NoError(t, partial.Discard())
@@ -210,11 +212,11 @@ func TestCrashPointsOfCommit(t *testing.T) {
 		return openStore(t, image)
 	}
 	partial := writePartial(t, store, 1, describeChunk(data), data)
-	require.NoError(t, partial.writeCheckpoint())
-	metadata, err := partial.digest.buildMetadata(1)
+	require.NoError(t, partial.writeCheckpoint(partial.Offset()))
+	metadata, tree, err := partial.digest.finish(1, partial.file)
 	require.NoError(t, err)
 	isSynced := false
-	require.NoError(t, store.publishCopy(metadata, func() error { isSynced = true; return nil }, func(path string) error {
+	require.NoError(t, store.publishCopy(metadata, tree, func() error { isSynced = true; return nil }, func(path string) error {
 		assert.True(t, isSynced, "the bytes are durable before the rename")
 		image := openImage()
 		assert.Empty(t, image.ListCopies())
@@ -225,7 +227,7 @@ func TestCrashPointsOfCommit(t *testing.T) {
 		assert.Empty(t, store.ListCopies(), "the copy counts only after the directory's fsync")
 		image = openImage()
 		requireCopy(t, image, 1, data)
-		assert.Equal(t, []string{"chunks/1", "metadata/1"}, listFiles(t, image))
+		assert.Equal(t, []string{"chunks/1", "metadata/1", "trees/1"}, listFiles(t, image))
 		return nil
 	}))
 	require.NoError(t, partial.closeFile())
@@ -237,7 +239,7 @@ func TestCrashPointsOfCommit(t *testing.T) {
 
 func TestFailedSyncPublishesNothing(t *testing.T) {
 	store := openStore(t, t.TempDir())
-	err := store.publishCopy(&metadata{Copy: Copy{Version: 1}, blockSize: minBlockSize},
+	err := store.publishCopy(&metadata{Copy: Copy{Version: 1}, blockSize: minBlockSize}, nil,
 		func() error { return &os.PathError{Op: "sync", Err: syscall.ENOSPC} },
 		func(path string) error { return os.WriteFile(path, nil, fileMode) })
 	assert.ErrorIs(t, err, ErrNoSpace)
@@ -324,7 +326,7 @@ func BenchmarkDownload500MB(b *testing.B) {
 	chunk := describeChunk(data)
 	b.SetBytes(chunk.Size)
 	for b.Loop() {
-		partial, err := store.OpenPartial(1, chunk, "")
+		partial, err := store.OpenDownload(1, &pb.DownloadOrder{Chunk: chunk})
 		require.NoError(b, err)
 		for part := range slices.Chunk(data, 256<<10) {
 			_, err := partial.WriteAt(part, partial.Offset())

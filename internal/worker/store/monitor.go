@@ -1,0 +1,191 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/fsync"
+)
+
+// This file judges the disk by one rule (journal/disk-monitor.md). It has failed while a
+// file operation hangs, or while a probe that uses every kind of operation fails. Any other
+// error only starts a probe.
+
+const (
+	monitorInterval = time.Second
+	// hangTimeout is far above the flush of maxUnflushedBytes on a busy hard disk. It depends
+	// on the hardware, so it does not derive from the cluster's settings.
+	hangTimeout       = 10 * time.Second
+	idleProbeInterval = time.Minute
+	// maxDeleteFailures is the number of failed deletes of one copy that fails the probe.
+	maxDeleteFailures = 3
+	probeName         = "probe"
+)
+
+// operationTracker finds a hung operation at the cost of two atomic additions for each.
+// Operations count under the generation in which they began, and the generation advances
+// only when the previous one has no operation left.
+type operationTracker struct {
+	generation atomic.Uint32
+	counts     [2]atomic.Int32
+	// hasFailed is set by a failed operation, and cleared at the start of a probe.
+	hasFailed atomic.Bool
+}
+
+// advanceGeneration reports false if an operation has run since before its last success.
+func (t *operationTracker) advanceGeneration() bool {
+	next := t.generation.Load() + 1
+	if t.counts[next%2].Load() > 0 {
+		return false
+	}
+	t.generation.Store(next)
+	return true
+}
+
+// TrackOperation runs operation, a few file operations of bounded size in the store's
+// directory, so that MonitorDisk sees it hang or fail.
+func (s *Store) TrackOperation(operation func() error) error {
+	count := &s.operations.counts[s.operations.generation.Load()%2]
+	count.Add(1)
+	err := operation()
+	count.Add(-1)
+	if err != nil {
+		s.operations.hasFailed.Store(true)
+	}
+	return err
+}
+
+// trackedFile passes each read and write through TrackOperation.
+type trackedFile struct {
+	store *Store
+	file  *os.File
+}
+
+func (s *Store) openFile(path string, flags int) (*trackedFile, error) {
+	tracked := &trackedFile{store: s}
+	err := s.TrackOperation(func() (err error) {
+		tracked.file, err = os.OpenFile(path, flags, fileMode)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return tracked, nil
+}
+
+func (f *trackedFile) ReadAt(data []byte, offset int64) (int, error) {
+	return f.transferBytes((*os.File).ReadAt, data, offset)
+}
+
+func (f *trackedFile) WriteAt(data []byte, offset int64) (int, error) {
+	return f.transferBytes((*os.File).WriteAt, data, offset)
+}
+
+func (f *trackedFile) transferBytes(transfer func(*os.File, []byte, int64) (int, error), data []byte, offset int64) (count int, err error) {
+	err = f.store.TrackOperation(func() error {
+		count, err = transfer(f.file, data, offset)
+		return err
+	})
+	return count, err
+}
+
+func (f *trackedFile) getSize() (size int64, err error) {
+	err = f.store.TrackOperation(func() error {
+		info, err := f.file.Stat()
+		if err == nil {
+			size = info.Size()
+		}
+		return err
+	})
+	return size, err
+}
+
+func (f *trackedFile) Sync() error  { return f.store.TrackOperation(f.file.Sync) }
+func (f *trackedFile) Close() error { return f.store.TrackOperation(f.file.Close) }
+
+// MonitorDisk calls report with the disk's persistent error, or nil, about once a second
+// until ctx ends. A full disk is no such error, because its copies are still served.
+func (s *Store) MonitorDisk(ctx context.Context, report func(err error)) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	var probeError error
+	// probeResult is nil unless a probe runs.
+	var probeResult chan error
+	// Ticks measure a hang, so that a paused process does not blame its disk.
+	var hangDuration time.Duration
+	probeAt := time.Now().Add(idleProbeInterval/2 + rand.N(idleProbeInterval/2))
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case probeError = <-probeResult:
+			probeResult, probeAt = nil, time.Now().Add(idleProbeInterval)
+		case now := <-ticker.C:
+			hangDuration += monitorInterval
+			if s.operations.advanceGeneration() {
+				hangDuration = 0
+			}
+			needsProbe := probeError != nil || s.operations.hasFailed.Load() || now.After(probeAt)
+			if needsProbe && probeResult == nil {
+				probeResult = s.startProbe()
+			}
+		}
+		if hangDuration >= hangTimeout {
+			report(fmt.Errorf("a file operation in %s has not returned for %s", s.directory, hangTimeout))
+		} else {
+			report(probeError)
+		}
+	}
+}
+
+func (s *Store) startProbe() chan error {
+	s.operations.hasFailed.Store(false)
+	result := make(chan error, 1)
+	go func() {
+		err := s.TrackOperation(s.probeDirectories)
+		if err == nil || IsNoSpace(err) {
+			err = s.findDeleteError()
+		}
+		result <- err
+	}()
+	return result
+}
+
+// probeDirectories writes a file, moves it through every directory, reads it and deletes it.
+func (s *Store) probeDirectories() error {
+	path := filepath.Join(s.directory, probeName)
+	if err := cmp.Or(writeSynced(path, []byte(probeName)), s.createTreesDirectory()); err != nil {
+		return err
+	}
+	for _, name := range subdirectories {
+		next := filepath.Join(s.directory, name, probeName)
+		if err := os.Rename(path, next); err != nil {
+			return err
+		}
+		path = next
+	}
+	_, err := os.ReadFile(path)
+	return errors.Join(err, os.Remove(path), fsync.SyncPath(filepath.Dir(path)))
+}
+
+func (s *Store) findDeleteError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var oldest *entry
+	for _, entry := range s.entries {
+		if entry.deleteFailureCount >= maxDeleteFailures && (oldest == nil || entry.Version < oldest.Version) {
+			oldest = entry
+		}
+	}
+	if oldest == nil {
+		return nil
+	}
+	return oldest.deleteError
+}
