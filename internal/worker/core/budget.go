@@ -9,13 +9,9 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const (
-	// bucketsPerCycle is the time resolution of a ledger. The budget idles for up to one
-	// bucket in each cycle.
-	bucketsPerCycle = 128
-	// A source may answer sooner than ever before by 1/leadMarginDivisor of its delay.
-	leadMarginDivisor = 16
-)
+// bucketsPerCycle is the time resolution of a ledger. The budget idles for up to one
+// bucket in each cycle.
+const bucketsPerCycle = 128
 
 // ledger counts the bytes of one direction that are outstanding, or were
 // transferred in the last cycle.
@@ -112,13 +108,6 @@ func (c *Core) getCycleBudget() int64 {
 }
 
 func (c *Core) getBudgetStart() time.Duration { return c.budget.startedAt + c.settings.Cycle + 1 }
-
-// getLead returns the time within which d's source does not answer a request. The limit
-// of half a cycle bounds the excess if the source becomes much faster than it has ever been.
-func (c *Core) getLead(d *download) time.Duration {
-	lowest := c.getLowestDelay(d)
-	return min(lowest-lowest/leadMarginDivisor, c.settings.Cycle/2)
-}
 
 // getUsedBudget returns the bytes of each direction that count against a transfer whose
 // first byte arrives after lead.

@@ -105,8 +105,8 @@ type Core struct {
 	// verifying holds the downloads with a verification in flight.
 	verifying []*download
 	budget    budget
-	// originDelays has the lowest FetchResult.ResponseDelay of each origin.
-	originDelays map[string]time.Duration
+	// originDelays has the key download.getOrigin.
+	originDelays map[string]delaySamples
 	// scheduleAt is when a waiting download can next start a range.
 	scheduleAt time.Duration
 }
@@ -144,7 +144,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		downloads:        map[uint64]*download{},
 		budget:           budget{startedAt: now},
 		contents:         make(contentIndex, 0, len(config.Copies)),
-		originDelays:     map[string]time.Duration{},
+		originDelays:     map[string]delaySamples{},
 		scheduleAt:       timeline.Never,
 	}
 	c.reporter.phase = c.random.Float64()

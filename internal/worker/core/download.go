@@ -162,7 +162,7 @@ func (c *Core) beginVerify(d *download) {
 	d.verifying = true
 	c.verifying = append(c.verifying, d)
 	c.reconcile(d.version, c.replicas[d.version])
-	c.output.Verify(VerifyRequest{Version: d.version, Order: d.order, Method: d.method, Bases: d.bases, NeedsRoot: c.replicas[d.version].needsRoot, Local: d.method == VerifyAdopted})
+	c.output.Verify(VerifyRequest{Version: d.version, Order: d.order, Method: d.method, Bases: d.bases, NeedsRoot: c.replicas[d.version].needsRoot})
 }
 
 // VerifyProgressed says that a build from a patch has written byteCount bytes in total.

@@ -46,7 +46,7 @@ func TestThroughputIsCloseToBudget(t *testing.T) {
 			t.Logf("%.3f x size/rate, %d requests", ratio, len(h.requests))
 			assert.Less(t, ratio, 1.2)
 			if test.linkRate == 0 {
-				assert.LessOrEqual(t, int64(len(h.requests)), test.chunkCount*(test.chunkSize/testRate+2))
+				assert.LessOrEqual(t, int64(len(h.requests)), test.chunkCount*(test.chunkSize/testRate+2)+delaySampleCount)
 			}
 		})
 	}
@@ -72,11 +72,14 @@ func TestUrgentDownloadPreempts(t *testing.T) {
 	h.advanceTime(1500 * time.Millisecond)
 	h.assignVersion(2, 2*testRate, reasonChange)
 	h.advanceTime(time.Minute)
-	var versions []uint64
+	var runs []Partial
 	for _, request := range h.requests {
-		versions = append(versions, request.Version)
+		if len(runs) == 0 || runs[len(runs)-1].Version != request.Version {
+			runs = append(runs, Partial{Version: request.Version})
+		}
+		runs[len(runs)-1].Received += request.Length
 	}
-	assert.Equal(t, []uint64{1, 1, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1}, versions)
+	assert.Equal(t, []Partial{{1, 2 * testRate}, {2, 2 * testRate}, {1, 8 * testRate}}, runs)
 }
 
 func TestRangesAreBoundedForHugeBudget(t *testing.T) {

@@ -44,11 +44,11 @@ func (c *Core) getFetchTimeout(f *fetch) time.Duration {
 func (c *Core) beginFetch(d *download, length, overhead int64, lead, now time.Duration) {
 	f := &fetch{
 		download: d, attempt: d.source.attempt, offset: d.getNextExtent().start, length: length, overhead: overhead,
-		requestedAt: now, firstByteDelay: c.getLowestDelay(d), isFromPeer: d.isFromPeer(),
+		requestedAt: now, firstByteDelay: c.getDelays(d).getLowest(), isFromPeer: d.isFromPeer(),
 	}
 	request := FetchRequest{Version: d.version, Order: d.order, Offset: f.offset, Length: length, Source: d.getTransferSource(), MinDelay: lead}
 	if f.isFromPeer {
-		request.Peer, request.Proven, request.FromPeer = d.source.plannedPeer, overhead > 0, true
+		request.Peer, request.Proven = d.source.plannedPeer, overhead > 0
 		// The session spreads the workers that download one version over its holders.
 		request.PeerIndex = int((c.session.id+d.version)%(1<<20)) + d.retries.peerFailureCount
 		// The origin has not been tried yet, so a slow peer is worth leaving.
@@ -68,7 +68,7 @@ func (c *Core) cancelFetches(d *download) {
 		f.deadline = timeline.Never
 	}
 	if hasRunningFetch {
-		c.forgetDelay(d)
+		c.forgetDelays(d)
 		c.output.CancelFetch(d.version)
 	}
 }
@@ -135,7 +135,7 @@ func (c *Core) RangeFinished(version uint64, offset int64, result FetchResult, n
 		c.recordPeerFault(result.PeerID, version, now)
 	}
 	if result.Fault != FaultNone {
-		c.forgetDelay(d)
+		c.forgetDelays(d)
 	}
 	if f.attempt == d.source.attempt {
 		c.judgeSource(f, result, now)

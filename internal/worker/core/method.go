@@ -61,14 +61,14 @@ func (c *Core) findCopies(hashes ...string) []uint64 {
 func (c *Core) selectMethod(d *download) (Method, []uint64) {
 	chunk := d.order.Chunk
 	identical := c.findCopies(chunk.Sha256)
-	if identical != nil && !d.failedMethods[VerifyLink] && !c.isLegacy() {
+	if identical != nil && !d.failedMethods[VerifyLink] {
 		return VerifyLink, identical
 	}
 	if !d.failedMethods[VerifyAdopted] && c.hasLocalFile != nil && c.hasLocalFile(chunk) {
 		return VerifyAdopted, nil
 	}
 	bases := c.findCopies(chunk.Patch.GetBaseSha256()...)
-	if bases != nil && !d.failedMethods[VerifyPatch] && chunk.Patch.Size < chunk.Size && !c.isLegacy() {
+	if bases != nil && !d.failedMethods[VerifyPatch] && chunk.Patch.Size < chunk.Size {
 		return VerifyPatch, bases
 	}
 	return VerifyDownload, nil

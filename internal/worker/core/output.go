@@ -31,6 +31,9 @@ type Output interface {
 	// DeleteFinished answers it once the reads in flight have ended and the removal
 	// is durable; the driver retries until then.
 	Delete(version uint64, cause DeleteCause)
+	// ComputeRoot asks for the root and the format of a complete copy. RootComputed
+	// answers it, unless the copy is lost first.
+	ComputeRoot(version uint64)
 }
 
 // FetchRequest names a range of a version and its source.
@@ -50,7 +53,6 @@ type FetchRequest struct {
 	// MinDelay is how long the budget expects the source to take. The driver reads no
 	// byte of the response sooner.
 	MinDelay time.Duration
-	FromPeer bool
 }
 
 // FetchResult is the outcome of a Fetch.
@@ -81,7 +83,6 @@ type VerifyRequest struct {
 	Bases []uint64
 	// NeedsRoot asks for a RootComputed just before a successful VerifyFinished.
 	NeedsRoot bool
-	Local     bool
 }
 
 // Method is where a Verify gets the bytes of a copy.

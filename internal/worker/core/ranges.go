@@ -42,8 +42,9 @@ func (c *Core) getChargeLimits(d *download) (minCharge, maxCharge int64) {
 	if c.isProven(d) {
 		minCharge = max(minCharge, min(minProvenCharge, c.getCycleBudget()/2))
 	}
-	switch delay := c.getLowestDelay(d); {
-	case d.source.needsProbe:
+	delay := c.getDelays(d).getLowest()
+	switch {
+	case d.source.needsProbe, c.needsDelaySamples(d):
 	case c.connectionWindow == 0:
 		maxCharge = maxOutstandingBytes
 	case delay == 0:
@@ -68,7 +69,7 @@ func (c *Core) getAllowance(lead, now time.Duration) int64 {
 }
 
 func (c *Core) canStartRange(d *download) bool {
-	isProbing := (d.source.needsProbe || c.isLegacy()) && len(d.fetches) > 0
+	isProbing := d.source.needsProbe && len(d.fetches) > 0
 	return d.countUnrequestedBytes() > 0 && !isProbing && !slices.ContainsFunc(d.fetches, (*fetch).isCancelled)
 }
 

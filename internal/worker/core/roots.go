@@ -16,9 +16,9 @@ func (c *Core) reconcileRoot(version uint64, held replica, isVerifying bool) {
 		return
 	}
 	_, isRequested := c.roots.Get(version)
-	if held.file == fileComplete && !isRequested && !c.isLegacy() {
+	if held.file == fileComplete && !isRequested {
 		c.roots.Set(version, nil)
-		c.output.(rootComputer).ComputeRoot(version)
+		c.output.ComputeRoot(version)
 	}
 }
 

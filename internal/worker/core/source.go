@@ -26,8 +26,7 @@ type source struct {
 	isPeer  bool
 	// plannedPeer is the order's source, or nil for any other.
 	plannedPeer *pb.RoutingWorker
-	// peerDelay is the lowest response delay of plannedPeer, or zero if none is known.
-	peerDelay time.Duration
+	peerDelays  delaySamples
 	// needsProbe limits the download to one short range until a range has succeeded.
 	needsProbe bool
 }
@@ -81,33 +80,6 @@ func (d *download) getOrigin() string {
 	_, location, _ := strings.Cut(url, "://")
 	host, _, _ := strings.Cut(location, "/")
 	return host
-}
-
-// getLowestDelay returns the lowest response delay of d's source, or zero if none is known.
-func (c *Core) getLowestDelay(d *download) time.Duration {
-	if d.isFromPeer() {
-		return d.source.peerDelay
-	}
-	return c.originDelays[d.getOrigin()]
-}
-
-// recordDelay ignores unplanned peers, because the driver may select another for each range.
-func (c *Core) recordDelay(d *download, delay time.Duration) {
-	lowest := c.getLowestDelay(d)
-	switch {
-	case delay <= 0, lowest > 0 && lowest <= delay:
-	case !d.isFromPeer():
-		c.originDelays[d.getOrigin()] = delay
-	case d.source.plannedPeer != nil:
-		d.source.peerDelay = delay
-	}
-}
-
-// forgetDelay follows the loss of a connection, because the next one may reach a nearer server.
-func (c *Core) forgetDelay(d *download) {
-	if !d.isFromPeer() {
-		delete(c.originDelays, d.getOrigin())
-	}
 }
 
 // switchSource handles the first failed range of an attempt.

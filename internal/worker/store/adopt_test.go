@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestAdoptLeavesOriginalIntact(t *testing.T) {
@@ -27,7 +29,7 @@ func TestAdoptLeavesOriginalIntact(t *testing.T) {
 		require.NoError(t, err)
 		assert.False(t, adopted)
 	}
-	_, err = adopter.Adopt(t.Context(), 1, newOrder(describeChunk(data)))
+	_, err = adopter.Adopt(t.Context(), 1, &pb.DownloadOrder{Chunk: describeChunk(data), KeyField: "id"})
 	assert.ErrorIs(t, err, ErrInvalidObject)
 	for _, version := range []uint64{1, 2} {
 		adopted, err := adopter.Adopt(t.Context(), version, newOrder(describeChunk(data)))

@@ -15,7 +15,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -98,7 +97,7 @@ func (d *digest) finish(version uint64, file io.ReaderAt) (*metadata, []byte, er
 	}
 	result, err := d.validator.Finish(file)
 	switch {
-	case errors.Is(err, format.ErrInvalidParquet) && nodeprotocol.GetCategory(d.order.Reason) != "change":
+	case errors.Is(err, format.ErrInvalidParquet) && d.order.Published:
 		// An earlier release has published the version unchecked, and it must remain repairable.
 	case format.IsInvalid(err):
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidObject, err)

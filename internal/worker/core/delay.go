@@ -1,0 +1,80 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+// This file estimates the time within which a source does not answer. The budget stays
+// exact while the estimate holds, so it errs far on the low side (journal/ranges-in-flight.md).
+
+const (
+	// The estimate is the lowest sample, minus spreadFactor times the spread of the
+	// delaySampleCount lowest. For the sum of two uniform jitters, that exceeds the true
+	// minimum with a probability of 2e-7. Slow outliers have no effect.
+	delaySampleCount = 16
+	spreadFactor     = 4
+	// A source without jitter may still become faster by 1/delayMarginDivisor.
+	delayMarginDivisor = 16
+)
+
+// delaySamples holds the lowest response delays of a source, in ascending order.
+type delaySamples []time.Duration
+
+func (s delaySamples) addSample(delay time.Duration) delaySamples {
+	index, _ := slices.BinarySearch(s, delay)
+	return slices.Insert(s, index, delay)[:min(len(s)+1, delaySampleCount)]
+}
+
+// getLowest returns zero if there is no sample.
+func (s delaySamples) getLowest() time.Duration {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[0]
+}
+
+func (s delaySamples) estimateLowerBound() time.Duration {
+	if len(s) < delaySampleCount {
+		return 0
+	}
+	lowest, spread := s[0], s[len(s)-1]-s[0]
+	return max(0, lowest-lowest/delayMarginDivisor-spreadFactor*spread)
+}
+
+func (c *Core) getDelays(d *download) delaySamples {
+	if d.isFromPeer() {
+		return d.source.peerDelays
+	}
+	return c.originDelays[d.getOrigin()]
+}
+
+// getLead returns how long before the budget is free a range of d may be requested. The
+// limit of half a cycle bounds the excess on the wire if the estimate is wrong.
+func (c *Core) getLead(d *download) time.Duration {
+	return min(c.getDelays(d).estimateLowerBound(), c.settings.Cycle/2)
+}
+
+// needsDelaySamples reports whether d's source is far enough for a lead to matter, and has none yet.
+func (c *Core) needsDelaySamples(d *download) bool {
+	delays := c.getDelays(d)
+	return len(delays) < delaySampleCount && delays.getLowest() > c.settings.Cycle/bucketsPerCycle
+}
+
+// recordDelay ignores unplanned peers, because the driver may select another for each range.
+func (c *Core) recordDelay(d *download, delay time.Duration) {
+	switch {
+	case delay <= 0:
+	case !d.isFromPeer():
+		c.originDelays[d.getOrigin()] = c.getDelays(d).addSample(delay)
+	case d.source.plannedPeer != nil:
+		d.source.peerDelays = d.source.peerDelays.addSample(delay)
+	}
+}
+
+// forgetDelays follows the loss of a connection, because the next one may reach a nearer server.
+func (c *Core) forgetDelays(d *download) {
+	if !d.isFromPeer() {
+		delete(c.originDelays, d.getOrigin())
+	}
+}
