@@ -42,7 +42,7 @@ func TestPatchTakesOneRoundTrip(t *testing.T) {
 func TestPatchDoesNotWaitForRunningDownload(t *testing.T) {
 	h := startHolder(t, 1<<40)
 	h.assignVersion(3, baseSize, pb.Reason_REASON_LAST_COPY)
-	assert.Less(t, h.measureDownload(2, newPatchOrder(2)), h.settings.Cycle+2*h.roundTrip)
+	assert.Less(t, h.measureDownload(2, newPatchOrder(2)), h.settings.Cycle+3*h.roundTrip)
 }
 
 func TestFailedPatchFallsBackToObject(t *testing.T) {

@@ -43,7 +43,8 @@ func (p *Pin) isValidFor(order *pb.DownloadOrder) bool {
 	case chunk.Format == format.Opaque:
 		return index == nil
 	case chunk.Format == format.Parquet:
-		return false
+		_, err := format.ValidateParquet(io.NewSectionReader(p, 0, p.Size()), chunk, keyField)
+		return err == nil
 	case index == nil || index.KeyField != keyField:
 		return false
 	}

@@ -83,7 +83,7 @@ func (s *Store) readResumeRecord(version uint64) resumeRecord {
 
 // OpenPartial is OpenDownload for a chunk and its key field.
 func (s *Store) OpenPartial(version uint64, chunk *pb.ChunkSpec, keyField string) (*Partial, error) {
-	return s.OpenDownload(version, &pb.DownloadOrder{Chunk: chunk, KeyField: keyField})
+	return s.OpenDownload(version, &pb.DownloadOrder{Chunk: chunk, KeyField: keyField, Published: true})
 }
 
 // OpenDownload starts or resumes the download of a version; Offset tells where.
