@@ -36,44 +36,62 @@ paths:
         - $ref: "#/components/parameters/To"
         - $ref: "#/components/parameters/AllowGaps"
         - $ref: "#/components/parameters/MinSnapshot"
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: limit, in: query, description: The default lists every chunk., schema: {type: integer, minimum: 1, maximum: 10000}}
         - name: cursor
           in: query
           description: The next_cursor of the previous page, from any gateway. It replaces from, to and allow_gaps.
           schema: {type: string}
       responses:
         "200":
-          description: One page, in key order, from the snapshot of the first page.
+          description: All chunks or one page, in key order, from the snapshot of the first page.
           headers: *snapshotHeaders
           content:
             application/json:
               schema: {$ref: "#/components/schemas/ChunkPage"}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/datasets/{dataset}/snapshots/{snapshot}/versions/{version}:
+  /v1/datasets/{dataset}/changes:
+    get:
+      operationId: listChanges
+      summary: List the key ranges that have changed since a snapshot
+      description: Give either since or cursor. history_expired means that any key may have changed.
+      parameters:
+        - $ref: "#/components/parameters/Dataset"
+        - $ref: "#/components/parameters/MinSnapshot"
+        - {name: since, in: query, schema: {$ref: "#/components/schemas/Number"}}
+        - {name: cursor, in: query, description: The next_cursor of the previous answer., schema: {type: string}}
+      responses:
+        "200":
+          description: The changed ranges, merged and in key order.
+          headers: *snapshotHeaders
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ChangeFeed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/datasets/{dataset}/snapshots/{snapshot}/versions/{version}/{sha256}:
     description: The url of a listed chunk.
     parameters:
       - $ref: "#/components/parameters/Dataset"
-      - name: snapshot
-        in: path
-        required: true
-        description: The first snapshot that showed the version. A gateway that is behind it waits briefly.
-        schema: {$ref: "#/components/schemas/Number"}
-      - {name: version, in: path, required: true, schema: {$ref: "#/components/schemas/Number"}}
+      - $ref: "#/components/parameters/VisibleFrom"
+      - $ref: "#/components/parameters/Version"
+      - {name: sha256, in: path, required: true, schema: {$ref: "#/components/schemas/SHA256"}}
       - $ref: "#/components/parameters/MinSnapshot"
-      - {name: Range, in: header, description: One byte range. A list is ignored., schema: {type: string}}
-      - {name: If-Range, in: header, schema: {type: string}}
-      - {name: If-Match, in: header, schema: {type: string}}
-      - {name: If-None-Match, in: header, schema: {type: string}}
     get:
       operationId: getVersion
       summary: Read the immutable bytes of a visible or retained version
-      responses:
+      parameters: &conditionParameters
+        - {name: Range, in: header, description: One byte range. A list is ignored., schema: {type: string}}
+        - {name: If-Range, in: header, schema: {type: string}}
+        - {name: If-Match, in: header, schema: {type: string}}
+        - {name: If-None-Match, in: header, schema: {type: string}}
+      responses: &versionResponses
         "200":
           description: The whole version.
           headers: &versionHeaders
             Chunksched-Snapshot: {$ref: "#/components/headers/Snapshot"}
             Chunksched-Stale: {$ref: "#/components/headers/Stale"}
-            ETag: {description: The version ID in quotes., schema: {type: string}}
+            Chunksched-Proven: {$ref: "#/components/headers/Proven"}
+            Chunksched-Worker: {$ref: "#/components/headers/Worker"}
+            ETag: {description: The SHA-256 in quotes., schema: {type: string}}
           content:
             application/octet-stream: {}
         "206":
@@ -86,16 +104,29 @@ paths:
     head:
       operationId: headVersion
       summary: Get the size and ETag of a version
+      parameters: *conditionParameters
       responses:
         "200":
           description: The headers of a GET.
           headers: *versionHeaders
         default: {description: "The status of a GET, without a body."}
+  /v1/datasets/{dataset}/snapshots/{snapshot}/versions/{version}:
+    description: The url of a listed chunk during an upgrade. It is not cacheable.
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
+      - $ref: "#/components/parameters/VisibleFrom"
+      - $ref: "#/components/parameters/Version"
+      - $ref: "#/components/parameters/MinSnapshot"
+    get:
+      operationId: getVersionByNumber
+      summary: Read a version without naming its SHA-256
+      parameters: *conditionParameters
+      responses: *versionResponses
   /v1/datasets/{dataset}/rows:
     get:
       operationId: getRows
       summary: Stream the rows with keys in [from, to)
-      parameters: &rangeParameters
+      parameters:
         - $ref: "#/components/parameters/Dataset"
         - $ref: "#/components/parameters/From"
         - $ref: "#/components/parameters/To"
@@ -104,7 +135,11 @@ paths:
       responses:
         "200":
           description: JSON Lines in key order.
-          headers: *snapshotHeaders
+          headers: &streamHeaders
+            Chunksched-Snapshot: {$ref: "#/components/headers/Snapshot"}
+            Chunksched-Stale: {$ref: "#/components/headers/Stale"}
+            Chunksched-Proven: {$ref: "#/components/headers/Proven"}
+            Chunksched-Worker: {$ref: "#/components/headers/Worker"}
           content:
             application/x-ndjson: {}
         default: {$ref: "#/components/responses/Problem"}
@@ -113,7 +148,16 @@ paths:
       operationId: runQuery
       summary: Run a query on the workers' engines
       description: The query may run on several replicas of a chunk, so it must have no side effects.
-      parameters: *rangeParameters
+      parameters:
+        - $ref: "#/components/parameters/Dataset"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/To"
+        - $ref: "#/components/parameters/AllowGaps"
+        - $ref: "#/components/parameters/MinSnapshot"
+        - name: require_agreement
+          in: query
+          description: Return only bytes on which the engines of two operators agree.
+          schema: {type: boolean, default: false}
       requestBody:
         description: Passed to each engine unchanged. At most 1 MiB by default.
         content:
@@ -121,7 +165,7 @@ paths:
       responses:
         "200":
           description: The engines' answers, concatenated in key order.
-          headers: *snapshotHeaders
+          headers: *streamHeaders
           content:
             "*/*": {}
         default: {$ref: "#/components/responses/Problem"}
@@ -137,16 +181,24 @@ paths:
       summary: Check that the gateway serves queries
       responses:
         "200": {description: The gateway has started. It may be stale.}
-        "503": {description: No scheduler has confirmed a current snapshot yet.}
+        "503": {description: "The gateway is starting, shutting down, or alone cut off from the schedulers."}
   /metrics:
     get:
       operationId: getMetrics
       summary: Get Prometheus metrics
       responses:
         "200": {description: The Prometheus exposition format.}
+        "404": {description: "The port is not on loopback, and --public-metrics is not set."}
 components:
   parameters:
     Dataset: {name: dataset, in: path, required: true, schema: {type: string}}
+    VisibleFrom:
+      name: snapshot
+      in: path
+      required: true
+      description: The first snapshot that showed the version. A gateway that is behind it waits briefly.
+      schema: {$ref: "#/components/schemas/Number"}
+    Version: {name: version, in: path, required: true, schema: {$ref: "#/components/schemas/Number"}}
     From:
       name: from
       in: query
@@ -160,7 +212,7 @@ components:
     AllowGaps:
       name: allow_gaps
       in: query
-      description: Skip keys that no visible chunk covers. Implied if from and to are both omitted.
+      description: Skip keys that no visible chunk covers.
       schema: {type: boolean, default: false}
     MinSnapshot:
       name: min_snapshot
@@ -172,8 +224,14 @@ components:
       description: The snapshot of the answer.
       schema: {$ref: "#/components/schemas/Number"}
     Stale:
-      description: Present if the snapshot is not known to have been the newest within grace_window.
+      description: Present if the snapshot is not known to have been the newest within grace_window, or the gateway alone is cut off.
       schema: {type: string, const: "true"}
+    Proven:
+      description: Whether every byte, and the end of the answer, is verified. Always false for an engine's answer.
+      schema: {type: boolean}
+    Worker:
+      description: The worker that sent the first bytes.
+      schema: {type: string}
   responses:
     Problem:
       description: An RFC 9457 problem document. Statuses 429 and 503 carry Retry-After.
@@ -216,6 +274,15 @@ components:
         snapshot: {$ref: "#/components/schemas/Number"}
         chunks: {type: array, items: {$ref: "#/components/schemas/Chunk"}}
         next_cursor: {type: string, description: Absent on the last page.}
+    ChangeFeed:
+      type: object
+      required: [snapshot, since, ranges, next_cursor]
+      properties:
+        snapshot: {$ref: "#/components/schemas/Number"}
+        since: {$ref: "#/components/schemas/Number"}
+        ranges: {type: array, items: {$ref: "#/components/schemas/KeyRange"}}
+        next_cursor: {type: string}
+    SHA256: {type: string, pattern: "^[0-9a-f]{64}$"}
     Chunk:
       type: object
       required: [start, end, version, size, url, replicas]
@@ -224,6 +291,8 @@ components:
         end: {$ref: "#/components/schemas/Key"}
         version: {$ref: "#/components/schemas/Number"}
         size: {type: integer, format: int64}
+        format: {type: string, enum: [json_lines, parquet, opaque], description: Like sha256 it can be absent during an upgrade.}
+        sha256: {$ref: "#/components/schemas/SHA256"}
         url: {type: string, format: uri-reference}
         replicas: {type: array, description: Worker names., items: {type: string}}
     Problem:
@@ -249,6 +318,7 @@ components:
             - method_not_allowed
             - version_expired
             - cursor_expired
+            - history_expired
             - precondition_failed
             - body_too_large
             - range_not_satisfiable
@@ -258,6 +328,7 @@ components:
             - internal
             - no_engine
             - engine_failed
+            - no_agreement
             - not_ready
             - snapshot_behind
             - stale_snapshot

@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
+	"path"
 	"strings"
 	"testing"
 
@@ -18,7 +20,7 @@ import (
 // listChunkURLs returns the gateway's URLs of the chunks of "events".
 func listChunkURLs(t *testing.T, gateway node) (urls []string) {
 	var page struct{ Chunks []struct{ URL string } }
-	require.NoError(t, json.Unmarshal([]byte(requireResponse(t, "GET", gateway.URL+"/v1/datasets/events/chunks", "", 200)), &page))
+	require.NoError(t, json.Unmarshal([]byte(requireResponse(t, "GET", gateway.URL+"/v1/datasets/events/chunks?allow_gaps=true", "", 200)), &page))
 	for _, listed := range page.Chunks {
 		urls = append(urls, listed.URL)
 	}
@@ -31,7 +33,7 @@ func TestGatewayConformsToItsOpenAPIDocument(t *testing.T) {
 	addNode(t, cluster, newWorkerSpec("--engine-url", w.startExample("engine", "--data-dir", w.getPath("cluster", "data"))))
 	w.runCommand("dataset create empty")
 	w.runCommand("dataset create events --replicas 1")
-	w.putChunk(0, 100, 0)
+	firstSnapshot := w.putRows(100, 0)
 	w.putChunk(200, 300, 0)
 
 	document, err := openapi3.NewLoader().LoadFromFile("../docs/openapi.yaml")
@@ -50,11 +52,14 @@ func TestGatewayConformsToItsOpenAPIDocument(t *testing.T) {
 	}{
 		{"GET", "/v1/datasets", "", "", 200},
 		{"GET", "/v1/datasets?min_snapshot=9000000000000000", "", "", 503},
-		{"GET", events + "/chunks?limit=1", "", "", 200},
+		{"GET", events + "/chunks?limit=1&allow_gaps=true", "", "", 200},
 		{"GET", events + "/chunks?from=0&to=300&allow_gaps=true", "", "", 200},
 		{"GET", "/v1/datasets/empty/chunks", "", "", 200},
 		{"GET", events + "/chunks?from=0&to=300", "", "", 404},
 		{"GET", events + "/chunks?cursor=damaged", "", "", 400},
+		{"GET", events + "/changes?since=" + fmt.Sprint(firstSnapshot), "", "", 200},
+		{"GET", events + "/changes?cursor=1.0.other", "", "", 410},
+		{"GET", path.Dir(version), "", "", 200},
 		{"GET", version, "", "", 200},
 		{"GET", version, "Range: bytes=1-5", "", 206},
 		{"GET", version, "If-None-Match: *", "", 304},
@@ -67,6 +72,7 @@ func TestGatewayConformsToItsOpenAPIDocument(t *testing.T) {
 		{"GET", "/v1/datasets/other/rows", "", "", 404},
 		{"POST", events + "/query?from=0&to=10", "Content-Type: application/json", `{"field":"revision"}`, 200},
 		{"POST", events + "/query?from=0&to=10", "Content-Type: application/json", `{}`, 400},
+		{"POST", events + "/query?from=0&to=10&require_agreement=true", "Content-Type: application/json", `{"field":"revision"}`, 502},
 		{"GET", "/healthz", "", "", 200},
 		{"GET", "/readyz", "", "", 200},
 		{"GET", "/metrics", "", "", 200},

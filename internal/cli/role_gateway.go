@@ -3,15 +3,19 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/base/gctuner"
 	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/gateway"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/router"
 )
+
+// defaultShutdownDelay lets a load balancer that checks every 2 s see two failures.
+const defaultShutdownDelay = 5 * time.Second
 
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -25,6 +29,12 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for credentials (default: none, so every start needs a valid token)")
 	addJoinFlags(flags, &config.JoinToken, &config.Schedulers)
 	addListenFlags(flags, &config.ListenAddress, &config.MetricsAddress, "127.0.0.1:8080")
+	flags.BoolVar(&config.PublicMetrics, "public-metrics", false, "serve /metrics on --listen even if that is not a loopback address")
+	flags.StringVar(&config.Site, "site", "", "`NAME` of the gateway's region; reads prefer workers with the same --site")
+	flags.StringVar(&config.CORSOrigin, "cors-origin", "*", "`ORIGIN` whose web pages may read the API; empty allows none")
+	flags.DurationVar(&config.IdleTimeout, "idle-timeout", gateway.DefaultIdleTimeout, "close a client's idle connection after `DURATION`; it must exceed the load balancer's")
+	flags.DurationVar(&config.ShutdownDelay, "shutdown-delay", 0,
+		"after SIGTERM, fail /readyz but accept queries for at least `DURATION` (default "+defaultShutdownDelay.String()+", or none on loopback)")
 	addProfilingFlag(flags, &config.Profiling)
 	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM `FILE` with the certificate chain for clients; selects HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `FILE` with the key of --tls-cert")
@@ -36,7 +46,9 @@ func newGatewayCommand() *cobra.Command {
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger
-		go gctuner.Run(ctx, gctuner.GatewayHeadroomBytes)
+		if !flags.Changed("shutdown-delay") && !httpserver.IsLoopback(config.ListenAddress) {
+			config.ShutdownDelay = defaultShutdownDelay
+		}
 		go runtimetuner.AdaptParallelism(ctx)
 		return gateway.Run(ctx, config)
 	})

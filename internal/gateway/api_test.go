@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,7 +31,7 @@ func TestRangesAndGaps(t *testing.T) {
 
 	for parameters, keys := range map[string][2]int64{
 		"from=2&to=5": {2, 5}, "from=-5&to=20": {-5, 20}, "from=7&to=7": {7, 7}, "to=15": {-10, 15}, "from=33": {33, 40},
-		"from=50": {0, 0}, "": {-10, 40}, "from=-99&to=99&allow_gaps=true": {-10, 40}, "from=22&to=25&allow_gaps=true": {0, 0},
+		"from=50": {0, 0}, "allow_gaps=true": {-10, 40}, "from=-99&to=99&allow_gaps=true": {-10, 40}, "from=22&to=25&allow_gaps=true": {0, 0},
 	} {
 		rows := g.get(datasetPath + "/rows?" + parameters)
 		requireBody(t, rows, http.StatusOK, cluster.FormatAnswer(keys[0], keys[1]))
@@ -38,7 +39,7 @@ func TestRangesAndGaps(t *testing.T) {
 		assert.Equal(t, "application/x-ndjson", rows.header.Get("Content-Type"))
 		assert.NotContains(t, rows.header, "Chunksched-Stale")
 	}
-	for parameters, gap := range map[string]string{"from=0&to=35": "[20, 30)", "from=5": "[20, 30)", "from=-15&to=35": "[-15, -10)", "from=35&to=41": "[40, 41)"} {
+	for parameters, gap := range map[string]string{"": "[20, 30)", "from=0&to=35": "[20, 30)", "from=5": "[20, 30)", "from=-15&to=35": "[-15, -10)", "from=35&to=41": "[40, 41)"} {
 		for _, resource := range []string{"/rows?", "/chunks?"} {
 			assert.Contains(t, requireProblem(t, g.get(datasetPath+resource+parameters), http.StatusNotFound, "range_gap"), gap)
 		}
@@ -193,4 +194,36 @@ func TestEngineQuery(t *testing.T) {
 	oversized := strings.Repeat("x", 17)
 	requireProblem(t, post(strings.NewReader(oversized)), http.StatusRequestEntityTooLarge, "body_too_large")
 	requireProblem(t, post(io.MultiReader(strings.NewReader(oversized))), http.StatusRequestEntityTooLarge, "body_too_large")
+}
+
+func TestAnswersNameTheirWorkerAndWhetherTheyAreProven(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	cluster.PutChunks(0, 10, 20)
+	g := startGateway(t, cluster)
+	for _, actual := range []answer{g.getRows(2, 4), g.getRows(0, 20), g.get(g.listChunks("").Chunks[0].URL)} {
+		assert.Equal(t, "true", actual.header.Get("Chunksched-Proven"))
+		assert.Regexp(t, `^worker-[123]$`, actual.header.Get("Chunksched-Worker"))
+	}
+	assert.Equal(t, "false", g.send(http.MethodPost, datasetPath+"/query", nil).header.Get("Chunksched-Proven"))
+}
+
+func TestEngineQueryCanRequireAgreement(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	cluster.PutChunks(0, 10)
+	g := startGateway(t, cluster)
+	postWithForgers := func(forgers ...*fakecluster.Worker) answer {
+		cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) (fault fakecluster.Fault) {
+			if slices.Contains(forgers, worker) {
+				fault.Alter = func([]byte) []byte { return []byte(worker.Name) }
+			}
+			return fault
+		})
+		return g.send(http.MethodPost, datasetPath+"/query?require_agreement=true", strings.NewReader("count"))
+	}
+	for range 10 {
+		requireBody(t, postWithForgers(cluster.Workers[0]), http.StatusOK, []byte("1 0 10 count\n"))
+	}
+	requireProblem(t, postWithForgers(cluster.Workers[:2]...), http.StatusBadGateway, "no_agreement")
 }

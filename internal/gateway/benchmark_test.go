@@ -15,7 +15,6 @@ func BenchmarkProxy(b *testing.B) {
 	const chunkCount, chunkKeys = 8, 65536
 	cluster := fakecluster.New(b, map[string]string{"heartbeat_interval": "2s"})
 	cluster.PutChunks(buildBounds(chunkCount, chunkKeys)...)
-	cluster.GenerateContents()
 	g := startGateway(b, cluster)
 	for _, rowCount := range []int64{64, chunkKeys} {
 		size := rowCount * fakecluster.RowSize

@@ -26,6 +26,8 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		"both a certificate":    {TLSKeyFile: "key.pem"},
 		`"missing.pem"`:         {TLSCertificateFile: "missing.pem", TLSKeyFile: "missing.pem"},
 		`public URL "example"`:  {PublicURL: "example"},
+		"idle timeout -1s":      {IdleTimeout: -time.Second},
+		"CORS origin":           {CORSOrigin: "https://app.invalid/page"},
 		"token":                 {JoinToken: "invalid"},
 	} {
 		config.ListenAddress = "127.0.0.1:0"
@@ -38,7 +40,8 @@ func TestPublicURLPrefixesChunkURLs(t *testing.T) {
 	cluster := fakecluster.New(t, nil)
 	cluster.PutChunks(0, 10)
 	g := launchGateway(t, cluster, gateway.Config{PublicURL: "https://data.invalid/archive/"}).waitUntilCurrent()
-	assert.Equal(t, "https://data.invalid/archive/v1/datasets/events/snapshots/2/versions/1", g.listChunks("").Chunks[0].URL)
+	listed := g.listChunks("").Chunks[0]
+	assert.Equal(t, "https://data.invalid/archive/v1/datasets/events/snapshots/2/versions/1/"+listed.SHA256, listed.URL)
 }
 
 func TestRenewedCertificateIsServedWithoutRestart(t *testing.T) {

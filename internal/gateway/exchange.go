@@ -3,12 +3,10 @@ package gateway
 import (
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"net/url"
 	"os"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
@@ -20,14 +18,23 @@ import (
 const (
 	snapshotHeader = "Chunksched-Snapshot"
 	staleHeader    = "Chunksched-Stale"
+	provenHeader   = "Chunksched-Proven"
+	workerHeader   = "Chunksched-Worker"
 )
 
+// Shared header values, which save an allocation for each answer.
+var (
+	trueValue    = []string{"true"}
+	falseValue   = []string{"false"}
+	noStoreValue = []string{"no-store"}
+)
+
+// writeGracePeriod is how long an answer may be sent after its query's deadline.
 const writeGracePeriod = time.Second
 
-// copyBuffer takes eight TLS records. Only the part that an answer uses is ever touched.
-type copyBuffer [128 << 10]byte
-
-var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
+// reclassifySize is the length at which an answer that was estimated to be small leaves its slot
+// to others. Unevenly spread keys can make the estimate of a rows answer far too low.
+const reclassifySize = 16 * admission.MaxSmallSize
 
 // exchange is one API request and its answer. It withholds the status until the
 // first byte of the body, so that any earlier failure is a problem document.
@@ -39,42 +46,93 @@ type exchange struct {
 	parameters url.Values
 	// minSnapshot is the parameter min_snapshot, or zero.
 	minSnapshot uint64
-	queueTime   time.Duration
 	query       *router.Query
+	// class is valid once isAdmitted is set.
+	class      admission.Class
+	isAdmitted bool
 
 	status     int
 	headerSent bool
 	sentBytes  int64
-	// yieldedBytes is sentBytes at the last call of Yield.
-	yieldedBytes int64
 }
 
-// pinSnapshot waits for admission, and starts the query on a snapshot with at least the given number and min_snapshot.
-func (e *exchange) pinSnapshot(minNumber uint64) error {
-	ctx := e.request.Context()
-	queueTime, err := e.server.gate.Admit(ctx, e.client, e.server.router.MaxQueryDuration())
-	if e.queueTime = queueTime; err != nil {
+// admitQuery must precede all work that costs more than a refusal. A second call has no effect.
+func (e *exchange) admitQuery(class admission.Class) error {
+	if e.isAdmitted {
+		return nil
+	}
+	if err := e.server.gate.Acquire(e.request.Context(), class, e.client); err != nil {
 		return err
 	}
+	if !e.server.querySlots.Acquire(e.client) {
+		e.server.gate.Release(class)
+		return newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d concurrent queries", e.server.config.MaxConcurrentQueries)
+	}
+	e.class, e.isAdmitted = class, true
+	return nil
+}
+
+func (e *exchange) releaseSlots() {
+	if e.isAdmitted {
+		e.server.querySlots.Release(e.client)
+		e.server.gate.Release(e.class)
+	}
+}
+
+// pinSnapshot starts the query on a snapshot with at least the given number and min_snapshot.
+func (e *exchange) pinSnapshot(minNumber uint64) error {
+	ctx := e.request.Context()
 	query, err := e.server.router.Pin(ctx, max(minNumber, e.minSnapshot))
 	if errors.Is(err, router.ErrSnapshotBehind) {
 		// The refusal tells the client how far the gateway is.
 		query, _ = e.server.router.Pin(ctx, 0)
 	}
 	if query != nil {
-		query.Backdate(queueTime)
 		e.setQuery(query)
 	}
 	return err
 }
 
+// pinDataset is pinSnapshot and findDataset.
+func (e *exchange) pinDataset(minNumber uint64) (*router.Dataset, error) {
+	if err := e.pinSnapshot(minNumber); err != nil {
+		return nil, err
+	}
+	return e.findDataset()
+}
+
 func (e *exchange) setQuery(query *router.Query) {
 	e.query = query
 	e.setSnapshotHeader(query.Snapshot().Number())
-	if header := e.writer.Header(); query.IsStale() {
-		header.Set(staleHeader, "true")
+	if query.IsStale() {
+		e.writer.Header()[staleHeader] = trueValue
 	} else {
-		delete(header, staleHeader)
+		delete(e.writer.Header(), staleHeader)
+	}
+}
+
+// isChunkProven reports whether every read of the chunk is verified, whichever worker answers.
+func isChunkProven(pinned *router.Snapshot, chunk *router.Chunk) bool {
+	return chunk.HasRoot() && pinned.AreProofsRequired()
+}
+
+func (e *exchange) setProvenHeader(isProven bool) {
+	value := falseValue
+	if isProven {
+		value = trueValue
+	}
+	e.writer.Header()[provenHeader] = value
+}
+
+// describeSource follows a Read, and has no effect once the header is sent.
+func (e *exchange) describeSource(reader *router.Reader) {
+	if e.headerSent {
+		return
+	}
+	header := e.writer.Header()
+	header[workerHeader] = []string{reader.WorkerName()}
+	if reader.ContentType() != "" {
+		header["Content-Type"] = []string{reader.ContentType()}
 	}
 }
 
@@ -85,7 +143,7 @@ func (e *exchange) setSnapshotHeader(number uint64) {
 func (e *exchange) findDataset() (*router.Dataset, error) {
 	name := e.request.PathValue("dataset")
 	dataset := e.query.Snapshot().Dataset(name)
-	if dataset == nil {
+	if dataset == nil || dataset.Deleted {
 		return nil, newProblem(codeUnknownDataset, "dataset %q does not exist in snapshot %d", name, e.query.Snapshot().Number())
 	}
 	return dataset, nil
@@ -107,18 +165,27 @@ func getWriteDeadline(queryDeadline, now time.Time) time.Time {
 	return now.Add(max(queryDeadline.Sub(now), 0) + writeGracePeriod)
 }
 
-// Write sends body bytes at once, and before the first ones the header.
+// Write implements io.Writer by sendBody.
 func (e *exchange) Write(data []byte) (int, error) {
-	if e.sentBytes-e.yieldedBytes >= admission.QuantumBytes {
-		e.yieldedBytes = e.sentBytes
-		if err := e.server.gate.Yield(e.request.Context(), e.client, e.sentBytes); err != nil {
-			return 0, err
-		}
+	if err := e.sendBody(nil, data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// sendBody sends a short prefix and data at once, and before the first bytes the header.
+func (e *exchange) sendBody(prefix, data []byte) error {
+	if e.isAdmitted && e.class == admission.ClassSmall && e.sentBytes > reclassifySize {
+		e.server.gate.Reclassify(e.class, admission.ClassLarge)
+		e.class = admission.ClassLarge
 	}
 	e.sendHeader()
+	if len(prefix) > 0 {
+		_, _ = e.writer.Write(prefix) // The flush repeats an error.
+	}
 	byteCount, err := httpserver.WriteAndFlush(e.writer, e.request, data)
-	e.sentBytes += int64(byteCount)
-	return byteCount, e.convertWriteError(err)
+	e.sentBytes += int64(len(prefix) + byteCount)
+	return e.convertWriteError(err)
 }
 
 func (e *exchange) flush() error {
@@ -133,13 +200,6 @@ func (e *exchange) convertWriteError(err error) error {
 		return newProblem(codeQueryTimeout, "the client did not read the answer within max_query_duration")
 	}
 	return newProblem(codeClientClosed, "write to the client: %v", err)
-}
-
-func copyAnswer(destination io.Writer, reader *router.Reader) error {
-	buffer := copyBuffers.Get().(*copyBuffer)
-	defer copyBuffers.Put(buffer)
-	_, err := io.CopyBuffer(destination, reader, buffer[:])
-	return err
 }
 
 func (e *exchange) setContentLength(length int64) {

@@ -76,9 +76,7 @@ func TestLostChunkIsAnExplicitError(t *testing.T) {
 	}
 	requireProblem(t, g.get(g.listChunks("").Chunks[1].URL, "Range", "bytes=0-5"), http.StatusServiceUnavailable, "chunk_unavailable")
 
-	aborted := g.getRows(0, 30)
-	require.ErrorIs(t, aborted.err, io.ErrUnexpectedEOF)
-	assert.Equal(t, fakecluster.FormatRows(1, 0, 10), aborted.body)
+	requireAbortInLastRow(t, g.getRows(0, 30), fakecluster.FormatRows(1, 0, 10))
 
 	failVersion(workerapi.StatusNotRows)
 	requireProblem(t, g.getRows(10, 30), http.StatusUnprocessableEntity, "not_rows")
@@ -155,7 +153,6 @@ func TestMaxQueryDurationEndsBlockedQueries(t *testing.T) {
 	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "2s", "heartbeat_interval": "2s"})
 	// The answer must exceed the socket buffers.
 	cluster.PutChunks(buildBounds(40, 5000)...)
-	cluster.GenerateContents()
 	g := startGateway(t, cluster)
 	connection := g.sendRaw("GET " + datasetPath + "/rows HTTP/1.1\r\nHost: gateway\r\n\r\n")
 	g.waitUntil(func() bool { return g.hasMetric(`requests_total{code="query_timeout",endpoint="rows"} 1`) })

@@ -10,7 +10,9 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"runtime"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +25,8 @@ import (
 const (
 	DefaultMaxConcurrentQueries = 4096
 	DefaultMaxQueryBodySize     = 1 << 20
+	// DefaultIdleTimeout exceeds the 600 s for which Google Cloud's load balancer reuses a connection.
+	DefaultIdleTimeout = 620 * time.Second
 )
 
 // workerQueryBodyLimit is the largest engine request that a worker accepts.
@@ -36,12 +40,22 @@ type Config struct {
 	DataDirectory string
 	// Schedulers, if not empty, replaces the token's addresses.
 	Schedulers []string
-	// ListenAddress is the host:port for clients. It also serves /healthz, /readyz and /metrics.
+	// ListenAddress is the host:port for clients. It also serves /healthz and /readyz.
 	ListenAddress string
 	// Listener, if not nil, replaces ListenAddress. Run closes it.
 	Listener net.Listener
-	// MetricsAddress, if not empty, serves those three endpoints over plain HTTP.
+	// MetricsAddress, if not empty, serves /healthz, /readyz and /metrics over plain HTTP.
 	MetricsAddress string
+	// PublicMetrics serves /metrics to clients even if their listener is not on loopback.
+	PublicMetrics bool
+	// Site is the gateway's region. Reads prefer its workers.
+	Site string
+	// CORSOrigin is the origin whose web pages may read the API, or "*". Empty allows none.
+	CORSOrigin string
+	// IdleTimeout closes a client's connection between requests. Zero selects DefaultIdleTimeout.
+	IdleTimeout time.Duration
+	// ShutdownDelay is the least time for which /readyz fails before the listener is closed.
+	ShutdownDelay time.Duration
 	// TLSCertificateFile and TLSKeyFile are PEM files. Setting both selects HTTPS for clients.
 	// A renewed pair takes effect without a restart.
 	TLSCertificateFile, TLSKeyFile string
@@ -68,7 +82,8 @@ func (c *Config) applyDefaults() error {
 	c.MaxConcurrentQueries = cmp.Or(c.MaxConcurrentQueries, DefaultMaxConcurrentQueries)
 	c.MaxQueryBodySize = cmp.Or(c.MaxQueryBodySize, DefaultMaxQueryBodySize)
 	c.PublicURL = strings.TrimRight(c.PublicURL, "/")
-	public, err := url.Parse(c.PublicURL)
+	c.CORSOrigin = strings.TrimRight(c.CORSOrigin, "/")
+	c.IdleTimeout = cmp.Or(c.IdleTimeout, DefaultIdleTimeout)
 	switch {
 	case c.ListenAddress == "" && c.Listener == nil:
 		return errors.New("the listen address is empty: expected HOST:PORT")
@@ -78,14 +93,32 @@ func (c *Config) applyDefaults() error {
 		return fmt.Errorf("invalid query body limit of %d bytes: expected 1 to %d", c.MaxQueryBodySize, workerQueryBodyLimit)
 	case (c.TLSCertificateFile == "") != (c.TLSKeyFile == ""):
 		return fmt.Errorf("TLS needs both a certificate file and a key file, received %q and %q", c.TLSCertificateFile, c.TLSKeyFile)
-	case c.PublicURL != "" && (err != nil || public.Host == "" || public.Scheme != "http" && public.Scheme != "https" || strings.ContainsAny(c.PublicURL, "?#")):
+	case c.IdleTimeout < 0 || c.ShutdownDelay < 0:
+		return fmt.Errorf("invalid idle timeout %s or shutdown delay %s: expected no negative duration", c.IdleTimeout, c.ShutdownDelay)
+	case c.CORSOrigin != "" && c.CORSOrigin != "*" && !isOrigin(c.CORSOrigin):
+		return fmt.Errorf("invalid CORS origin %q: expected * or a URL without a path, such as https://app.example.org", c.CORSOrigin)
+	case c.PublicURL != "" && !isURLPrefix(c.PublicURL):
 		return fmt.Errorf("invalid public URL %q: expected an http or https URL without a query, such as https://data.example.org", c.PublicURL)
 	}
 	return nil
 }
 
-// Run runs a gateway until ctx ends, and then returns nil. It listens at once,
-// and answers 503 until a scheduler has confirmed a current snapshot.
+// isURLPrefix accepts an http or https URL to which a path can be appended.
+func isURLPrefix(text string) bool {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Host == "" || strings.ContainsAny(text, "?#") {
+		return false
+	}
+	return parsed.Scheme == "http" || parsed.Scheme == "https"
+}
+
+func isOrigin(text string) bool {
+	_, authority, _ := strings.Cut(text, "://")
+	return isURLPrefix(text) && !strings.Contains(authority, "/")
+}
+
+// Run runs a gateway until ctx ends and its queries have finished, and then returns nil.
+// It listens at once, and answers 503 until a scheduler has confirmed a current snapshot.
 func Run(ctx context.Context, config Config) error {
 	if config.Listener != nil {
 		defer config.Listener.Close()
@@ -101,10 +134,10 @@ func Run(ctx context.Context, config Config) error {
 		}
 		clientTLS = certificate.newTLSConfig()
 	}
-	registry, gate := httpserver.NewRegistry(), admission.NewGate()
+	registry, gate := httpserver.NewRegistry(), admission.NewGate(runtime.GOMAXPROCS(0))
 	chunkRouter, err := router.New(router.Config{
 		JoinToken: config.JoinToken, DataDirectory: config.DataDirectory, Schedulers: config.Schedulers,
-		MaxIdleConnections: config.MaxIdleConnections, Pacer: gate, Registerer: registry, Logger: config.Logger,
+		MaxIdleConnections: config.MaxIdleConnections, Site: config.Site, Registerer: registry, Logger: config.Logger,
 	})
 	if err != nil {
 		return err
@@ -115,23 +148,39 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("client listener: %w", err)
 		}
 	}
-	monitoring := httpserver.Monitoring{Registry: registry, CheckReady: chunkRouter.CheckReady}
-	handler := newServer(config, chunkRouter, gate, registry).buildHandler(monitoring)
-	monitoring.Profiling = config.Profiling
+	api := newServer(config, chunkRouter, gate, registry)
+	privateMonitoring := httpserver.Monitoring{Registry: registry, CheckReady: api.checkReady, Profiling: config.Profiling}
+	publicMonitoring := httpserver.Monitoring{CheckReady: api.checkReady}
+	if config.PublicMetrics || httpserver.IsLoopback(listener.Addr().String()) {
+		publicMonitoring.Registry = registry
+	}
+	serverConfig := httpserver.Config{
+		Handler: api.buildHandler(publicMonitoring), TLS: clientTLS, FastPath: true,
+		IdleTimeout: config.IdleTimeout, GetShutdownTimeout: api.getQueryTimeout, Logger: config.Logger,
+	}
 	config.Logger.Info("listening for clients", "address", listener.Addr().String(), "tls", clientTLS != nil)
 
-	group, ctx := errgroup.WithContext(ctx)
+	// The end of ctx starts the drain, the end of the drain closes the listener, and
+	// the end of the last query stops the rest.
+	runCtx, stopRunning := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopRunning()
+	group, runCtx := errgroup.WithContext(runCtx)
+	listenCtx, stopListening := context.WithCancel(runCtx)
+	defer stopListening()
+	cancelDrain := context.AfterFunc(ctx, func() {
+		api.drainQueries(runCtx)
+		stopListening()
+	})
+	defer cancelDrain()
 	if clientTLS != nil {
-		group.Go(func() error { certificate.reloadPeriodically(ctx, config.Logger); return nil })
+		group.Go(func() error { certificate.reloadPeriodically(runCtx, config.Logger); return nil })
 	}
-	group.Go(func() error { return chunkRouter.Run(ctx) })
-	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
-	// The gate outlives ctx, because queued requests are answered during the shutdown.
-	gateCtx, stopGate := context.WithCancel(context.WithoutCancel(ctx))
-	group.Go(func() error { return gate.Run(gateCtx) })
+	group.Go(func() error { return chunkRouter.Run(runCtx) })
+	group.Go(func() error { return privateMonitoring.ListenAndServe(runCtx, config.MetricsAddress) })
+	group.Go(func() error { gate.Run(runCtx); return nil })
 	group.Go(func() error {
-		defer stopGate()
-		return httpserver.Serve(ctx, listener, httpserver.Config{Handler: handler, TLS: clientTLS, FastPath: true, Logger: config.Logger})
+		defer stopRunning()
+		return httpserver.Serve(listenCtx, gate.ThrottleListener(listener), serverConfig)
 	})
 	return group.Wait()
 }

@@ -31,18 +31,24 @@ type testGateway struct {
 	address string
 	url     string
 	client  *http.Client
+	// stop has the effect of SIGTERM.
+	stop context.CancelFunc
 }
 
 // launchGateway runs a gateway until the test ends, and does not wait for it.
 func launchGateway(t testing.TB, cluster *fakecluster.Cluster, config gateway.Config) *testGateway {
+	return launchGatewayWith(t, cluster, config, func(listener net.Listener) net.Listener { return listener })
+}
+
+func launchGatewayWith(t testing.TB, cluster *fakecluster.Cluster, config gateway.Config, wrap func(net.Listener) net.Listener) *testGateway {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	config.JoinToken, config.Listener, config.Logger = cluster.CreateToken(), listener, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	config.JoinToken, config.Listener, config.Logger = cluster.CreateToken(), wrap(listener), slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error, 1)
 	go func() { stopped <- gateway.Run(ctx, config) }()
 	address := listener.Addr().String()
-	started := &testGateway{t, cluster, address, "http://" + address, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}}
+	started := &testGateway{t, cluster, address, "http://" + address, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}, cancel}
 	t.Cleanup(func() {
 		started.client.CloseIdleConnections()
 		cancel()
@@ -126,6 +132,13 @@ func requireBody(t testing.TB, actual answer, status int, expected []byte) {
 	require.True(t, string(expected) == string(actual.body), "the body differs: %.300s", actual.body)
 }
 
+// requireAbortInLastRow requires all of rows but the end of the last one.
+func requireAbortInLastRow(t testing.TB, actual answer, rows []byte) {
+	t.Helper()
+	require.ErrorIs(t, actual.err, io.ErrUnexpectedEOF)
+	require.Equal(t, strings.TrimRight(string(rows), " }\n"), string(actual.body))
+}
+
 // requireProblem returns the document's detail.
 func requireProblem(t testing.TB, actual answer, status int, code string) string {
 	t.Helper()
@@ -145,10 +158,10 @@ func requireProblem(t testing.TB, actual answer, status int, code string) string
 type chunkPage struct {
 	Snapshot uint64
 	Chunks   []struct {
-		Start, End, Size int64
-		Version          uint64
-		URL              string
-		Replicas         []string
+		Start, End, Size    int64
+		Version             uint64
+		URL, Format, SHA256 string
+		Replicas            []string
 	}
 	NextCursor string `json:"next_cursor"`
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 )
 
 type metrics struct {
@@ -14,8 +16,10 @@ type metrics struct {
 	sentBytes *prometheus.CounterVec
 }
 
-func newMetrics(registry prometheus.Registerer, queryCount *atomic.Int64) *metrics {
+func newMetrics(registry prometheus.Registerer, queryCount *atomic.Int64, gate *admission.Gate) *metrics {
 	factory := promauto.With(registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "chunksched_gateway_queries_queued", Help: "API requests that wait for admission."},
+		func() float64 { return float64(gate.QueueLength()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "chunksched_gateway_queries_in_flight", Help: "API requests being served."},
 		func() float64 { return float64(queryCount.Load()) })
 	return &metrics{

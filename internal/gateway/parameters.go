@@ -6,23 +6,22 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/router"
 )
 
 const (
-	fromParameter        = "from"
-	toParameter          = "to"
-	allowGapsParameter   = "allow_gaps"
-	minSnapshotParameter = "min_snapshot"
-	cursorParameter      = "cursor"
-	limitParameter       = "limit"
+	fromParameter             = "from"
+	toParameter               = "to"
+	allowGapsParameter        = "allow_gaps"
+	minSnapshotParameter      = "min_snapshot"
+	cursorParameter           = "cursor"
+	limitParameter            = "limit"
+	sinceParameter            = "since"
+	requireAgreementParameter = "require_agreement"
 )
 
-// keyRange is the half-open range [Start, End).
-type keyRange struct {
-	Start int64 `json:"start"`
-	End   int64 `json:"end"`
-}
+type keyRange = snapshot.KeyRange
 
 // parseParameters refuses unknown and repeated parameters: a misspelled bound
 // would otherwise silently select the whole dataset.
@@ -78,12 +77,20 @@ func (e *exchange) parseRangeRequest() (request rangeRequest, err error) {
 	if request.hasFrom && request.hasTo && request.Start > request.End {
 		return request, newProblem(codeInvalidParameter, "from %d is above to %d", request.Start, request.End)
 	}
-	if text := e.parameters.Get(allowGapsParameter); e.parameters.Has(allowGapsParameter) {
-		if request.allowGaps, err = strconv.ParseBool(text); err != nil {
-			return request, newProblem(codeInvalidParameter, "invalid allow_gaps %q: expected true or false", text)
-		}
+	request.allowGaps, err = e.parseBoolean(allowGapsParameter)
+	return request, err
+}
+
+// parseBoolean returns false for an omitted parameter.
+func (e *exchange) parseBoolean(name string) (bool, error) {
+	if !e.parameters.Has(name) {
+		return false, nil
 	}
-	return request, nil
+	value, err := strconv.ParseBool(e.parameters.Get(name))
+	if err != nil {
+		return false, newProblem(codeInvalidParameter, "invalid %s %q: expected true or false", name, e.parameters.Get(name))
+	}
+	return value, nil
 }
 
 // serveKeyRange pins a snapshot, and calls serve with the requested dataset and range.
@@ -112,8 +119,7 @@ func (e *exchange) serveKeyRange(serve func(*router.Dataset, keyRange) error) er
 }
 
 // resolveKeyRange returns the requested dataset and range once it has checked
-// that the range has no gap. An omitted bound is the dataset's own. A request
-// with neither bound asks for whatever exists, so it has no gap.
+// that the range has no gap. An omitted bound is the dataset's own.
 func (e *exchange) resolveKeyRange(request rangeRequest) (*router.Dataset, keyRange, error) {
 	dataset, err := e.findDataset()
 	if err != nil {
@@ -131,13 +137,13 @@ func (e *exchange) resolveKeyRange(request rangeRequest) (*router.Dataset, keyRa
 			request.End = end
 		}
 	}
-	if request.allowGaps || !request.hasFrom && !request.hasTo {
+	if request.allowGaps {
 		return dataset, request.keyRange, nil
 	}
 	if start, end, found := e.query.Snapshot().FindGap(dataset.Name, request.Start, request.End); found {
 		failure := newProblem(codeRangeGap, "no visible chunk of dataset %q covers the keys [%d, %d) in snapshot %d; set allow_gaps=true to skip gaps",
 			dataset.Name, start, end, e.query.Snapshot().Number())
-		failure.Gap = &keyRange{start, end}
+		failure.Gap = &keyRange{Start: start, End: end}
 		return nil, keyRange{}, failure
 	}
 	return dataset, request.keyRange, nil

@@ -25,6 +25,7 @@ const (
 	codeMethodNotAllowed    code = "method_not_allowed"
 	codeVersionExpired      code = "version_expired"
 	codeCursorExpired       code = "cursor_expired"
+	codeHistoryExpired      code = "history_expired"
 	codePreconditionFailed  code = "precondition_failed"
 	codeBodyTooLarge        code = "body_too_large"
 	codeRangeNotSatisfiable code = "range_not_satisfiable"
@@ -33,6 +34,7 @@ const (
 	codeInternal            code = "internal"
 	codeNoEngine            code = "no_engine"
 	codeEngineFailed        code = "engine_failed"
+	codeNoAgreement         code = "no_agreement"
 	codeNotReady            code = "not_ready"
 	codeSnapshotBehind      code = "snapshot_behind"
 	codeStaleSnapshot       code = "stale_snapshot"
@@ -59,6 +61,7 @@ var statusByCode = map[code]int{
 	codeMethodNotAllowed:    http.StatusMethodNotAllowed,
 	codeVersionExpired:      http.StatusGone,
 	codeCursorExpired:       http.StatusGone,
+	codeHistoryExpired:      http.StatusGone,
 	codePreconditionFailed:  http.StatusPreconditionFailed,
 	codeBodyTooLarge:        http.StatusRequestEntityTooLarge,
 	codeRangeNotSatisfiable: http.StatusRequestedRangeNotSatisfiable,
@@ -67,6 +70,7 @@ var statusByCode = map[code]int{
 	codeInternal:            http.StatusInternalServerError,
 	codeNoEngine:            http.StatusNotImplemented,
 	codeEngineFailed:        http.StatusBadGateway,
+	codeNoAgreement:         http.StatusBadGateway,
 	codeNotReady:            http.StatusServiceUnavailable,
 	codeSnapshotBehind:      http.StatusServiceUnavailable,
 	codeStaleSnapshot:       http.StatusServiceUnavailable,
@@ -87,6 +91,7 @@ var codeByError = map[error]code{
 	router.ErrNotRows:        codeNotRows,
 	router.ErrNoEngine:       codeNoEngine,
 	router.ErrEngineFailed:   codeEngineFailed,
+	router.ErrNoAgreement:    codeNoAgreement,
 	router.ErrRejected:       codeQueryRejected,
 	router.ErrQueryTimeout:   codeQueryTimeout,
 }
@@ -124,14 +129,15 @@ func convertError(err error) *problem {
 func (p *problem) write(writer http.ResponseWriter) {
 	header := writer.Header()
 	// The handler may already have described a successful answer.
-	header.Del("Content-Length")
-	header.Del("Etag")
+	for _, name := range []string{"Content-Length", "Etag", provenHeader, workerHeader} {
+		delete(header, name)
+	}
 	if p.Code != codeRangeNotSatisfiable {
 		header.Del("Content-Range")
 	}
 	header.Set("Content-Type", "application/problem+json")
 	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Cache-Control", "no-store")
+	header["Cache-Control"] = noStoreValue
 	if p.Status == http.StatusServiceUnavailable || p.Status == http.StatusTooManyRequests {
 		header.Set("Retry-After", "1")
 	}

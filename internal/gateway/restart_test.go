@@ -78,6 +78,5 @@ func TestQueryWithBytesNeverRestarts(t *testing.T) {
 	defer response.Body.Close()
 	cluster.PutChunks(0, 20)
 	body, err := io.ReadAll(response.Body)
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	assert.Equal(t, fakecluster.FormatRows(1, 0, 10), body)
+	requireAbortInLastRow(t, answer{body: body, err: err}, fakecluster.FormatRows(1, 0, 10))
 }

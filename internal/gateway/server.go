@@ -30,8 +30,10 @@ func listEndpoints() []endpoint {
 		{"datasets", http.MethodGet, "/v1/datasets", nil, serveDatasets},
 		{"chunks", http.MethodGet, dataset + "/chunks", append([]string{cursorParameter, limitParameter}, keyRange...), serveChunks},
 		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}", nil, serveVersion},
+		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}/{sha256}", nil, serveVersion},
+		{"changes", http.MethodGet, dataset + "/changes", []string{sinceParameter, cursorParameter}, serveChanges},
 		{"rows", http.MethodGet, dataset + "/rows", keyRange, serveRows},
-		{"query", http.MethodPost, dataset + "/query", keyRange, serveEngineQuery},
+		{"query", http.MethodPost, dataset + "/query", append([]string{requireAgreementParameter}, keyRange...), serveEngineQuery},
 	}
 }
 
@@ -42,6 +44,9 @@ type server struct {
 	queryCount atomic.Int64
 	querySlots *httpserver.ClientLimit
 	gate       *admission.Gate
+	isDraining atomic.Bool
+	// drainCount is the part of queryCount that started before isDraining was set.
+	drainCount atomic.Int64
 	// failureLog keeps an outage from logging every query.
 	failureLog rate.Sometimes
 }
@@ -49,7 +54,7 @@ type server struct {
 func newServer(config Config, chunkRouter *router.Router, gate *admission.Gate, registry prometheus.Registerer) *server {
 	s := &server{config: config, router: chunkRouter, gate: gate, failureLog: rate.Sometimes{Interval: time.Second}}
 	s.querySlots = httpserver.NewClientLimit(config.MaxConcurrentQueries)
-	s.metrics = newMetrics(registry, &s.queryCount)
+	s.metrics = newMetrics(registry, &s.queryCount, gate)
 	return s
 }
 
@@ -58,12 +63,18 @@ func (s *server) buildHandler(monitoring httpserver.Monitoring) http.Handler {
 	monitoring.Mount(mux)
 	var patterns []string
 	for _, route := range listEndpoints() {
-		mux.Handle(route.method+" "+route.pattern, s.newEndpointHandler(route))
-		mux.Handle(route.pattern, newMethodRefusal(route.method))
+		mux.Handle(route.method+" "+route.pattern, allowCrossOrigin(s.config.CORSOrigin, route.method, s.newEndpointHandler(route)))
+		mux.Handle(route.pattern, allowCrossOrigin(s.config.CORSOrigin, route.method, newMethodRefusal(route.method)))
 		patterns = append(patterns, route.pattern)
 	}
-	for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
-		mux.Handle(path, newMethodRefusal(http.MethodGet))
+	mux.Handle("/healthz", newMethodRefusal(http.MethodGet))
+	mux.Handle("/readyz", newMethodRefusal(http.MethodGet))
+	if monitoring.Registry != nil {
+		mux.Handle("/metrics", newMethodRefusal(http.MethodGet))
+	} else {
+		mux.HandleFunc("/metrics", func(writer http.ResponseWriter, _ *http.Request) {
+			newProblem(codeUnknownRoute, "this port is not on loopback and serves no metrics: set --metrics-listen or --public-metrics").write(writer)
+		})
 	}
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		newProblem(codeUnknownRoute, "unknown path %q: expected one of %s", request.URL.Path, strings.Join(patterns, ", ")).write(writer)
@@ -71,10 +82,15 @@ func (s *server) buildHandler(monitoring httpserver.Monitoring) http.Handler {
 	return mux
 }
 
-func newMethodRefusal(allowed string) http.HandlerFunc {
-	if allowed == http.MethodGet {
-		allowed += ", " + http.MethodHead
+func listAllowedMethods(method string) string {
+	if method == http.MethodGet {
+		return method + ", " + http.MethodHead
 	}
+	return method
+}
+
+func newMethodRefusal(method string) http.HandlerFunc {
+	allowed := listAllowedMethods(method)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Allow", allowed)
 		newProblem(codeMethodNotAllowed, "method %s is not allowed: expected %s", request.Method, allowed).write(writer)
@@ -94,9 +110,6 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 		failure := convertError(err)
 		if request.Context().Err() != nil && failure.Code != codeQueryTimeout {
 			failure = newProblem(codeClientClosed, "the client closed the connection")
-		}
-		if failure.Code == codeClientClosed {
-			s.gate.RecordCancellation(current.client, current.queueTime)
 		}
 		observe(failure.Code, startedAt, current.sentBytes)
 		// A client can poll for a snapshot with min_snapshot.
@@ -119,10 +132,15 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 }
 
 func (s *server) serveExchange(route endpoint, current *exchange) error {
-	if !s.querySlots.Acquire(current.client) {
-		return newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d concurrent queries", s.config.MaxConcurrentQueries)
+	defer current.releaseSlots()
+	// Only describeVersion lets a cache keep an answer.
+	current.writer.Header()["Cache-Control"] = noStoreValue
+	if s.isDraining.Load() {
+		current.writer.Header().Set("Connection", "close")
+	} else {
+		s.drainCount.Add(1)
+		defer s.drainCount.Add(-1)
 	}
-	defer s.querySlots.Release(current.client)
 	s.queryCount.Add(1)
 	defer s.queryCount.Add(-1)
 	if err := current.parseParameters(route.parameters); err != nil {

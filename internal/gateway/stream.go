@@ -1,20 +1,22 @@
 package gateway
 
 import (
-	"context"
-	"errors"
+	"bytes"
 	"io"
 	"iter"
-	"net/http"
-	"time"
+	"sync"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/router"
 )
 
-// bodyReadTimeout limits the upload of a POST query's body.
-const bodyReadTimeout = 30 * time.Second
+// copyBuffer takes eight TLS records. Only the part that an answer uses is ever touched.
+type copyBuffer [128 << 10]byte
 
-var rowsContentType = []string{"application/x-ndjson"}
+var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
+
+// rowEndBytes are those with which a line can end that is blank or a JSON object.
+const rowEndBytes = "} \t\r\n"
 
 // requireChunkedEncoding refuses HTTP/1.0, where a body of unknown length ends
 // with the connection, so that an aborted answer would look complete.
@@ -25,102 +27,80 @@ func (e *exchange) requireChunkedEncoding() error {
 	return newProblem(codeHTTPVersion, "%s cannot signal an incomplete answer: use HTTP/1.1 or later, also between a proxy and the gateway", e.request.Proto)
 }
 
-func serveRows(e *exchange) error {
-	if err := e.requireChunkedEncoding(); err != nil {
-		return err
-	}
-	return e.serveKeyRange(e.streamRows)
+// rowStream sends an answer so that, until it is complete, the bytes sent end inside a row.
+// A client or a proxy that overlooks an abort, or a crash, then has a last line that is not valid JSON.
+type rowStream struct {
+	*exchange
+	// withheld consists of rowEndBytes, and precedes the next bytes.
+	withheld []byte
 }
 
-func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
-	e.writer.Header()["Content-Type"] = rowsContentType
-	if e.request.Method == http.MethodHead {
-		return nil
-	}
-	chunks := e.query.Snapshot().Chunks(dataset.Name, keys.Start, keys.End)
-	if err := e.server.gate.CheckAnswerSize(e.client, func() int64 { return estimateRowsSize(chunks, keys) }); err != nil {
-		return err
-	}
+// streamAnswers concatenates the answers for the chunks that overlap keys.
+func (e *exchange) streamAnswers(dataset *router.Dataset, keys keyRange, open router.OpenFunc) error {
 	first := dataset.Lookup(keys.Start)
 	isSingleChunk := first != nil && keys.End <= first.End
-	readers := router.OpenInOrder(e.request.Context(), chunks,
-		func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {
-			return e.query.OpenRows(ctx, chunk, max(keys.Start, chunk.Start), min(keys.End, chunk.End))
-		})
-	for reader, err := range readers {
+	stream := rowStream{exchange: e}
+	for reader, err := range router.OpenInOrder(e.request.Context(), e.listChunks(dataset, keys), open) {
 		if err != nil {
 			return err
 		}
-		if isSingleChunk {
-			e.setContentLength(reader.Size())
-		}
-		if err := copyAnswer(e, reader); err != nil {
+		if err := stream.copyAnswer(reader, isSingleChunk); err != nil {
 			return err
 		}
 	}
+	return stream.sendBytes(nil)
+}
+
+func (e *exchange) listChunks(dataset *router.Dataset, keys keyRange) iter.Seq[*router.Chunk] {
+	return e.query.Snapshot().Chunks(dataset.Name, keys.Start, keys.End)
+}
+
+func (s *rowStream) copyAnswer(reader *router.Reader, isSingleChunk bool) error {
+	buffer := copyBuffers.Get().(*copyBuffer)
+	defer copyBuffers.Put(buffer)
+	for {
+		byteCount, readErr := reader.Read(buffer[:])
+		isComplete := readErr == io.EOF
+		if readErr != nil && !isComplete {
+			return readErr
+		}
+		s.describeSource(reader)
+		if isComplete && isSingleChunk {
+			if !s.headerSent {
+				s.setContentLength(int64(len(s.withheld) + byteCount))
+			}
+			return s.sendBytes(buffer[:byteCount])
+		}
+		if err := s.sendUntilMidRow(buffer[:byteCount]); err != nil {
+			return err
+		}
+		if isComplete {
+			return nil
+		}
+	}
+}
+
+func (s *rowStream) sendUntilMidRow(data []byte) error {
+	sendable := bytes.TrimRight(data, rowEndBytes)
+	// Only an engine's answer can have so long a run of rowEndBytes.
+	if len(s.withheld) > rows.MaxLineSize {
+		sendable = data
+	}
+	if len(sendable) > 0 {
+		if err := s.sendBytes(sendable); err != nil {
+			return err
+		}
+	}
+	s.withheld = append(s.withheld, data[len(sendable):]...)
 	return nil
 }
 
-// estimateRowsSize assumes that each chunk's bytes are spread evenly over its keys.
-func estimateRowsSize(chunks iter.Seq[*router.Chunk], keys keyRange) (size int64) {
-	for chunk := range chunks {
-		// The unsigned differences cannot overflow.
-		share := float64(uint64(min(keys.End, chunk.End)-max(keys.Start, chunk.Start))) / float64(uint64(chunk.End-chunk.Start))
-		size += int64(share * float64(chunk.Size))
+// sendBytes sends the withheld bytes and data in one write to the socket.
+func (s *rowStream) sendBytes(data []byte) error {
+	withheld := s.withheld
+	s.withheld = s.withheld[:0]
+	if len(withheld)+len(data) == 0 {
+		return nil
 	}
-	return size
-}
-
-// serveEngineQuery concatenates the engines' answers in key order.
-func serveEngineQuery(e *exchange) error {
-	if err := e.requireChunkedEncoding(); err != nil {
-		return err
-	}
-	body, err := e.readBody()
-	if err != nil {
-		return err
-	}
-	request := router.EngineRequest{Body: body, ContentType: e.request.Header.Get("Content-Type"), Accept: e.request.Header.Get("Accept")}
-	return e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) error {
-		return e.streamEngineAnswers(dataset, keys, request)
-	})
-}
-
-func (e *exchange) streamEngineAnswers(dataset *router.Dataset, keys keyRange, request router.EngineRequest) error {
-	readers := router.OpenInOrder(e.request.Context(), e.query.Snapshot().Chunks(dataset.Name, keys.Start, keys.End),
-		func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {
-			return e.query.OpenEngine(ctx, chunk, max(keys.Start, chunk.Start), min(keys.End, chunk.End), request)
-		})
-	e.writer.Header().Set("X-Content-Type-Options", "nosniff")
-	for reader, err := range readers {
-		if err != nil {
-			return err
-		}
-		if contentType := reader.ContentType(); !e.headerSent && contentType != "" {
-			e.writer.Header().Set("Content-Type", contentType)
-		}
-		if err := copyAnswer(e, reader); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (e *exchange) readBody() ([]byte, error) {
-	limit := e.server.config.MaxQueryBodySize
-	if e.request.ContentLength > limit {
-		return nil, newProblem(codeBodyTooLarge, "the body has %d bytes, above the limit of %d", e.request.ContentLength, limit)
-	}
-	controller := http.NewResponseController(e.writer)
-	_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout))
-	body, err := io.ReadAll(http.MaxBytesReader(e.writer, e.request.Body, limit))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, newProblem(codeBodyTooLarge, "the body exceeds the limit of %d bytes", limit)
-	}
-	if err != nil {
-		return nil, newProblem(codeInvalidBody, "read the body: %v", err)
-	}
-	// An expired read deadline would cancel the request's context during the answer.
-	_ = controller.SetReadDeadline(time.Time{})
-	return body, nil
+	return s.sendBody(withheld, data)
 }

@@ -1,14 +1,46 @@
 package gateway
 
 import (
+	"encoding/hex"
+	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	"github.com/fathom-archive/chunksched/router"
 )
+
+// immutableValue omits "public", which would let a cache share what an authenticating proxy has let through.
+var immutableValue = []string{"max-age=31536000, immutable"}
+
+func (e *exchange) getDatasetURL(dataset string) string {
+	path := "/v1/datasets/" + url.PathEscape(dataset)
+	switch {
+	case e.server.config.PublicURL != "":
+		return e.server.config.PublicURL + path
+	case e.request.Host == "":
+		// An HTTP/1.0 request may have no Host. It gets relative URLs.
+		return path
+	case e.request.TLS != nil:
+		return "https://" + e.request.Host + path
+	}
+	return "http://" + e.request.Host + path
+}
+
+// formatVersionURL names VisibleFrom, by which a gateway that is behind tells a version that it has
+// yet to see from an expired one. It names the SHA-256 because a rebuilt cluster repeats both numbers,
+// but only once proofs are required: until then, a gateway that lacks this route may be running.
+func formatVersionURL(datasetURL string, pinned *router.Snapshot, chunk *router.Chunk) string {
+	location := fmt.Sprintf("%s/snapshots/%d/versions/%d", datasetURL, chunk.VisibleFrom, chunk.Version)
+	if chunk.HasSHA256() && pinned.AreProofsRequired() {
+		location += "/" + hex.EncodeToString(chunk.SHA256[:])
+	}
+	return location
+}
 
 // serveVersion serves the bytes of one exact version, visible or retained.
 func serveVersion(e *exchange) error {
@@ -16,14 +48,12 @@ func serveVersion(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	header := e.writer.Header()
-	header.Set("Content-Type", "application/octet-stream")
-	header.Set("Etag", `"`+strconv.FormatUint(chunk.Version, 10)+`"`)
+	e.describeVersion(chunk)
 	offset, length, err := e.evaluateRange(chunk.Size)
 	if err != nil || length == 0 || e.request.Method == http.MethodHead {
 		return err
 	}
-	if err := e.server.gate.CheckAnswerSize(e.client, func() int64 { return length }); err != nil {
+	if err := e.admitQuery(admission.ClassifySize(length)); err != nil {
 		return err
 	}
 	reader, err := e.query.OpenBytes(e.request.Context(), chunk, offset, length)
@@ -31,9 +61,24 @@ func serveVersion(e *exchange) error {
 		return err
 	}
 	defer reader.Close()
-	return copyAnswer(e, reader)
+	buffer := copyBuffers.Get().(*copyBuffer)
+	defer copyBuffers.Put(buffer)
+	_, err = io.CopyBuffer(versionWriter{e, reader}, reader, buffer[:])
+	return err
 }
 
+// versionWriter receives the bytes of source.
+type versionWriter struct {
+	exchange *exchange
+	source   *router.Reader
+}
+
+func (w versionWriter) Write(data []byte) (int, error) {
+	w.exchange.describeSource(w.source)
+	return w.exchange.Write(data)
+}
+
+// pinVersion also finds the retained versions of a deleted dataset.
 func (e *exchange) pinVersion() (*router.Chunk, error) {
 	visibleFrom, err := parseNumber("snapshot", e.request.PathValue("snapshot"))
 	if err != nil {
@@ -46,19 +91,43 @@ func (e *exchange) pinVersion() (*router.Chunk, error) {
 	if err := e.pinSnapshot(visibleFrom); err != nil {
 		return nil, err
 	}
+	pinned := e.query.Snapshot()
+	chunk := pinned.Version(version)
+	if chunk != nil && chunk.Dataset() == e.request.PathValue("dataset") {
+		return chunk, e.checkSHA256(chunk)
+	}
+	if pinned.IsExpired(version) {
+		return nil, newProblem(codeVersionExpired, "version %d is no longer retained; list the chunks again for the current version", version)
+	}
 	dataset, err := e.findDataset()
 	if err != nil {
 		return nil, err
 	}
-	pinned := e.query.Snapshot()
-	chunk := pinned.Version(version)
-	switch {
-	case chunk != nil && chunk.Dataset() == dataset.Name:
-		return chunk, nil
-	case pinned.IsExpired(version):
-		return nil, newProblem(codeVersionExpired, "version %d is no longer retained; list the chunks again for the current version", version)
-	}
 	return nil, newProblem(codeUnknownVersion, "dataset %q has no version %d", dataset.Name, version)
+}
+
+// checkSHA256 refuses the URL that an earlier cluster gave to other bytes.
+func (e *exchange) checkSHA256(chunk *router.Chunk) error {
+	expected := e.request.PathValue("sha256")
+	isMatch := chunk.HasSHA256() && expected == hex.EncodeToString(chunk.SHA256[:])
+	if expected == "" || isMatch {
+		return nil
+	}
+	return newProblem(codeUnknownVersion, "dataset %q has no version %d with the SHA-256 %q; list the chunks again", chunk.Dataset(), chunk.Version, expected)
+}
+
+func (e *exchange) describeVersion(chunk *router.Chunk) {
+	header := e.writer.Header()
+	header.Set("Content-Type", "application/octet-stream")
+	if chunk.HasSHA256() {
+		header.Set("Etag", `"`+hex.EncodeToString(chunk.SHA256[:])+`"`)
+	}
+	isProven := isChunkProven(e.query.Snapshot(), chunk)
+	e.setProvenHeader(isProven)
+	// A cache would keep forged bytes, or the stale mark, for as long as the rest.
+	if e.request.PathValue("sha256") != "" && isProven && !e.query.IsStale() {
+		header["Cache-Control"] = immutableValue
+	}
 }
 
 // statusRecorder keeps the headers and status of a response, and discards its body.

@@ -1,14 +1,11 @@
-// Package rawio makes short system calls that cannot block without telling the
-// Go scheduler.
+// Package rawio makes short transfers by raw system calls, which omit the runtime's
+// preparation for a call that blocks. That saves a lightly loaded gateway 40% of its
+// CPU time (journal/optimization-audit.md).
 //
-// An ordinary call wakes the runtime's monitor thread if the process was idle,
-// and that thread then polls every 20 µs. A process that is idle between two
-// requests pays several context switches for each (journal/data-path.md).
-//
-// Other systems make ordinary calls. So do builds with the race detector, which
-// derives ordering from them.
+// Correctness rests on the kernel alone: MSG_DONTWAIT and RWF_NOWAIT keep a call from
+// blocking, and every wait goes through syscall.RawConn. Other systems than Linux make
+// ordinary calls.
 package rawio
 
-// maxSize bounds the time in one call. Longer transfers use ordinary calls, so
-// the monitor thread runs, and can preempt, whenever there is bulk work.
+// maxSize bounds the time in one raw call, which cannot be preempted. Longer transfers use ordinary calls.
 const maxSize = 64 << 10

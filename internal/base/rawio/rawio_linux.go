@@ -1,4 +1,4 @@
-//go:build !race && (amd64 || arm64)
+//go:build amd64 || arm64
 
 package rawio
 
@@ -22,6 +22,7 @@ func ReadCached(file *os.File, data []byte, offset int64) (isComplete bool) {
 	_ = descriptor.Control(func(fd uintptr) { // A closed file leaves isComplete false.
 		count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
 		isComplete = errno == 0 && int(count) == len(data)
+		annotateReceive(fd, data)
 	})
 	return isComplete
 }
@@ -61,12 +62,18 @@ type operation struct {
 
 func (o *operation) prepare(number, flags uintptr) {
 	o.tryOnce = func(fd uintptr) bool {
-		for {
-			count, _, errno := unix.RawSyscall6(number, fd, uintptr(unsafe.Pointer(&o.data[0])), uintptr(len(o.data)), flags|unix.MSG_DONTWAIT, 0, 0)
-			if o.count, o.errno = int(count), errno; errno != unix.EINTR {
-				return errno != unix.EAGAIN
-			}
+		if number == unix.SYS_SENDTO {
+			annotateSend(fd, o.data)
 		}
+		o.errno = unix.EINTR
+		for o.errno == unix.EINTR {
+			count, _, errno := unix.RawSyscall6(number, fd, uintptr(unsafe.Pointer(&o.data[0])), uintptr(len(o.data)), flags|unix.MSG_DONTWAIT, 0, 0)
+			o.count, o.errno = int(count), errno
+		}
+		if number == unix.SYS_RECVFROM && o.errno == 0 {
+			annotateReceive(fd, o.data[:o.count])
+		}
+		return o.errno != unix.EAGAIN
 	}
 }
 

@@ -11,26 +11,30 @@ import (
 // minContendedCores is the use below which the run queue delay is not worth its system calls.
 const minContendedCores = 0.05
 
-// loadMeter measures the CPU time that the process demands. On an oversubscribed
+// LoadMeter measures the CPU time that the process demands. On an oversubscribed
 // machine that is far more than it gets: its one thread is saturated at 0.2 cores.
-type loadMeter struct {
+type LoadMeter struct {
 	sampledAt time.Time
 	cpuTime   time.Duration
 	// queueDelay is zero if the previous sample did not read it.
 	queueDelay time.Duration
 }
 
-func newLoadMeter() *loadMeter { return &loadMeter{sampledAt: time.Now(), cpuTime: readCPUTime()} }
+// NewLoadMeter starts the first interval.
+func NewLoadMeter() *LoadMeter {
+	return &LoadMeter{sampledAt: time.Now(), cpuTime: readCPUTime(), queueDelay: readQueueDelay()}
+}
 
-// measureLoad returns the mean number of running or runnable threads since the previous call.
-func (m *loadMeter) measureLoad() float64 {
+// MeasureLoad returns the mean number of running or runnable threads since the previous call.
+func (m *LoadMeter) MeasureLoad() float64 {
 	previous := *m
-	*m = *newLoadMeter()
+	*m = LoadMeter{sampledAt: time.Now(), cpuTime: readCPUTime()}
 	elapsed, demand := float64(m.sampledAt.Sub(previous.sampledAt)), m.cpuTime-previous.cpuTime
 	if float64(demand) >= minContendedCores*elapsed {
-		if m.queueDelay = readQueueDelay(); previous.queueDelay > 0 {
-			demand += max(m.queueDelay-previous.queueDelay, 0)
-		}
+		m.queueDelay = readQueueDelay()
+	}
+	if previous.queueDelay > 0 {
+		demand += max(m.queueDelay-previous.queueDelay, 0)
 	}
 	return float64(demand) / elapsed
 }

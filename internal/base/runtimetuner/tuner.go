@@ -42,10 +42,11 @@ func AdaptParallelism(ctx context.Context) {
 		return
 	}
 	var policy parallelismPolicy
-	meter := newLoadMeter()
+	meter := NewLoadMeter()
 	for range ctxtime.Tick(ctx, sampleInterval) {
+		isParallel := policy.observeLoad(meter.MeasureLoad())
 		// Setting the current value again costs nothing.
-		if policy.observeLoad(meter.measureLoad()) {
+		if isParallel {
 			runtime.GOMAXPROCS(maxProcessors)
 		} else {
 			runtime.GOMAXPROCS(1)

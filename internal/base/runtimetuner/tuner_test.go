@@ -27,11 +27,11 @@ func TestParallelismRisesAtOnceAndFallsSlowly(t *testing.T) {
 }
 
 func TestLoadMeterSeesBusyThread(t *testing.T) {
-	meter := newLoadMeter()
+	meter := NewLoadMeter()
 	for startTime := readCPUTime(); readCPUTime()-startTime < 20*time.Millisecond; {
 		runtime.Gosched()
 	}
-	load := meter.measureLoad()
+	load := meter.MeasureLoad()
 	assert.Positive(t, load)
 	if _, err := os.Stat("/proc/self/schedstat"); err == nil {
 		assert.Positive(t, readQueueDelay())

@@ -1,115 +1,174 @@
-// Package admission keeps a gateway from starting more queries than it has CPU time for.
-//
-// The Go runtime polls the network when a processor has nothing to run, and otherwise
-// about every 10 ms. A Gate starts one small batch of queries after each poll. So running
-// queries have priority over new ones, and one that only waits for a worker or a client
-// delays no other, as it would under a concurrency limit (journal/admission.md).
+// Package admission keeps a gateway's goodput near its capacity under overload, by
+// three mechanisms (journal/admission.md):
+//   - a concurrency limit for each Class, which rises only while CPU time is idle;
+//   - a bounded fair queue with a delay target;
+//   - backpressure: refusals and new connections are rate-limited, because either
+//     costs a large part of what an answer does.
 package admission
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"sync"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
-const queriesPerProcessor = 8
+// Class selects one of the independent limits, so that long answers cannot take the slots of short ones.
+type Class int
 
-// ErrOverloaded is wrapped by every refusal.
-var ErrOverloaded = errors.New("the gateway is short of CPU time")
+// The classes. The size of an engine's answer is not known in advance.
+const (
+	ClassSmall Class = iota
+	ClassLarge
+	ClassEngine
+	classCount
+)
 
-// Gate is safe for concurrent use. It admits queries only during Run.
+// MaxSmallSize is the largest answer of ClassSmall, in bytes: about a millisecond of CPU time.
+const MaxSmallSize = 1 << 20
+
+// ClassifySize returns the class of an answer of about size bytes.
+func ClassifySize(size int64) Class {
+	if size > MaxSmallSize {
+		return ClassLarge
+	}
+	return ClassSmall
+}
+
+// maxQueueLength has room for a query of every HTTP/1.1 connection. With less, the
+// remaining connections could take all CPU time with requests that are refused at once.
+const maxQueueLength = httpserver.DefaultMaxConnections
+
+// ErrOverloaded is the error of a refused query.
+var ErrOverloaded = errors.New("the gateway lacks the CPU time to start the query")
+
+// Gate is safe for concurrent use.
 type Gate struct {
-	// batchUsed has an element when the queue needs another batch.
-	batchUsed chan struct{}
+	processorCount int
+	queueSlots     *httpserver.ClientLimit
+	// queued wakes Run.
+	queued chan struct{}
 
-	mutex sync.Mutex
-	queue queue
+	mutex    sync.Mutex
+	limiters [classCount]*limiter
 }
 
-// NewGate returns a gate without waiting queries.
-func NewGate() *Gate {
-	return &Gate{batchUsed: make(chan struct{}, 1)}
+// NewGate returns a gate for a process that may use processorCount cores.
+func NewGate(processorCount int) *Gate {
+	g := &Gate{processorCount: processorCount, queueSlots: httpserver.NewClientLimit(maxQueueLength), queued: make(chan struct{}, 1)}
+	for class := range g.limiters {
+		g.limiters[class] = newLimiter(processorCount)
+	}
+	return g
 }
 
-// Admit waits until the client's query may start, and returns the time spent in the queue.
-// It fails with the error of ctx, or with ErrOverloaded once a batch reaches the query after
-// its wait limit, which is below queryTimeout. No release is needed.
-func (g *Gate) Admit(ctx context.Context, client httpserver.Client, queryTimeout time.Duration) (time.Duration, error) {
-	var result chan error
-	var queuedAt time.Time
-	if g.takeSlot(func() {
-		result, queuedAt = make(chan error, 1), time.Now()
-		g.queue.addWaiter(client, waiter{queuedAt: queuedAt, queryTimeout: queryTimeout, cancelled: ctx.Done(), result: result})
-	}) {
-		return 0, nil
+// Acquire waits until the client's query may start. It fails with ErrOverloaded or
+// the error of ctx. Otherwise the caller must call Release.
+func (g *Gate) Acquire(ctx context.Context, class Class, client httpserver.Client) error {
+	queued, err := g.acquireOrEnqueue(class, client)
+	if queued == nil {
+		return err
+	}
+	defer g.queueSlots.Release(client)
+	select {
+	case g.queued <- struct{}{}:
+	default:
 	}
 	select {
-	case err := <-result:
-		return time.Since(queuedAt), err
+	case err := <-queued.result:
+		return err
 	case <-ctx.Done():
-		return time.Since(queuedAt), ctx.Err()
+		g.cancelWaiter(class, queued)
+		return ctx.Err()
 	}
 }
 
-// RecordCancellation reports that a client has left, during or after the queueTime that Admit returned.
-func (g *Gate) RecordCancellation(client httpserver.Client, queueTime time.Duration) {
+// acquireOrEnqueue returns no waiter if the query is admitted or refused at once.
+func (g *Gate) acquireOrEnqueue(class Class, client httpserver.Client) (*waiter, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.queue.recordCancellation(client, queueTime)
+	if g.limiters[class].tryAcquire() {
+		return nil, nil
+	}
+	if !g.queueSlots.Acquire(client) {
+		return nil, ErrOverloaded
+	}
+	queued := &waiter{client: client, queuedAt: time.Now(), result: make(chan error, 1)}
+	g.limiters[class].queue.pushWaiter(queued)
+	return queued, nil
 }
 
-// TryContinue implements router.Pacer.
-func (g *Gate) TryContinue(rank time.Duration, resume func()) bool {
-	return g.takeSlot(func() { g.queue.addDelayed(delayedRead{rank, resume}) })
-}
-
-// takeSlot reports whether the batch had a free slot. Otherwise it calls enqueue under the mutex.
-func (g *Gate) takeSlot(enqueue func()) bool {
+func (g *Gate) cancelWaiter(class Class, cancelled *waiter) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.queue.tryAdmit() {
-		enqueue()
-		return false
+	if cancelled.element != nil {
+		g.limiters[class].queue.removeWaiter(cancelled)
+		return
 	}
-	g.requestBatchIfUsed()
-	return true
-}
-
-// requestBatchIfUsed does not block, because each batch reaches zero only once.
-func (g *Gate) requestBatchIfUsed() {
-	if g.queue.freeCount == 0 {
-		g.batchUsed <- struct{}{}
+	wasAdmitted := <-cancelled.result == nil
+	if wasAdmitted {
+		g.limiters[class].releaseSlot(time.Now())
 	}
 }
 
-// Run starts batches until ctx ends, and then returns nil.
-func (g *Gate) Run(ctx context.Context) error {
-	probe, err := newPollProbe()
-	if err != nil {
-		return fmt.Errorf("create the admission pipe: %w", err)
+// Release ends a query that Acquire has admitted.
+func (g *Gate) Release(class Class) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.limiters[class].releaseSlot(time.Now())
+}
+
+// Reclassify moves a running query to another class, even above that class's limit.
+func (g *Gate) Reclassify(from, to Class) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.limiters[to].runningCount++
+	g.limiters[from].releaseSlot(time.Now())
+}
+
+// QueueLength returns the number of queries that wait in Acquire.
+func (g *Gate) QueueLength() (length int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, current := range g.limiters {
+		length += current.queue.length
 	}
-	defer probe.close()
+	return length
+}
+
+// Run adjusts the limits and refuses expired queries until ctx ends. It has no timer
+// while the limits are not reached.
+func (g *Gate) Run(ctx context.Context) {
 	for {
-		size := queriesPerProcessor * runtime.GOMAXPROCS(0)
-		g.mutex.Lock()
-		resumed := g.queue.startBatch(size, time.Now())
-		g.requestBatchIfUsed()
-		g.mutex.Unlock()
-		for _, read := range resumed {
-			read.resume()
-		}
 		select {
 		case <-ctx.Done():
-			return nil
-		case <-g.batchUsed:
+			return
+		case <-g.queued:
 		}
-		if err := probe.awaitPoll(); err != nil {
-			return fmt.Errorf("use the admission pipe: %w", err)
+		meter := runtimetuner.NewLoadMeter()
+		for range ctxtime.Tick(ctx, adjustInterval) {
+			utilization := meter.MeasureLoad() / float64(runtime.GOMAXPROCS(0))
+			needsAdjustment := g.adjustLimiters(utilization)
+			if !needsAdjustment {
+				break
+			}
 		}
 	}
+}
+
+func (g *Gate) adjustLimiters(utilization float64) (needsAdjustment bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := time.Now()
+	for _, current := range g.limiters {
+		current.adjustLimit(utilization, now)
+		current.refuseExpired(now)
+		needsAdjustment = needsAdjustment || current.needsAdjustment()
+	}
+	return needsAdjustment
 }

@@ -2,64 +2,86 @@ package admission
 
 import (
 	"context"
-	"runtime"
+	"math/rand/v2"
+	"net"
 	"sync"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
-func startGate(t *testing.T) *Gate {
-	gate, stopped := NewGate(), make(chan error)
-	go func() { stopped <- gate.Run(t.Context()) }()
-	t.Cleanup(func() { assert.NoError(t, <-stopped) })
-	return gate
-}
-
-func TestCancellationEndsTheWait(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, err := NewGate().Admit(ctx, lightClient, time.Hour)
-	assert.ErrorIs(t, err, context.Canceled)
-}
-
-func TestBlockedQueriesDoNotLimitAdmission(t *testing.T) {
-	const queryCount = 5000
-	gate := startGate(t)
-	var queries, unadmitted sync.WaitGroup
-	unadmitted.Add(queryCount)
-	for range queryCount {
-		queries.Go(func() {
-			_, err := gate.Admit(t.Context(), heavyClient, time.Hour)
-			assert.NoError(t, err)
-			unadmitted.Done()
-			unadmitted.Wait()
-		})
+func fillClass(t *testing.T, gate *Gate, class Class) {
+	for range minLimitPerProcessor {
+		require.NoError(t, gate.Acquire(t.Context(), class, heavyClient))
 	}
-	queries.Wait()
 }
 
-func TestRunnableQueriesFinishBeforeNewOnesStart(t *testing.T) {
-	const queryCount = 5000
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	gate, release := startGate(t), make(chan struct{})
-	var queries sync.WaitGroup
-	var runningCount, concurrencySum atomic.Int64
-	for range queryCount {
-		queries.Go(func() {
-			<-release
-			_, err := gate.Admit(t.Context(), heavyClient, time.Hour)
-			assert.NoError(t, err)
-			concurrencySum.Add(runningCount.Add(1))
-			for range 20 {
-				runtime.Gosched()
+func TestCancellationsLeakNoSlot(t *testing.T) {
+	gate := NewGate(1)
+	var clients sync.WaitGroup
+	for range 4 * minLimitPerProcessor {
+		clients.Go(func() {
+			for range 50 {
+				ctx, cancel := context.WithTimeout(t.Context(), rand.N(2*time.Millisecond))
+				if gate.Acquire(ctx, ClassSmall, heavyClient) == nil {
+					time.Sleep(time.Millisecond)
+					gate.Release(ClassSmall)
+				}
+				cancel()
 			}
-			runningCount.Add(-1)
 		})
 	}
-	close(release)
-	queries.Wait()
-	assert.Less(t, concurrencySum.Load()/queryCount, int64(4*queriesPerProcessor), "mean concurrency")
+	clients.Wait()
+	assert.Zero(t, gate.limiters[ClassSmall].runningCount)
+	assert.Zero(t, gate.QueueLength())
+}
+
+func TestLargeAnswersTakeNoSlotOfSmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(1)
+		fillClass(t, gate, ClassLarge)
+		fillClass(t, gate, ClassSmall)
+		gate.Reclassify(ClassSmall, ClassLarge)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		assert.NoError(t, gate.Acquire(ctx, ClassSmall, heavyClient))
+		assert.ErrorIs(t, gate.Acquire(ctx, ClassLarge, heavyClient), context.DeadlineExceeded)
+	})
+}
+
+func TestIdleProcessAdmitsBeyondTheLimit(t *testing.T) {
+	gate := NewGate(1)
+	go gate.Run(t.Context())
+	for range 4 {
+		fillClass(t, gate, ClassSmall)
+	}
+}
+
+// readyListener always has a connection to accept.
+type readyListener struct{ net.Listener }
+
+func (readyListener) Accept() (net.Conn, error) { return nil, nil }
+
+func TestConnectionsAreThrottledOnlyWhileTheQueueIsLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(1)
+		listener := gate.ThrottleListener(readyListener{})
+		measureAccepts := func() time.Duration {
+			startedAt := time.Now()
+			for range acceptBurstPerProcessor + acceptRatePerProcessor {
+				_, _ = listener.Accept()
+			}
+			return time.Since(startedAt).Round(time.Millisecond)
+		}
+		fillClass(t, gate, ClassSmall)
+		assert.Zero(t, measureAccepts())
+		for range congestedLengthPerProcessor {
+			go func() { _ = gate.Acquire(t.Context(), ClassSmall, heavyClient) }()
+		}
+		synctest.Wait()
+		assert.Equal(t, time.Second, measureAccepts())
+	})
 }

@@ -1,9 +1,7 @@
 package admission
 
 import (
-	"cmp"
-	"fmt"
-	"slices"
+	"container/list"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
@@ -11,156 +9,92 @@ import (
 
 // These follow from clients' timeouts, so they do not scale with the heartbeat interval.
 const (
-	// burstWaitLimit covers the backlog of a cold start, or of an outage of the workers.
-	burstWaitLimit = 8 * time.Second
-	// After sustainedCongestion the queue is not expected to drain, and waiting only adds latency.
-	sustainedCongestion = 30 * time.Second
-	sustainedWaitLimit  = 250 * time.Millisecond
-	// Congestion ends when the queue is empty and has refused nothing for recoveryInterval.
-	recoveryInterval = time.Second
+	// delayTarget is the wait above which a client's queue is served newest first.
+	// In arrival order, every query would start just as its client timed out.
+	delayTarget = 250 * time.Millisecond
+	// burstInterval is how long the queue must have been non-empty before it refuses a
+	// query. The backlog of a pause, or of an outage of the workers, drains sooner.
+	burstInterval = 5 * time.Second
+	// queueTimeout is the wait after which a query is refused from then on.
+	queueTimeout = time.Second
 )
 
-// Each batch resumes at least one in resumeDivisor of the suspended queries. So a few long
-// answers cannot starve new queries, and admission slows down as long answers accumulate.
-const resumeDivisor = 8
-
-// refusalsPerSlot spreads the refusals that shorten a long queue, so that answers continue meanwhile.
-const refusalsPerSlot = 8
-
-// suspendedQuery is a long answer that waits to continue.
-type suspendedQuery struct {
-	client  httpserver.Client
-	resumed chan<- struct{}
+// waiter is a queued query.
+type waiter struct {
+	client   httpserver.Client
+	queuedAt time.Time
+	// result has room for its one value.
+	result chan error
+	// element is nil once the waiter has left the queue.
+	element *list.Element
 }
 
-// delayedRead belongs to an admitted query that has waited long for a worker.
-type delayedRead struct {
-	rank   time.Duration
-	resume func()
+// fairQueue serves clients in round-robin order. It has no clock or lock.
+type fairQueue struct {
+	// clients holds one non-empty *list.List of waiters for each client, in arrival
+	// order. The client at the front is served next.
+	clients  list.List
+	byClient map[httpserver.Client]*list.Element
+	length   int
+	// nonEmptySince is valid while length is positive.
+	nonEmptySince time.Time
 }
 
-// queue decides which queries run in each batch. It has no clock or lock.
-type queue struct {
-	// freeCount is the unused part of the batch. It is zero while anything waits.
-	freeCount int
-	// shorteningBudget is how many more waiters of this batch sustainedWaitLimit applies to.
-	shorteningBudget int
-	// meanLength is that of the clients' queues at the start of this batch.
-	meanLength int
-	waiters    fairQueue
-	// suspended is in FIFO order.
-	suspended []suspendedQuery
-	// delayed is sorted by rank unless hasNewDelayed is set.
-	delayed       []delayedRead
-	hasNewDelayed bool
+func getWaiters(client *list.Element) *list.List { return client.Value.(*list.List) }
 
-	congestedSince, refusedAt time.Time
-	// cancellations covers the clients that have no other queued query.
-	cancellations cancellationMeter
-}
+func getOldest(client *list.Element) *waiter { return getWaiters(client).Front().Value.(*waiter) }
 
-func (q *queue) tryAdmit() bool {
-	if q.freeCount == 0 {
-		return false
+func (q *fairQueue) pushWaiter(added *waiter) {
+	if q.length == 0 {
+		q.nonEmptySince = added.queuedAt
 	}
-	q.freeCount--
-	return true
-}
-
-func (q *queue) addWaiter(client httpserver.Client, added waiter) {
-	if q.waiters.isEmpty() && added.queuedAt.Sub(q.refusedAt) >= recoveryInterval {
-		q.congestedSince, q.cancellations = added.queuedAt, cancellationMeter{}
+	if q.byClient == nil {
+		q.byClient = map[httpserver.Client]*list.Element{}
 	}
-	q.getMeter(client).recordArrival()
-	q.waiters.pushWaiter(client, added)
-}
-
-// getMeter keeps one busy client from shortening the queue of the others.
-func (q *queue) getMeter(client httpserver.Client) *cancellationMeter {
-	if entry := q.waiters.byClient[client]; entry != nil {
-		return &entry.cancellations
+	if q.byClient[added.client] == nil {
+		q.byClient[added.client] = q.clients.PushBack(list.New())
 	}
-	return &q.cancellations
+	added.element = getWaiters(q.byClient[added.client]).PushBack(added)
+	q.length++
 }
 
-func (q *queue) recordCancellation(client httpserver.Client, queueTime time.Duration) {
-	if queueTime > sustainedWaitLimit {
-		q.getMeter(client).recordCancellation()
+func (q *fairQueue) removeWaiter(removed *waiter) {
+	client := q.byClient[removed.client]
+	getWaiters(client).Remove(removed.element)
+	removed.element = nil
+	q.length--
+	if getWaiters(client).Len() == 0 {
+		q.clients.Remove(client)
+		delete(q.byClient, removed.client)
 	}
 }
 
-func (q *queue) addDelayed(added delayedRead) {
-	q.delayed, q.hasNewDelayed = append(q.delayed, added), true
+// popNext removes the waiter to admit next. The queue must not be empty.
+func (q *fairQueue) popNext(now time.Time) *waiter {
+	client := q.clients.Front()
+	q.clients.MoveToBack(client)
+	next := getOldest(client)
+	if now.Sub(next.queuedAt) > delayTarget {
+		next = getWaiters(client).Back().Value.(*waiter)
+	}
+	q.removeWaiter(next)
+	return next
 }
 
-func (q *queue) popDelayed(maxCount int) (oldest []delayedRead) {
-	if q.hasNewDelayed {
-		slices.SortFunc(q.delayed, func(a, b delayedRead) int { return cmp.Compare(a.rank, b.rank) })
+// popExpired removes at most maxCount waiters that are to be refused.
+func (q *fairQueue) popExpired(maxCount int, now time.Time) (expired []*waiter) {
+	if now.Sub(q.nonEmptySince) < burstInterval {
+		return nil
 	}
-	count := min(maxCount, len(q.delayed))
-	oldest = slices.Clone(q.delayed[:count])
-	clear(q.delayed[:count])
-	q.delayed, q.hasNewDelayed = q.delayed[count:], false
-	return oldest
-}
-
-// startBatch gives size slots to delayed reads, then to new queries, then to suspended
-// ones, which also have a share of their own. The caller resumes the returned reads.
-func (q *queue) startBatch(size int, now time.Time) []delayedRead {
-	q.resumeQueries((len(q.suspended) + resumeDivisor - 1) / resumeDivisor)
-	resumed := q.popDelayed(size)
-	q.freeCount, q.shorteningBudget = size-len(resumed), refusalsPerSlot*size
-	q.meanLength = q.waiters.getMeanLength()
-	for q.freeCount > 0 && !q.waiters.isEmpty() {
-		q.serveClient(q.waiters.order[0], now)
-		q.waiters.rotateClients()
+	for _, client := range q.byClient {
+		for len(expired) < maxCount && getWaiters(client).Len() > 0 {
+			oldest := getOldest(client)
+			if now.Sub(oldest.queuedAt) < queueTimeout {
+				break
+			}
+			q.removeWaiter(oldest)
+			expired = append(expired, oldest)
+		}
 	}
-	spareCount := min(q.freeCount, len(q.suspended))
-	q.freeCount -= spareCount
-	q.resumeQueries(spareCount)
-	return resumed
-}
-
-func (q *queue) resumeQueries(count int) {
-	for _, query := range q.suspended[:count] {
-		close(query.resumed)
-	}
-	q.suspended = q.suspended[count:]
-}
-
-// serveClient admits one query at most. A refusal does not use the client's round:
-// its queue could then grow faster than it expires, and no query of it would start.
-func (q *queue) serveClient(owner *clientQueue, now time.Time) {
-	// A flood must not shorten the wait limit of a client with a much shorter queue.
-	isHeavy := 2*len(owner.waiters) >= q.meanLength
-	for len(owner.waiters) > 0 && (owner.waiters[0].isCancelled() || q.tryRefuseOldest(owner, isHeavy, now)) {
-		q.waiters.popWaiter(owner)
-		q.shorteningBudget--
-	}
-	switch {
-	case len(owner.waiters) == 0:
-	case owner.debt > 0:
-		owner.debt--
-	default:
-		q.waiters.popWaiter(owner).result <- nil
-		q.shorteningBudget--
-		q.freeCount--
-	}
-}
-
-// tryRefuseOldest refuses the client's first waiter if it is past its wait limit.
-func (q *queue) tryRefuseOldest(owner *clientQueue, isHeavy bool, now time.Time) bool {
-	oldest := owner.waiters[0]
-	// A query that starts just before its timeout only wastes CPU time.
-	waitLimit := min(burstWaitLimit, oldest.queryTimeout*4/5)
-	isSustained := now.Sub(q.congestedSince) >= sustainedCongestion
-	if q.shorteningBudget > 0 && (isHeavy && (isSustained || q.cancellations.hasShortTimeout) || owner.cancellations.hasShortTimeout) {
-		waitLimit = min(waitLimit, sustainedWaitLimit)
-	}
-	if now.Sub(oldest.queuedAt) <= waitLimit {
-		return false
-	}
-	q.refusedAt = now
-	oldest.result <- fmt.Errorf("%w: the query could not start within %s", ErrOverloaded, waitLimit)
-	return true
+	return expired
 }

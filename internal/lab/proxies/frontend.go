@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"embed"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -90,7 +91,8 @@ func (t *testbed) listProxyVariants(o options) (variants []proxyVariant) {
 	} else {
 		variants = []proxyVariant{{name: "nginx", program: "nginx", upstreams: upstreamPerChunk}, {name: "haproxy", program: "haproxy"}}
 	}
-	return slices.DeleteFunc(variants, func(variant proxyVariant) bool { return o.skipHAProxy && variant.program == "haproxy" })
+	isSkipped := map[string]bool{"nginx": o.skipNginx, "haproxy": o.skipHAProxy}
+	return slices.DeleteFunc(variants, func(variant proxyVariant) bool { return isSkipped[variant.program] })
 }
 
 func (t *testbed) startGateway(ctx context.Context, name, binary string) (*localcluster.Node, error) {
@@ -178,15 +180,22 @@ func (f *frontend) verifyAnswer(ctx context.Context, url string, expected []byte
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("status %d", response.StatusCode)
 	}
+	return verifyBody(response.Body, expected)
+}
+
+var errWrongBytes = errors.New("wrong bytes")
+
+func verifyBody(body io.Reader, expected []byte) error {
 	buffer := receiveBuffers.Get().(*[256 << 10]byte)
 	defer receiveBuffers.Put(buffer)
 	for {
-		count, err := response.Body.Read(buffer[:])
+		count, err := body.Read(buffer[:])
 		var isCorrect bool
-		switch expected, isCorrect = bytes.CutPrefix(expected, buffer[:count]); {
-		case !isCorrect:
-			return fmt.Errorf("wrong bytes, %d before the expected end", len(expected))
-		case err == io.EOF && len(expected) == 0:
+		expected, isCorrect = bytes.CutPrefix(expected, buffer[:count])
+		switch {
+		case !isCorrect || err == io.EOF && len(expected) > 0:
+			return fmt.Errorf("%w, %d before the expected end", errWrongBytes, len(expected))
+		case err == io.EOF:
 			return nil
 		case err != nil:
 			return err

@@ -4,6 +4,10 @@
 //	go run ./internal/lab/proxies cost   --binary ./chunksched
 //	go run ./internal/lab/proxies faults --binary ./chunksched
 //
+// Its third mode measures gateways alone, above their capacity:
+//
+//	go run ./internal/lab/proxies overload --binary ./chunksched --duration 12s
+//
 // docs/performance-queries.md has the results.
 package main
 
@@ -24,7 +28,8 @@ type options struct {
 	binary, oldBinary, directory string
 	duration                     time.Duration
 	roundCount                   int
-	skipHAProxy                  bool
+	skipNginx, skipHAProxy       bool
+	clientTimeout                time.Duration
 	// The remaining fields are for the fault comparison.
 	workerCount                int
 	rate                       float64
@@ -61,7 +66,9 @@ func main() {
 	pflag.StringVar(&o.directory, "temp-dir", "", "the parent of the nodes' data")
 	pflag.DurationVar(&o.duration, "duration", 5*time.Second, "the length of one measurement")
 	pflag.IntVar(&o.roundCount, "rounds", 3, "the number of repetitions")
-	pflag.BoolVar(&o.skipHAProxy, "skip-haproxy", false, "compare with nginx only")
+	pflag.BoolVar(&o.skipHAProxy, "skip-haproxy", false, "leave HAProxy out")
+	pflag.BoolVar(&o.skipNginx, "skip-nginx", false, "leave nginx out")
+	pflag.DurationVar(&o.clientTimeout, "client-timeout", 2*time.Second, "overload: the time after which a client closes its connection")
 	pflag.IntVar(&o.workerCount, "workers", 40, "faults: the number of workers, of which 5% are faulty")
 	pflag.StringSliceVar(&o.faultNames, "faults", faultNames, "faults: the cases to measure")
 	pflag.StringSliceVar(&o.nginxUpstreams, "nginx-upstreams", []string{upstreamPerWorker}, "faults: whether nginx has an upstream for each worker or each chunk; a list starts one nginx for each value")
@@ -69,9 +76,9 @@ func main() {
 	pflag.DurationVar(&o.workerDelay, "worker-delay", 5*time.Millisecond, "faults: the response delay of a healthy worker")
 	pflag.DurationSliceVar(&o.tryTimeouts, "try-timeout", []time.Duration{100 * time.Millisecond}, "faults: the time after which nginx and HAProxy try another worker; a list starts them once for each value")
 	pflag.Parse()
-	compare := map[string]func(context.Context, options) error{"cost": compareCost, "faults": compareFaults}[pflag.Arg(0)]
+	compare := map[string]func(context.Context, options) error{"cost": compareCost, "faults": compareFaults, "overload": compareOverload}[pflag.Arg(0)]
 	if compare == nil || pflag.NArg() != 1 {
-		fmt.Fprintf(os.Stderr, "invalid arguments %q: expected cost or faults\n", pflag.Args())
+		fmt.Fprintf(os.Stderr, "invalid arguments %q: expected cost, faults or overload\n", pflag.Args())
 		os.Exit(2)
 	}
 	if err := o.validate(); err != nil {

@@ -312,13 +312,13 @@ func TestShutdown(t *testing.T) {
 			}
 			echoRequest(writer, request)
 		}
-		server := start(httpserver.Config{ShutdownTimeout: 10 * time.Millisecond}, handler)
+		server := start(httpserver.Config{GetShutdownTimeout: func() time.Duration { return 10 * time.Millisecond }}, handler)
 		aborted := server.connect("GET /long HTTP/1.1\r\nHost: test\r\n\r\n")
 		<-started
 		server.stop()
 		aborted.requireClosed()
 
-		server = start(httpserver.Config{ShutdownTimeout: 2 * waitTimeout}, handler)
+		server = start(httpserver.Config{GetShutdownTimeout: func() time.Duration { return 2 * waitTimeout }}, handler)
 		idle, running := server.connect(getRequest), server.connect("GET /long HTTP/1.1\r\nHost: test\r\n\r\n")
 		idle.requireAnswer("/", true)
 		<-started

@@ -20,6 +20,7 @@ func NewRegistry() *prometheus.Registry {
 
 // Monitoring describes the endpoints /healthz, /readyz and /metrics.
 type Monitoring struct {
+	// Registry may be nil, for no /metrics.
 	Registry prometheus.Gatherer
 	// CheckReady returns why the node cannot serve yet. Nil means always ready.
 	CheckReady func() error
@@ -42,8 +43,10 @@ func (m Monitoring) Mount(mux *http.ServeMux) {
 		}
 		fmt.Fprintln(writer, "ok")
 	})
-	// A gzip writer takes about 1 MB, many times the size of the response.
-	mux.Handle("GET /metrics", promhttp.HandlerFor(m.Registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 8}))
+	if m.Registry != nil {
+		// A gzip writer takes about 1 MB, many times the size of the response.
+		mux.Handle("GET /metrics", promhttp.HandlerFor(m.Registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 8}))
+	}
 	if m.Profiling {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -21,13 +21,13 @@ const (
 	DefaultMaxConnections    = 32768
 	DefaultReadHeaderTimeout = 10 * time.Second
 	DefaultShutdownTimeout   = 5 * time.Second
+	// DefaultIdleTimeout exceeds the 90 s of Go's clients, so that the client closes
+	// first and never sends a request on a connection that is being closed.
+	DefaultIdleTimeout = 2 * time.Minute
 )
 
 const (
 	maxHeaderBytes = 32 << 10
-	// idleTimeout exceeds the 90 s of Go's clients, so that the client closes
-	// first and never sends a request on a connection that is being closed.
-	idleTimeout = 2 * time.Minute
 	// Pings only release the connections of hosts that disappeared. The protocol
 	// detects failures much sooner, by heartbeats.
 	pingInterval = 30 * time.Second
@@ -49,8 +49,10 @@ type Config struct {
 	// HTTP/1.1 body unless its handler sets a read deadline. There is no limit on a
 	// whole request, because streams last; see LimitStalls.
 	ReadHeaderTimeout time.Duration
-	// ShutdownTimeout is how long requests may continue after the context ends.
-	ShutdownTimeout time.Duration
+	// IdleTimeout closes a connection between two requests.
+	IdleTimeout time.Duration
+	// GetShutdownTimeout returns how long requests may continue, when the context has ended.
+	GetShutdownTimeout func() time.Duration
 	// Logger receives connection errors at the debug level. Nil selects slog.Default.
 	Logger *slog.Logger
 	// FastPath is for the servers of queries. It enables package fastpath, the single
@@ -59,6 +61,12 @@ type Config struct {
 	FastPath bool
 	// Configure may adjust the server before it starts, for example to set TLSNextProto.
 	Configure func(*http.Server)
+}
+
+// IsLoopback reports whether a listener on the host:port address is reachable only from its own machine.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // ListenAndServe is Serve on a new TCP listener.
@@ -70,7 +78,7 @@ func ListenAndServe(ctx context.Context, address string, config Config) error {
 	return Serve(ctx, listener, config)
 }
 
-// Serve serves until ctx ends, lets requests finish for ShutdownTimeout, closes
+// Serve serves until ctx ends, lets requests finish for the shutdown timeout, closes
 // the listener and all connections, and returns nil. Request contexts do not
 // derive from ctx: a handler of an endless stream must watch ctx itself.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
@@ -99,7 +107,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	case <-ctx.Done():
 		defer func() { <-stopped }()
 	}
-	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cmp.Or(config.ShutdownTimeout, DefaultShutdownTimeout))
+	timeout := DefaultShutdownTimeout
+	if config.GetShutdownTimeout != nil {
+		timeout = config.GetShutdownTimeout()
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	// After a timeout, the deferred Close aborts the remaining requests.
 	_ = server.Shutdown(shutdownCtx)
@@ -115,7 +127,7 @@ func newServer(config Config) *http.Server {
 		Handler:           limitBodyTime(headerTimeout, config.Handler),
 		TLSConfig:         config.TLS.Clone(),
 		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
+		IdleTimeout:       cmp.Or(config.IdleTimeout, DefaultIdleTimeout),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ConnState:         limitConnections(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
 		ErrorLog:          slog.NewLogLogger(panicLogHandler{cmp.Or(config.Logger, slog.Default()).Handler()}, slog.LevelError),

@@ -58,9 +58,9 @@ func readStatus(t *testing.T, connection net.Conn) string {
 func TestShutdownLetsRequestsFinish(t *testing.T) {
 	started, shuttingDown := make(chan struct{}), make(chan struct{})
 	address, stop := startServer(t, httpserver.Config{
-		ShutdownTimeout: waitTimeout,
-		Handler:         http.HandlerFunc(func(http.ResponseWriter, *http.Request) { close(started); <-shuttingDown }),
-		Configure:       func(server *http.Server) { server.RegisterOnShutdown(func() { close(shuttingDown) }) },
+		GetShutdownTimeout: func() time.Duration { return waitTimeout },
+		Handler:            http.HandlerFunc(func(http.ResponseWriter, *http.Request) { close(started); <-shuttingDown }),
+		Configure:          func(server *http.Server) { server.RegisterOnShutdown(func() { close(shuttingDown) }) },
 	})
 	connection := sendText(t, address, getRequest)
 	<-started
@@ -71,8 +71,8 @@ func TestShutdownLetsRequestsFinish(t *testing.T) {
 func TestShutdownAbortsRequestsAfterTimeout(t *testing.T) {
 	started := make(chan struct{})
 	address, stop := startServer(t, httpserver.Config{
-		ShutdownTimeout: 10 * time.Millisecond,
-		Handler:         http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { close(started); <-request.Context().Done() }),
+		GetShutdownTimeout: func() time.Duration { return 10 * time.Millisecond },
+		Handler:            http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { close(started); <-request.Context().Done() }),
 	})
 	connection := sendText(t, address, getRequest)
 	<-started

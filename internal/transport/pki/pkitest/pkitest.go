@@ -91,7 +91,7 @@ func Serve(t testing.TB, config *tls.Config, handler http.Handler) string {
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- httpserver.Serve(ctx, listener, httpserver.Config{Handler: handler, TLS: config, ShutdownTimeout: time.Millisecond})
+		stopped <- httpserver.Serve(ctx, listener, httpserver.Config{Handler: handler, TLS: config, GetShutdownTimeout: func() time.Duration { return time.Millisecond }})
 	}()
 	t.Cleanup(func() {
 		cancel()

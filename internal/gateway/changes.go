@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fathom-archive/chunksched/internal/gateway/admission"
+	"github.com/fathom-archive/chunksched/router"
+)
+
+// changeFeed tells a downstream cache which keys to invalidate.
+type changeFeed struct {
+	Snapshot   uint64     `json:"snapshot"`
+	Since      uint64     `json:"since"`
+	Ranges     []keyRange `json:"ranges"`
+	NextCursor string     `json:"next_cursor"`
+}
+
+// feedCursor names a snapshot in one history. A number alone does not: a rebuilt cluster
+// repeats numbers, and so does a second restore into the same epoch, under the same cluster ID.
+type feedCursor struct {
+	clusterID string
+	snapshot  uint64
+	// fingerprint is that of the dataset's chunks in the snapshot.
+	fingerprint string
+}
+
+func (c feedCursor) encode() string {
+	return fmt.Sprintf("%d.%s.%s", c.snapshot, c.fingerprint, c.clusterID)
+}
+
+func decodeFeedCursor(text string) (feedCursor, error) {
+	fields := strings.SplitN(text, ".", 3)
+	number, err := strconv.ParseUint(fields[0], 10, 64)
+	if err != nil || len(fields) != 3 {
+		return feedCursor{}, newProblem(codeInvalidCursor, "invalid cursor %q: expected the next_cursor of this change feed", text)
+	}
+	return feedCursor{snapshot: number, fingerprint: fields[1], clusterID: fields[2]}, nil
+}
+
+// fingerprintEntrySize is the number of bytes that computeFingerprint hashes for one chunk.
+const fingerprintEntrySize = 64
+
+func computeFingerprint(chunks iter.Seq[*router.Chunk]) string {
+	digest := xxhash.New()
+	entry := make([]byte, 0, fingerprintEntrySize)
+	for chunk := range chunks {
+		entry = append(entry[:0], chunk.SHA256[:]...)
+		for _, value := range []uint64{uint64(chunk.Start), uint64(chunk.End), chunk.Version, chunk.VisibleFrom} {
+			entry = binary.BigEndian.AppendUint64(entry, value)
+		}
+		_, _ = digest.Write(entry) // A hash never fails.
+	}
+	return fmt.Sprintf("%016x", digest.Sum64())
+}
+
+func serveChanges(e *exchange) error {
+	since, err := e.parseFeedStart()
+	if err != nil {
+		return err
+	}
+	dataset, err := e.pinDataset(since.snapshot)
+	if err != nil {
+		return err
+	}
+	if err := e.admitQuery(admission.ClassifySize(fingerprintEntrySize * int64(dataset.ChunkCount()))); err != nil {
+		return err
+	}
+	pinned := e.query.Snapshot()
+	earlierChunks, isRetained := pinned.ChunksAsOf(since.snapshot, dataset.Name, math.MinInt64, math.MaxInt64)
+	if !isRetained {
+		return newHistoryProblem("snapshot %d precedes the history, which starts at snapshot %d", since.snapshot, pinned.HistoryStart())
+	}
+	if e.parameters.Has(cursorParameter) && since.fingerprint != computeFingerprint(earlierChunks) {
+		return newHistoryProblem("the cursor does not describe dataset %q in snapshot %d of this cluster", dataset.Name, since.snapshot)
+	}
+	next := feedCursor{e.server.router.ClusterID(), pinned.Number(), computeFingerprint(pinned.Chunks(dataset.Name, math.MinInt64, math.MaxInt64))}
+	return e.writeJSON(changeFeed{Snapshot: pinned.Number(), Since: since.snapshot, Ranges: dataset.ListChangedRanges(since.snapshot), NextCursor: next.encode()})
+}
+
+// parseFeedStart sets only the snapshot for the parameter since.
+func (e *exchange) parseFeedStart() (feedCursor, error) {
+	if e.parameters.Has(sinceParameter) == e.parameters.Has(cursorParameter) {
+		return feedCursor{}, newProblem(codeInvalidParameter, "expected either since, a snapshot number, or cursor, the next_cursor of the previous answer")
+	}
+	if e.parameters.Has(sinceParameter) {
+		number, err := parseNumber(sinceParameter, e.parameters.Get(sinceParameter))
+		return feedCursor{snapshot: number}, err
+	}
+	since, err := decodeFeedCursor(e.parameters.Get(cursorParameter))
+	if err != nil {
+		return feedCursor{}, err
+	}
+	// The cluster ID is known once a snapshot is. Another cluster's snapshot must not be waited for.
+	if err := e.pinSnapshot(0); err != nil {
+		return feedCursor{}, err
+	}
+	if since.clusterID != e.server.router.ClusterID() {
+		return feedCursor{}, newHistoryProblem("the cursor is from cluster %q, and this is cluster %q", since.clusterID, e.server.router.ClusterID())
+	}
+	return since, nil
+}
+
+func newHistoryProblem(format string, arguments ...any) *problem {
+	return newProblem(codeHistoryExpired, "%s; treat every key as changed, and continue with since set to this answer's %s", fmt.Sprintf(format, arguments...), snapshotHeader)
+}

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/gateway/admission"
+	"github.com/fathom-archive/chunksched/router"
+)
+
+// bodyReadTimeout limits the upload of a POST query's body.
+const bodyReadTimeout = 30 * time.Second
+
+// serveEngineQuery concatenates the engines' answers in key order.
+func serveEngineQuery(e *exchange) (err error) {
+	if err := e.requireChunkedEncoding(); err != nil {
+		return err
+	}
+	request := router.EngineRequest{ContentType: e.request.Header.Get("Content-Type"), Accept: e.request.Header.Get("Accept")}
+	request.RequireAgreement, err = e.parseBoolean(requireAgreementParameter)
+	if err != nil {
+		return err
+	}
+	// Admission comes first, so that it bounds the memory of the bodies.
+	if err := e.admitQuery(admission.ClassEngine); err != nil {
+		return err
+	}
+	request.Body, err = e.readBody()
+	if err != nil {
+		return err
+	}
+	// A worker chooses the Content-Type, so a browser must neither guess one nor run the answer as a page.
+	e.writer.Header().Set("X-Content-Type-Options", "nosniff")
+	e.writer.Header().Set("Content-Security-Policy", "sandbox")
+	e.setProvenHeader(false)
+	return e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) error {
+		return e.streamAnswers(dataset, keys, func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {
+			return e.query.OpenEngine(ctx, chunk, max(keys.Start, chunk.Start), min(keys.End, chunk.End), request)
+		})
+	})
+}
+
+func (e *exchange) readBody() ([]byte, error) {
+	limit := e.server.config.MaxQueryBodySize
+	if e.request.ContentLength > limit {
+		return nil, newProblem(codeBodyTooLarge, "the body has %d bytes, above the limit of %d", e.request.ContentLength, limit)
+	}
+	controller := http.NewResponseController(e.writer)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout))
+	body, err := io.ReadAll(http.MaxBytesReader(e.writer, e.request.Body, limit))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, newProblem(codeBodyTooLarge, "the body exceeds the limit of %d bytes", limit)
+	}
+	if err != nil {
+		return nil, newProblem(codeInvalidBody, "read the body: %v", err)
+	}
+	// An expired read deadline would cancel the request's context during the answer.
+	_ = controller.SetReadDeadline(time.Time{})
+	return body, nil
+}

@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"bufio"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"math"
+	"net/http"
+	"strconv"
+
+	"github.com/fathom-archive/chunksched/internal/base/enumname"
+	"github.com/fathom-archive/chunksched/internal/gateway/admission"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/router"
+)
+
+const (
+	maxPageChunks = 10000
+	// typicalEntrySize is the length of a chunkEntry in JSON.
+	typicalEntrySize = 350
+	// listingBufferSize is all the memory that a listing takes, whatever its length.
+	listingBufferSize = 32 << 10
+)
+
+type chunkEntry struct {
+	Start   int64  `json:"start"`
+	End     int64  `json:"end"`
+	Version uint64 `json:"version"`
+	Size    int64  `json:"size"`
+	// Format and SHA256 can be unknown during an upgrade.
+	Format   string   `json:"format,omitempty"`
+	SHA256   string   `json:"sha256,omitempty"`
+	URL      string   `json:"url"`
+	Replicas []string `json:"replicas"`
+}
+
+func serveChunks(e *exchange) error {
+	limit, err := e.parseLimit()
+	if err != nil {
+		return err
+	}
+	position, err := e.pinCursor()
+	if err != nil {
+		return err
+	}
+	chunks, isRetained := e.query.Snapshot().ChunksAsOf(position.Snapshot, position.Dataset, position.From, position.To)
+	if !isRetained {
+		return newProblem(codeCursorExpired, "snapshot %d of the cursor is no longer retained; list again without a cursor", position.Snapshot)
+	}
+	if err := e.admitQuery(classifyListing(chunks, limit)); err != nil {
+		return err
+	}
+	e.setSnapshotHeader(position.Snapshot)
+	e.writer.Header().Set("Content-Type", "application/json")
+	if e.request.Method == http.MethodHead {
+		return nil
+	}
+	return e.writeListing(position, chunks, limit)
+}
+
+func (e *exchange) parseLimit() (int, error) {
+	if !e.parameters.Has(limitParameter) {
+		return math.MaxInt, nil
+	}
+	text := e.parameters.Get(limitParameter)
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 1 || limit > maxPageChunks {
+		return 0, newProblem(codeInvalidParameter, "invalid limit %q: expected 1 to %d", text, maxPageChunks)
+	}
+	return limit, nil
+}
+
+// pinCursor pins a snapshot that is at least as new as the listing, and returns the listing's position.
+func (e *exchange) pinCursor() (cursor, error) {
+	text := e.parameters.Get(cursorParameter)
+	if text == "" {
+		var position cursor
+		err := e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) error {
+			position = cursor{Snapshot: e.query.Snapshot().Number(), Dataset: dataset.Name, From: keys.Start, To: keys.End}
+			return nil
+		})
+		return position, err
+	}
+	position, err := decodeCursor(text, e.request.PathValue("dataset"))
+	if err != nil {
+		return cursor{}, err
+	}
+	_, err = e.pinDataset(position.Snapshot)
+	return position, err
+}
+
+func classifyListing(chunks iter.Seq[*router.Chunk], limit int) admission.Class {
+	chunkCount := 0
+	for range chunks {
+		chunkCount++
+		if chunkCount == limit || chunkCount*typicalEntrySize > admission.MaxSmallSize {
+			break
+		}
+	}
+	return admission.ClassifySize(int64(chunkCount) * typicalEntrySize)
+}
+
+// writeListing streams one JSON object, so a truncated listing is never valid JSON.
+func (e *exchange) writeListing(position cursor, chunks iter.Seq[*router.Chunk], limit int) error {
+	// A bufio.Writer returns its first error from every later call.
+	output := bufio.NewWriterSize(e, listingBufferSize)
+	fmt.Fprintf(output, `{"snapshot":%d,"chunks":[`, position.Snapshot)
+	datasetURL := e.getDatasetURL(position.Dataset)
+	chunkCount, cursorField := 0, ""
+	for chunk := range chunks {
+		if chunkCount == limit {
+			position.From = chunk.Start
+			cursorField = fmt.Sprintf(`,"next_cursor":%q`, position.encode())
+			break
+		}
+		entry, err := json.Marshal(newChunkEntry(e.query.Snapshot(), chunk, datasetURL))
+		if err != nil {
+			return err
+		}
+		if chunkCount > 0 {
+			_ = output.WriteByte(',')
+		}
+		if _, err := output.Write(entry); err != nil {
+			return err
+		}
+		chunkCount++
+	}
+	fmt.Fprintf(output, "]%s}\n", cursorField)
+	return output.Flush()
+}
+
+func newChunkEntry(pinned *router.Snapshot, chunk *router.Chunk, datasetURL string) chunkEntry {
+	entry := chunkEntry{
+		Start: chunk.Start, End: chunk.End, Version: chunk.Version, Size: chunk.Size,
+		URL: formatVersionURL(datasetURL, pinned, chunk), Replicas: make([]string, len(chunk.Replicas)),
+	}
+	if chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
+		entry.Format = enumname.Format(chunk.Format)
+	}
+	if chunk.HasSHA256() {
+		entry.SHA256 = hex.EncodeToString(chunk.SHA256[:])
+	}
+	for index, id := range chunk.Replicas {
+		entry.Replicas[index] = pinned.Worker(id).Name
+	}
+	return entry
+}

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/fathom-archive/chunksched/internal/gateway/admission"
+	"github.com/fathom-archive/chunksched/router"
+)
+
+var rowsContentType = []string{"application/x-ndjson"}
+
+func serveRows(e *exchange) error {
+	if err := e.requireChunkedEncoding(); err != nil {
+		return err
+	}
+	return e.serveKeyRange(e.streamRows)
+}
+
+func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
+	estimatedSize, isProven := int64(0), true
+	for chunk := range e.listChunks(dataset, keys) {
+		estimatedSize += estimateRowsSize(chunk, keys)
+		isProven = isProven && isChunkProven(e.query.Snapshot(), chunk)
+	}
+	e.writer.Header()["Content-Type"] = rowsContentType
+	e.setProvenHeader(isProven)
+	if e.request.Method == http.MethodHead {
+		return nil
+	}
+	if err := e.admitQuery(admission.ClassifySize(estimatedSize)); err != nil {
+		return err
+	}
+	return e.streamAnswers(dataset, keys, func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {
+		return e.query.OpenRows(ctx, chunk, max(keys.Start, chunk.Start), min(keys.End, chunk.End))
+	})
+}
+
+// estimateRowsSize assumes that the chunk's bytes are spread evenly over its keys.
+func estimateRowsSize(chunk *router.Chunk, keys keyRange) int64 {
+	// The unsigned differences cannot overflow.
+	selectedKeys := uint64(min(keys.End, chunk.End) - max(keys.Start, chunk.Start))
+	return int64(float64(selectedKeys) / float64(uint64(chunk.End-chunk.Start)) * float64(chunk.Size))
+}
