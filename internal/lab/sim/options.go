@@ -66,6 +66,8 @@ type Options struct {
 	// MaxMessageDelay adds a uniform random delay to each message. Streams and the
 	// log stay in order.
 	MaxMessageDelay time.Duration
+	// OmitsRoots submits changes as `chunk import` does, so that workers compute the roots.
+	OmitsRoots bool
 	// Progress is called periodically during the measured period and the settling.
 	Progress func(elapsed, total time.Duration)
 	// AfterStep is called after every event. An error ends the run.

@@ -74,7 +74,7 @@ func (c *testCluster) describeState() string {
 
 // addSpareWorkers adds workers of new operators, each of which can hold all data.
 func (c *testCluster) addSpareWorkers() {
-	class := &scenario.WorkerClass{Capacity: meanChunkSize, DownloadBudget: 50 * meanChunkSize}
+	class := &scenario.WorkerClass{Capacity: meanChunkSize, DownloadBudget: 50 * meanChunkSize, DiskRate: 500 * meanChunkSize}
 	for version := range c.getState().Versions() {
 		class.Capacity += 2 * version.Size
 	}

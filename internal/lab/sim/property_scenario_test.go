@@ -34,9 +34,9 @@ type scenarioGenerator struct {
 	// have no query capacity, and a scan has time to spare for every failover.
 	isSatisfiable bool
 
-	heartbeat, duration time.Duration
-	workerCount         int
-	capacity            int64
+	heartbeat, duration    time.Duration
+	workerCount, siteCount int
+	capacity               int64
 	// chunkCounts is a lower bound of each dataset's chunks at the current event.
 	chunkCounts []int
 }
@@ -55,13 +55,12 @@ func drawScenario(random *rand.Rand, seed uint64, isSatisfiable bool) (text stri
 	g.addLine("config: {cycle: %s, heartbeat_interval: %s, repair_delay: %s, grace_window: %s, max_query_duration: %s, origin_budget: %dB/s}",
 		cycle, g.heartbeat, g.drawHeartbeats(3, 10), g.drawHeartbeats(3, 10), maxQueryDuration,
 		drawItem(random, 0, 0, 0, 0, 5, 30)*meanChunkSize)
-	// A round trip takes at most one cycle, which the budget rule assumes.
-	g.addLine("network_latency: %s\ngateways: %d", drawItem(random, 0, time.Millisecond, cycle/10), drawBetween(random, 1, 3))
+	g.addNetwork(cycle)
 	g.addWorkerClasses()
 	g.addDatasets()
 	g.addLine("queries: {rate: %d/s, timeout: %s, zipf: %g, newest_first: %t, long_fraction: 0.05, long_chunks: 3, long_duration: %s}",
 		drawItem(random, 10, 10, 10, 300), maxQueryDuration, drawItem(random, 0, 1, 2.0), drawItem(random, true, false), longDuration)
-	g.addLine("corrections: {rate: %g/s, zipf: %g}", drawItem(random, 0, 0.5, 2), drawItem(random, 0, 2.0))
+	g.addLine("corrections: {rate: %g/s, zipf: %g, changed_fraction: %s}", drawItem(random, 0, 0.5, 2), drawItem(random, 0, 2.0), g.drawChangedFraction())
 	if random.IntN(4) == 0 {
 		g.addLine("churn: {joins: 0.2/s, crashes: 0.1/s, drains: 0.1/s, restarts: 0.5/s, restart_downtime: %s}", 3*g.heartbeat)
 	}
@@ -77,6 +76,28 @@ func (g *scenarioGenerator) drawHeartbeats(low, high time.Duration) time.Duratio
 	return drawBetween(g.random, low, high) * g.heartbeat
 }
 
+// addNetwork keeps a request, with its random delays, within one cycle, which the budget rule assumes.
+func (g *scenarioGenerator) addNetwork(cycle time.Duration) {
+	latency := drawItem(g.random, 0, time.Millisecond, cycle/10)
+	g.addLine("network_latency: %s\ngateways: %d", latency, drawBetween(g.random, 1, 3))
+	g.siteCount = drawItem(g.random, 0, 0, 2, 3)
+	if g.siteCount == 0 {
+		g.addLine("origin_first_byte: %s", drawItem(g.random, 0, cycle/5-2*latency))
+	}
+	g.addLine("sites:")
+	for site := range g.siteCount {
+		var roundTrips []string
+		for otherSite := range site {
+			roundTrips = append(roundTrips, fmt.Sprintf("site-%d: %s", otherSite, drawBetween(g.random, cycle/10, cycle/5)))
+		}
+		g.addLine("  - {name: site-%d, share: %d, round_trip: {%s}}", site, drawBetween(g.random, 1, 3), strings.Join(roundTrips, ", "))
+	}
+}
+
+func (g *scenarioGenerator) drawChangedFraction() string {
+	return drawItem(g.random, "1", "1", "0.6", "0.01")
+}
+
 // addWorkerClasses makes the first class able to hold the initial chunks.
 func (g *scenarioGenerator) addWorkerClasses() {
 	g.addLine("workers:")
@@ -89,7 +110,8 @@ func (g *scenarioGenerator) addWorkerClasses() {
 		if g.isSatisfiable {
 			queryCapacity = ""
 		}
-		g.addLine("  - {count: %d, capacity: %dB, download_budget: %dB/s, operators: %d%s}", count, chunks*meanChunkSize, budget, operators, queryCapacity)
+		g.addLine("  - {count: %d, capacity: %dB, download_budget: %dB/s, disk_rate: %dB/s, operators: %d%s}",
+			count, chunks*meanChunkSize, budget, drawItem(g.random, 2, 20)*budget, operators, queryCapacity)
 		g.workerCount, g.capacity = g.workerCount+count, g.capacity+int64(count*chunks*meanChunkSize)
 	}
 }
@@ -113,6 +135,7 @@ var allActions = []scenario.Action{
 	scenario.PartitionWorkers, scenario.CorruptReplicas, scenario.FillDisks, scenario.LagGateways, scenario.PartitionGateways,
 	scenario.CrashGateways, scenario.CrashSchedulers, scenario.PauseSchedulers, scenario.PartitionSchedulers, scenario.OriginOutage,
 	scenario.CorrectChunks, scenario.RepartitionChunks, scenario.AppendChunks, scenario.SetQueryRate, scenario.ShiftPopularity, scenario.StepClocks,
+	scenario.BreakDisks, scenario.DenyOrigin, scenario.ForgeAnswers, scenario.HangSchedulerDisks, scenario.PartitionSite, scenario.RevertChange,
 }
 
 // drawSubset returns each item with probability one half, and at least one. A seed
@@ -135,6 +158,12 @@ func (g *scenarioGenerator) addEvents() {
 	actions := append(drawSubset(g.random, allActions), scenario.CrashWorkers)
 	for _, at := range times {
 		action := drawItem(g.random, actions...)
+		switch {
+		case action == scenario.PartitionSite && g.siteCount == 0:
+			action = scenario.PartitionWorkers
+		case action == scenario.RevertChange && !strings.Contains(g.text.String(), "atomic: true"):
+			action = scenario.CorrectChunks
+		}
 		g.addLine("  - {at: %s, action: %s%s}", at, action, g.drawKeys(action))
 	}
 }
@@ -174,8 +203,12 @@ func (g *scenarioGenerator) drawKeys(action scenario.Action) string {
 		return g.drawWorkers() + duration + g.drawDisk()
 	case scenario.DrainWorkers:
 		return g.drawWorkers()
-	case scenario.PauseWorkers, scenario.FillDisks:
+	case scenario.PauseWorkers, scenario.FillDisks, scenario.DenyOrigin, scenario.ForgeAnswers:
 		return g.drawWorkers() + duration
+	case scenario.BreakDisks:
+		return g.drawWorkers() + duration + ", mode: " + drawItem(random, "hang", "io_error", "read_only")
+	case scenario.PartitionSite:
+		return fmt.Sprint(duration, ", site: site-", random.IntN(g.siteCount))
 	case scenario.LagWorkers:
 		return g.drawWorkers() + duration + delay
 	case scenario.SlowWorkers:
@@ -192,12 +225,12 @@ func (g *scenarioGenerator) drawKeys(action scenario.Action) string {
 		return count + duration
 	case scenario.CrashSchedulers:
 		return target + duration + g.drawDisk()
-	case scenario.PauseSchedulers, scenario.PartitionSchedulers:
+	case scenario.PauseSchedulers, scenario.PartitionSchedulers, scenario.HangSchedulerDisks:
 		return target + duration
 	case scenario.OriginOutage:
 		return duration
 	case scenario.CorrectChunks:
-		return chunks + ", atomic: " + drawItem(random, "true", "false")
+		return chunks + ", atomic: " + drawItem(random, "true", "false") + ", changed_fraction: " + g.drawChangedFraction()
 	case scenario.RepartitionChunks:
 		into := min(drawBetween(random, (chunkCount+2)/3, chunkCount+2), 2*chunkCount)
 		g.chunkCounts[dataset] += into - chunkCount

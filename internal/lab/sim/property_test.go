@@ -25,10 +25,10 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("first-seed", 1, "first seed of TestRandomClusters")
-	seedCount   = flag.Uint64("seeds", 800, "number of seeds of TestRandomClusters")
-	maxFailures = flag.Int64("max-failures", 10, "number of failed seeds after which TestRandomClusters stops")
-	isTracing   = flag.Bool("trace-commits", false, "print the scenario and every commit of TestRandomClusters; use with -seeds 1")
+	firstSeed   = flag.Uint64("first-seed", 1, "first seed of the property tests")
+	seedCount   = flag.Uint64("seeds", 800, "number of seeds of TestRandomClusters; TestProgressDuringFaults runs a sixteenth")
+	maxFailures = flag.Int64("max-failures", 10, "number of failed seeds after which a property test stops")
+	isTracing   = flag.Bool("trace-commits", false, "print the scenario and every commit of a property test; use with -seeds 1")
 )
 
 // sampledQueryRate is the number of queries per second that a seed runs.
@@ -39,6 +39,18 @@ const sampledQueryRate = 10
 // the faults stop. Each seed also runs with query limits that a healthy replica can
 // meet, and its report must then count no avoidable failure.
 func TestRandomClusters(t *testing.T) {
+	runSeeds(t, *seedCount, func(seed uint64) error {
+		if err := runRandomCluster(seed, false); err != nil {
+			return err
+		}
+		if err := runRandomCluster(seed, true); err != nil {
+			return fmt.Errorf("with satisfiable query limits: %w", err)
+		}
+		return nil
+	})
+}
+
+func runSeeds(t *testing.T, count uint64, runSeed func(seed uint64) error) {
 	// The live heap is tiny, so the default would collect several times in each seed.
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	var startedCount atomic.Uint64
@@ -46,11 +58,11 @@ func TestRandomClusters(t *testing.T) {
 	var runners sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		runners.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < *seedCount && failureCount.Load() < *maxFailures; offset = startedCount.Add(1) - 1 {
+			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < *maxFailures; offset = startedCount.Add(1) - 1 {
 				seed := *firstSeed + offset
-				if err := errors.Join(runSeed(seed, false), runSeed(seed, true)); err != nil {
+				if err := convertPanic(runSeed, seed); err != nil {
 					failureCount.Add(1)
-					t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run TestRandomClusters -first-seed %d -seeds 1 -trace-commits", seed, err, seed)
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run %s -first-seed %d -seeds 1 -trace-commits", seed, err, t.Name(), seed)
 				}
 			}
 		})
@@ -58,25 +70,32 @@ func TestRandomClusters(t *testing.T) {
 	runners.Wait()
 }
 
-func runSeed(seed uint64, isSatisfiable bool) (err error) {
+func convertPanic(runSeed func(seed uint64) error, seed uint64) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
-		if err != nil && isSatisfiable {
-			err = fmt.Errorf("with satisfiable query limits: %w", err)
-		}
 	}()
-	random := rand.New(rand.NewPCG(seed, 0))
-	text, maxMessageDelay := drawScenario(random, seed, isSatisfiable)
+	return runSeed(seed)
+}
+
+func newRandomCluster(text string, maxMessageDelay time.Duration) (*testCluster, error) {
 	spec, err := scenario.Parse([]byte(text))
 	if err != nil {
-		return fmt.Errorf("%w in\n%s", err, text)
+		return nil, fmt.Errorf("%w in\n%s", err, text)
 	}
 	if *isTracing {
 		fmt.Print(text)
 	}
-	c := newTestCluster(spec, Options{Scale: ScaleSmall, MaxMessageDelay: maxMessageDelay})
+	return newTestCluster(spec, Options{Scale: ScaleSmall, MaxMessageDelay: maxMessageDelay, OmitsRoots: spec.Seed%3 == 0}), nil
+}
+
+func runRandomCluster(seed uint64, isSatisfiable bool) error {
+	random := rand.New(rand.NewPCG(seed, 0))
+	c, err := newRandomCluster(drawScenario(random, seed, isSatisfiable))
+	if err != nil {
+		return err
+	}
 	c.isSatisfiable = isSatisfiable
 	if err := c.start(); err != nil {
 		return err
@@ -136,7 +155,7 @@ func (c *testCluster) isInOutage(scan *query) bool {
 	for _, source := range []*snapshot.Snapshot{scan.snapshot, scan.gateway.gateway.Selector().Snapshot()} {
 		if chunk := source.Version(version); chunk != nil && slices.ContainsFunc(chunk.Replicas, func(id uint32) bool {
 			host := c.workersByName[source.Worker(id).Name]
-			return host.isServingSite(scan.gateway.site) && host.disk.files[version].isIntact()
+			return host.isServingSite(scan.gateway.site) && c.now >= host.getReadFaultEnd() && host.disk.files[version].isIntact()
 		}) {
 			return false
 		}

@@ -69,6 +69,11 @@ func (p *publisher) buildRequest(change *scenario.Change) *pb.ChangeRequest {
 	if change.IsEdit() {
 		addPatches(change, request)
 	}
+	if p.s.options.OmitsRoots {
+		for _, spec := range request.Add {
+			spec.Root = ""
+		}
+	}
 	return request
 }
 

@@ -240,7 +240,7 @@ func (q *query) FailRead(cause error) {
 		_, isLost := host.audit.lostCopies[chunk.Version]
 		// The worker may have downloaded the copy again since it answered.
 		isLost = isLost || slices.ContainsFunc(q.attempts, func(made *attempt) bool { return made.host == host && made.foundInjectedLoss })
-		reachableFrom := max(host.unreachableUntil, host.forgesUntil, host.disk.getReadFaultEnd(), s.getPartitionEnd(q.gateway.site, host.Site))
+		reachableFrom := max(host.unreachableUntil, host.getReadFaultEnd(), s.getPartitionEnd(q.gateway.site, host.Site))
 		if !q.isCovered || isLost || host.process == nil || reachableFrom > q.readStartedAt {
 			continue
 		}

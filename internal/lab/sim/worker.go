@@ -80,6 +80,11 @@ func (h *workerHost) isServingSite(site int) bool {
 
 func (h *workerHost) isForging() bool { return h.s.now < h.forgesUntil }
 
+// getReadFaultEnd returns the end of the latest fault with which the worker is reachable and serves no read.
+func (h *workerHost) getReadFaultEnd() time.Duration {
+	return max(h.forgesUntil, h.disk.getReadFaultEnd())
+}
+
 func (h *workerHost) start() {
 	s := h.s
 	config := workercore.Config{
