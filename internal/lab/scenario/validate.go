@@ -55,8 +55,10 @@ func (s *Scenario) validate() error {
 
 func (s *Scenario) validateEvent(event Event) error {
 	lastSeconds := event.At.Seconds() + float64(event.Times-1)*event.Every.Seconds()
+	// The comparison is in integers, which neither round nor overflow here.
+	isAfterDuration := event.At > s.Duration || event.Times > 1 && time.Duration(event.Times-1) > (s.Duration-event.At)/event.Every
 	switch {
-	case lastSeconds > s.Duration.Seconds():
+	case isAfterDuration:
 		return newLineError(event.Line, "the last occurrence of %s, at %gs, is after duration %s", event.Action, lastSeconds, s.Duration)
 	case event.Class != "" && s.findClass(event.Class) < 0:
 		return newLineError(event.Line, "class: no worker class is named %q", event.Class)
