@@ -49,7 +49,7 @@ func sendProof(response *response, pin *chunkstore.Pin, file io.ReaderAt, start,
 	if includeRange {
 		encode, size = proof.EncodeWithRange, size+proof.RangeSize
 	}
-	tree, err := openTree(response.request.Context(), pin)
+	tree, err := pin.OpenTree(response.request.Context())
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func sendProof(response *response, pin *chunkstore.Pin, file io.ReaderAt, start,
 	}
 	err = encode(response, file, tree, pin.Size(), start, end)
 	if errors.Is(err, proof.ErrCorruptTree) {
-		discardTree(pin)
+		pin.DiscardTree()
 	}
 	return err
 }

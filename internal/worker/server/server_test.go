@@ -49,7 +49,7 @@ func newFixture(t testing.TB, config queryserver.Config, objects ...string) fixt
 	t.Cleanup(func() { store.Close() })
 	for index, object := range objects {
 		chunk := &pb.ChunkSpec{End: 1 << 40, Size: int64(len(object)), Sha256: fmt.Sprintf("%x", sha256.Sum256([]byte(object)))}
-		partial, err := store.OpenPartial(uint64(index+1), chunk, "")
+		partial, err := store.OpenDownload(uint64(index+1), &pb.DownloadOrder{Chunk: chunk, Published: true})
 		require.NoError(t, err)
 		_, err = partial.WriteAt([]byte(object), 0)
 		require.NoError(t, err)
