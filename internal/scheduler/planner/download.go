@@ -31,6 +31,8 @@ type download struct {
 	// finishAt is the latest estimate of its end, and dueAt the one on which it was
 	// last preferred to other workers. Both are in seconds of the planner's clock.
 	finishAt, dueAt float64
+	// comparedAt is the time of that comparison.
+	comparedAt time.Duration
 	// isStraggler means that another worker was found to finish much sooner.
 	isStraggler bool
 	// lastError is the transient error that the worker is retrying.
@@ -109,7 +111,7 @@ func (n *node) hasOriginDownload() bool {
 }
 
 // addDownload queues the download that an offer describes.
-func (p *Planner) addDownload(version *state.Version, reason pb.Reason, accepted *offer, source *node) {
+func (p *Planner) addDownload(version *state.Version, reason pb.Reason, accepted *offer, source *node) *download {
 	current := accepted.node
 	if len(current.downloads) == 0 {
 		current.health.completedAt = p.now
@@ -119,19 +121,23 @@ func (p *Planner) addDownload(version *state.Version, reason pb.Reason, accepted
 	p.copyBytes[reason] += version.Size
 	duration := entry.getDuration(&p.fleet.model)
 	entry.dueAt = p.now.Seconds() + accepted.wait - current.health.getPenalty() + duration
-	entry.finishAt = entry.dueAt
+	entry.finishAt, entry.comparedAt = entry.dueAt, p.now
 	current.downloads = append(current.downloads, entry)
 	slices.SortStableFunc(current.downloads, compareDownloads)
 	if !isEmergency(reason) {
 		current.preemptedSeconds[reason] += duration
 	}
+	return entry
 }
 
 // observeDownload brings the bookkeeping in line with an ASSIGNED record.
 func (p *Planner) observeDownload(version *state.Version, replica *state.Replica) {
 	current := p.fleet.getNode(replica.Worker)
 	if entry := current.findDownload(version); entry != nil {
-		entry.reason = replica.Reason
+		if entry.reason != replica.Reason {
+			// Another worker may be cheaper for the new reason.
+			entry.reason, entry.dueAt = replica.Reason, p.now.Seconds()
+		}
 		slices.SortStableFunc(current.downloads, compareDownloads)
 		return
 	}
@@ -141,7 +147,7 @@ func (p *Planner) observeDownload(version *state.Version, replica *state.Replica
 	}
 	// If it is a local build, the worker's first report says so.
 	quoted := p.fleet.model.quoteDownload(replica.Reason, current, float64(version.Size))
-	p.addDownload(version, replica.Reason, &quoted, source)
+	p.addDownload(version, replica.Reason, &quoted, source).dueAt = p.now.Seconds()
 }
 
 func (p *Planner) setSource(entry *download, source *node) {

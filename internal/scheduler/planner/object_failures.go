@@ -27,12 +27,15 @@ func (t *task) recordObjectFailure(worker *state.Worker, message string) {
 	}
 }
 
-// getFailureQuorum returns a majority of the members' operators, and at least three if there are three.
-func (p *Planner) getFailureQuorum() int {
-	var operators []string
+// getFailureQuorum returns a majority of the operators that could try the version, and
+// at least three if there are three.
+func (p *Planner) getFailureQuorum(task *task) int {
+	operators := listOperators(task.objectFailures)
 	p.fleet.members.Scan(func(item indexItem) bool {
-		if operator := item.node.worker.Operator; !slices.Contains(operators, operator) {
-			operators = append(operators, operator)
+		worker := item.node.worker
+		hasSpace := item.node.getFreeBytes() >= task.version.Size || task.version.FindReplica(worker) != nil
+		if hasSpace && !slices.Contains(operators, worker.Operator) {
+			operators = append(operators, worker.Operator)
 		}
 		return len(operators) < 2*maxFailureQuorum
 	})
@@ -66,7 +69,7 @@ func (p *Planner) handleObjectFailures(task *task, c *replicaSummary) (isSuspend
 		task.objectFailures = nil
 		return false
 	}
-	if len(task.objectFailures) < minObjectFailures || len(listOperators(task.objectFailures)) < p.getFailureQuorum() {
+	if len(task.objectFailures) < minObjectFailures || len(listOperators(task.objectFailures)) < p.getFailureQuorum(task) {
 		return false
 	}
 	message := fmt.Sprintf("chunk %d:%d: %s (%d attempts)", version.Start, version.End, task.failureMessage, len(task.objectFailures))

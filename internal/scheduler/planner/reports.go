@@ -45,6 +45,9 @@ type Lag struct {
 func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, lag Lag, now time.Duration) {
 	p.now = now
 	current := p.fleet.getNode(worker)
+	if !current.isHeard {
+		p.restoreCompletionTime(current)
+	}
 	if !current.isHeard || current.isLagging != lag.IsLagging {
 		current.isHeard, current.isLagging = true, lag.IsLagging
 		p.fleet.markStale(current)

@@ -14,8 +14,13 @@ import (
 // straggler if that one is much cheaper. A straggler counts toward no target, so it gets
 // a replacement. If it has made progress, both run until one is complete.
 
-// minReplacementGain is the factor by which a replacement must be cheaper.
-const minReplacementGain = 1.25
+const (
+	// minReplacementGain is the factor by which a replacement must finish sooner.
+	minReplacementGain = 1.25
+	// comparisonTransfers is the interval, in mean transfers, at which a download that is on
+	// time is compared too, because other workers join or become idle.
+	comparisonTransfers = 2
+)
 
 // updateFinishTimes estimates the end of each of the worker's downloads after a report.
 func (p *Planner) updateFinishTimes(current *node) {
@@ -24,7 +29,7 @@ func (p *Planner) updateFinishTimes(current *node) {
 	for _, entry := range current.downloads {
 		finishAt += entry.getRemainingSeconds(&p.fleet.model)
 		entry.finishAt = finishAt
-		if p.isLate(entry) {
+		if p.needsComparison(entry) {
 			p.markDirty(p.getTask(entry.version))
 		}
 	}
@@ -50,8 +55,35 @@ func (p *Planner) updateOverrun(current *node) {
 	}
 }
 
-func (p *Planner) isLate(entry *download) bool {
-	return !entry.isStraggler && entry.finishAt > entry.dueAt+p.fleet.getTolerance()
+// restoreCompletionTime dates the queue that a worker has at its first report to this
+// leader by committed time, so that frequent failovers do not hide an overrun.
+func (p *Planner) restoreCompletionTime(current *node) {
+	if len(current.downloads) == 0 {
+		return
+	}
+	worker, since := current.worker, p.state.Number()
+	for _, entry := range current.downloads {
+		if replica := entry.version.FindReplica(worker); replica != nil {
+			since = min(since, replica.Since)
+		}
+	}
+	if p.state.GetCommitAge(since).Seconds() < current.downloads[0].getDuration(&p.fleet.model) {
+		return
+	}
+	// No copy was completed after the last transition of its record.
+	for _, version := range worker.Versions {
+		if replica := version.FindReplica(worker); replica.State == state.Confirmed || replica.State == state.Listed {
+			since = max(since, replica.Since)
+		}
+	}
+	current.health.completedAt = p.now - p.state.GetCommitAge(max(since, worker.Incarnation))
+}
+
+// needsComparison reports whether the download is late, or was last compared long ago.
+func (p *Planner) needsComparison(entry *download) bool {
+	isLate := entry.finishAt > entry.dueAt+p.fleet.getTolerance()
+	isOutdated := (p.now - entry.comparedAt).Seconds() > comparisonTransfers*p.fleet.model.transferSeconds
+	return !entry.isStraggler && (isLate || isOutdated)
 }
 
 // markStragglers decides on each late download of the version.
@@ -59,10 +91,10 @@ func (p *Planner) markStragglers(task *task, c *replicaSummary) {
 	hasMarked := false
 	for _, worker := range c.incoming {
 		entry := p.findDownload(task.version, worker)
-		if entry == nil || !p.isLate(entry) || p.now < task.replaceAfter {
+		if entry == nil || !p.needsComparison(entry) || p.now < task.replaceAfter {
 			continue
 		}
-		entry.dueAt = entry.finishAt
+		entry.dueAt, entry.comparedAt = entry.finishAt, p.now
 		entry.isStraggler = p.hasCheaperReplacement(task, *c, entry)
 		hasMarked = hasMarked || entry.isStraggler
 	}
