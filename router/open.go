@@ -22,7 +22,7 @@ func (q *Query) OpenBytes(ctx context.Context, chunk *Chunk, offset, length int6
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{stream: stream, size: length, contentType: workerapi.BytesContentType, isProven: q.isProven(chunk)}, nil
+	return &Reader{stream: stream, size: length, contentType: workerapi.BytesContentType, isProven: q.IsProven(chunk)}, nil
 }
 
 // OpenRows opens the rows of a JSON Lines chunk whose keys are in [from, to).
@@ -38,7 +38,7 @@ func (q *Query) OpenRows(ctx context.Context, chunk *Chunk, from, to int64) (*Re
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{stream: stream, size: -1, contentType: workerapi.RowsContentType, isProven: q.isProven(chunk)}, nil
+	return &Reader{stream: stream, size: -1, contentType: workerapi.RowsContentType, isProven: q.IsProven(chunk)}, nil
 }
 
 // EngineRequest is what a worker passes to its query engine.
@@ -77,4 +77,5 @@ func (q *Query) checkKeyRange(chunk *Chunk, from, to int64) error {
 	return q.checkChunk(chunk)
 }
 
-func (q *Query) isProven(chunk *Chunk) bool { return chunk.HasRoot() && q.snapshot.AreProofsRequired() }
+// IsProven returns what Reader.IsProven will for the bytes and rows of a chunk.
+func (q *Query) IsProven(chunk *Chunk) bool { return chunk.HasRoot() && q.snapshot.AreProofsRequired() }

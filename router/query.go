@@ -72,14 +72,6 @@ func (q *Query) describeStaleness() workerapi.StaleQuery {
 	return workerapi.NewStaleQuery(q.snapshot.Number(), q.snapshot.Settings(), q.router.getTime()-q.pinnedAt)
 }
 
-// Backdate counts the time for which the query was queued before Pin toward its deadline
-// and its priority. It must precede any concurrent use, and ignores a negative queueTime.
-func (q *Query) Backdate(queueTime time.Duration) {
-	queueTime = max(queueTime, 0)
-	q.deadline -= queueTime
-	q.rank -= queueTime
-}
-
 // Deadline returns the query's start plus max_query_duration. Reads then fail with ErrQueryTimeout.
 func (q *Query) Deadline() time.Time { return q.router.startedAt.Add(q.deadline) }
 

@@ -12,16 +12,15 @@ import (
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
 )
 
-func TestDeadlineIncludesQueueTimeAndRestarts(t *testing.T) {
+func TestRestartKeepsTheDeadline(t *testing.T) {
 	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "10s"})
 	cluster.PutChunks(0, 10)
 	original := cluster.Snapshot()
 	cluster.PutChunks(0, 10)
 	corrected := cluster.Snapshot()
 	synctest.Test(t, func(t *testing.T) {
-		router, expected := newOfflineRouter(t, original, nil), time.Now().Add(7*time.Second)
+		router, expected := newOfflineRouter(t, original, nil), time.Now().Add(10*time.Second)
 		query := pinQuery(t, router)
-		query.Backdate(3 * time.Second)
 		var deadlines []time.Time
 		require.NoError(t, query.RunWithRestart(t.Context(), func(current *Query) error {
 			if deadlines = append(deadlines, current.Deadline()); current.Snapshot() == corrected {

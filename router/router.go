@@ -58,8 +58,6 @@ type Config struct {
 	MaxIdleConnections int
 	// Site is the region of this gateway. Reads prefer the workers that have the same. It may be empty.
 	Site string
-	// Pacer is ignored.
-	Pacer any
 	// Registerer, if not nil, receives the router's metrics.
 	Registerer prometheus.Registerer
 	// Logger may be nil, for slog.Default.

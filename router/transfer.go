@@ -27,6 +27,7 @@ type transfer struct {
 	stream      *replicaStream
 	attempt     *attempt
 	startOffset int64
+	isStarted   bool
 	body        responseBody
 	// One verifier is set if the attempt is proven.
 	byteVerifier *proof.Verifier
@@ -62,9 +63,9 @@ func (s *replicaStream) startTransfer(winner *attempt) {
 // readAnswer fills buffer from a verifier, which returns one frame at a time, so that the
 // caller writes in large units and gets io.EOF together with the last bytes.
 func (t *transfer) readAnswer(buffer []byte) (byteCount int, err error) {
-	if t.attempt.repeatedSize > 0 {
-		t.err = t.skipRepeatedBytes()
-		t.attempt.repeatedSize = 0
+	if !t.isStarted {
+		t.stream.read.StartTransfer(t.stream.query.router.getTime())
+		t.isStarted, t.err = true, t.skipRepeatedBytes()
 	}
 	for t.err == nil && byteCount < len(buffer) {
 		var count int
@@ -79,6 +80,9 @@ func (t *transfer) readAnswer(buffer []byte) (byteCount int, err error) {
 
 // skipRepeatedBytes discards the part of the answer that the stream has already returned.
 func (t *transfer) skipRepeatedBytes() error {
+	if t.attempt.repeatedSize == 0 {
+		return nil
+	}
 	var digest maphash.Hash
 	expected := t.stream.engineDigest
 	if expected != nil {

@@ -118,6 +118,16 @@ func TestEncodeDetectsDamagedTree(t *testing.T) {
 	}
 }
 
+func TestEncodingOverheadIsBounded(t *testing.T) {
+	const size = 500_000_000
+	for length, maxOverhead := range map[int64]int64{4 << 10: 2300, 8 << 20: 20000} {
+		// A range across the boundary of the root's children needs two whole paths.
+		for _, start := range []int64{0, 1023, 1<<28 - 2049, 123_456_789, size - length} {
+			require.LessOrEqual(t, GetEncodedSize(size, start, start+length)-length, maxOverhead)
+		}
+	}
+}
+
 func TestParseRoot(t *testing.T) {
 	expected := newTestObject(1).root
 	root, err := ParseRoot(expected.String())

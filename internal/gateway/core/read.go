@@ -55,7 +55,7 @@ type Read struct {
 	// failingSince is the first transient failure since the last progress, or Never.
 	failingSince time.Duration
 	roundCount   int
-	// discountedUntil is the time of the last discountPause.
+	// discountedUntil is the time of the last discountPause or winning attempt.
 	discountedUntil time.Duration
 }
 
@@ -184,6 +184,7 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 
 func (r *Read) acceptWinner(index int, now time.Duration) {
 	r.winner, r.sampleBytes, r.sampleTime = index, 0, 0
+	r.discountedUntil = now
 	winner := &r.candidates[index]
 	if !r.request.Engine {
 		r.selector.recordLatency(winner.worker.ID, max(now-winner.startedAt, 1), now)
@@ -214,6 +215,15 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 		r.selector.recordFailedAttempt(entry.worker.ID, elapsed, now)
 	}
 	r.failingSince = min(r.failingSince, now)
+}
+
+// StartTransfer records that the driver starts to read the winner's answer. The time for which
+// the answer has waited, such as behind a query's earlier chunks, is not part of the retry period.
+func (r *Read) StartTransfer(now time.Duration) {
+	if r.failingSince != timeline.Never {
+		r.failingSince += now - r.discountedUntil
+	}
+	r.discountedUntil = now
 }
 
 // FailTransfer continues on another replica after the winner's answer has failed

@@ -58,3 +58,15 @@ func TestOwnPauseDoesNotShortenTheRetryPeriod(t *testing.T) {
 		assert.InDelta(t, pause+3*fleet.Settings().HeartbeatInterval, read.now, float64(time.Second), name)
 	}
 }
+
+func TestReadAheadDoesNotShortenTheRetryPeriod(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	read := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 0, 0)
+	read.finishLast(gatewaycore.Overloaded)
+	read.finishLast(gatewaycore.Overloaded)
+	read.finishLast(gatewaycore.Succeeded)
+	read.now = time.Minute
+	read.StartTransfer(read.now)
+	read.FailTransfer(gatewaycore.Broken, false, read.now)
+	assert.Equal(t, 3, read.runToEnd(func(recordedAttempt) reply { return reply{} }))
+}

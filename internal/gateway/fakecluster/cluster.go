@@ -4,6 +4,7 @@ package fakecluster
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -36,6 +37,7 @@ type Cluster struct {
 	LastReport atomic.Pointer[pb.GatewayReport]
 
 	t                testing.TB
+	id               string
 	identities       *pkitest.Cluster
 	schedulerAddress string
 	current          atomic.Pointer[snapshot.Snapshot]
@@ -62,7 +64,7 @@ func startCluster(t testing.TB, overrides map[string]string, areProofsRequired b
 	clusterSettings, err := settings.Default().With(values)
 	require.NoError(t, err)
 
-	c := &Cluster{t: t, identities: pkitest.New(t), streams: map[chan *pb.GatewayUpdate]bool{}}
+	c := &Cluster{t: t, id: rand.Text(), identities: pkitest.New(t), streams: map[chan *pb.GatewayUpdate]bool{}}
 	c.current.Store(snapshot.Empty())
 	delta := &pb.SnapshotDelta{Settings: clusterSettings.ToProto(), Datasets: []*pb.Dataset{{Name: Dataset, Replicas: 3, KeyField: "key"}}, ProofsRequired: areProofsRequired}
 	for id := uint32(1); id <= 3; id++ {
@@ -152,13 +154,6 @@ func (c *Cluster) getContent(version uint64, start, end int64) *content {
 		stored, _ = c.contents.LoadOrStore(version, newContent(FormatRows(version, start, end)))
 	}
 	return stored.(*content)
-}
-
-// GenerateContents generates the bytes of all versions now, instead of at their first read.
-func (c *Cluster) GenerateContents() {
-	for chunk := range c.Snapshot().Versions() {
-		c.getContent(chunk.Version, chunk.Start, chunk.End)
-	}
 }
 
 // FormatAnswer returns the correct answer of a rows query in the newest snapshot.
