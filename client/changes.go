@@ -28,6 +28,8 @@ type ChangeOptions struct {
 	// Force permits a change that repeats earlier contents and so undoes a later
 	// change. Without it, or the current ExpectedVersions, such a change is refused.
 	Force bool
+	// AllowEmpty permits an added chunk without bytes or rows.
+	AllowEmpty bool
 	// DryRun validates and describes the change without committing it.
 	DryRun bool
 
@@ -47,6 +49,7 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 		ExpectedVersions: o.ExpectedVersions,
 		Priority:         o.Priority,
 		Force:            o.Force,
+		AllowEmpty:       o.AllowEmpty,
 		SkipOutdated:     o.skipOutdated,
 		NewObjects:       o.newObjects,
 	}
@@ -82,16 +85,9 @@ func (c *Client) CancelChange(ctx context.Context, id uint64) (*pb.Change, error
 // ListChanges yields changes, newest first. An empty dataset selects every
 // dataset. An error ends the sequence.
 func (c *Client) ListChanges(ctx context.Context, dataset string, pendingOnly bool) iter.Seq2[*pb.Change, error] {
-	return func(yield func(*pb.Change, error) bool) {
-		request := &pb.ListChangesRequest{Dataset: dataset, PendingOnly: pendingOnly}
-		for {
-			page, err := callScheduler(ctx, c, schedulerService.ListChanges, request)
-			if !yieldPage(yield, page.GetChanges(), err) || page.NextBeforeId == 0 {
-				return
-			}
-			request.BeforeId = page.NextBeforeId
-		}
-	}
+	return c.listChanges(ctx, func() *pb.ListChangesRequest {
+		return &pb.ListChangesRequest{Dataset: dataset, PendingOnly: pendingOnly}
+	})
 }
 
 // ChangeError reports a change that failed or was cancelled, or that was not yet

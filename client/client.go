@@ -68,8 +68,8 @@ type Client struct {
 	schedulerHTTP, originHTTP, gatewayHTTP *http.Client
 	// The indexes of the nodes to try first.
 	schedulerIndex, gatewayIndex atomic.Int64
-	// isSchedulerResponsive means that the last attempt on a scheduler got an answer.
-	isSchedulerResponsive atomic.Bool
+	// lastAttemptAnswered means that the last attempt on a scheduler got a response.
+	lastAttemptAnswered atomic.Bool
 	// minSnapshot is the highest snapshot number seen.
 	minSnapshot atomic.Uint64
 	renewal     rate.Sometimes

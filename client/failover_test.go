@@ -48,7 +48,7 @@ func TestSubmitLeavesASilentSchedulerBeforeTheAttemptTimeout(t *testing.T) {
 	link.Store(startProxy(t, config.Schedulers[0]))
 	config.Schedulers[0], config.AttemptTimeout = link.Load().Address(), 15*time.Second
 	client := newTestClient(t, config)
-	client.isSchedulerResponsive.Store(true)
+	client.lastAttemptAnswered.Store(true)
 	for _, expectedID := range []uint64{1, 2} {
 		change, err := client.Submit(newAttemptContext(t, config), "blocks", nil, ChangeOptions{})
 		require.NoError(t, err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -40,8 +41,21 @@ type ImportOptions struct {
 // error, the changes committed so far are returned, and repeating the import is
 // safe: a chunk that is identical to the current one is left alone, and one that a
 // later change has replaced or deleted is counted in Change.SkippedCount. An atomic
-// import with such a chunk is refused.
+// import with such a chunk is refused, and so is any import of only such chunks.
 func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions) ([]*pb.Change, error) {
+	changes, err := c.submitImport(ctx, dataset, chunks, options)
+	skippedCount := 0
+	for _, change := range changes {
+		skippedCount += int(change.GetSkippedCount())
+	}
+	if err == nil && skippedCount == len(chunks) {
+		return nil, &RefusalError{Code: connect.CodeFailedPrecondition, Message: fmt.Sprintf(
+			"nothing was imported, because every chunk was skipped: %s. To undo the later changes, use `change revert`, or set Force (--force)", changes[0].SkipReason)}
+	}
+	return changes, err
+}
+
+func (c *Client) submitImport(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions) ([]*pb.Change, error) {
 	options.skipOutdated = !options.Atomic && len(options.Replace) == 0 && len(options.ExpectedVersions) == 0
 	switch {
 	case len(chunks) == 0:
@@ -87,7 +101,8 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 			request.IdempotencyKey = fmt.Sprintf("%s/%d", options.IdempotencyKey, group[0].Start)
 		}
 		size := proto.Size(request)
-		if batchBytes += size; batchBytes > maxBatchBytes {
+		batchBytes += size
+		if batchBytes > maxBatchBytes {
 			batches, batchBytes = append(batches, nil), size
 		}
 		batches[len(batches)-1] = append(batches[len(batches)-1], request)

@@ -22,6 +22,9 @@ var errNoLeader = connect.NewError(connect.CodeUnavailable, "no leader")
 // mockScheduler answers each call with the function of the same name.
 type mockScheduler struct {
 	chunkschedv1connect.UnimplementedSchedulerServiceHandler
+	// chunks is the catalog. A version ID is an index of it.
+	chunks []*pb.ChunkInfo
+
 	submitChange   func(context.Context, *pb.SubmitChangeRequest) (*pb.Change, error)
 	submitChanges  func(*pb.SubmitChangesRequest) []*pb.SubmitResult
 	getChange      func(id uint64) (*pb.Change, error)
@@ -46,6 +49,14 @@ func (m mockScheduler) GetChange(_ context.Context, request *pb.GetChangeRequest
 
 func (mockScheduler) ListDatasets(context.Context, *pb.ListDatasetsRequest) (*pb.ListDatasetsResponse, error) {
 	return &pb.ListDatasetsResponse{Datasets: []*pb.DatasetInfo{{Dataset: &pb.Dataset{Name: "blocks", KeyField: "height"}}}}, nil
+}
+
+func (m mockScheduler) ListChunks(context.Context, *pb.ListChunksRequest) (*pb.ListChunksResponse, error) {
+	return &pb.ListChunksResponse{Chunks: m.chunks}, nil
+}
+
+func (m mockScheduler) GetChunkURL(_ context.Context, request *pb.GetChunkURLRequest) (*pb.GetChunkURLResponse, error) {
+	return &pb.GetChunkURLResponse{Url: m.chunks[request.Version].Chunk.Url}, nil
 }
 
 func (m mockScheduler) CreateUpload(_ context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {

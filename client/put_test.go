@@ -64,10 +64,10 @@ func TestPutUploadsEveryPartBeforeItSubmits(t *testing.T) {
 	var uploadedBytes atomic.Int64
 	_, err := client.Put(t.Context(), "blocks", newObject(0, 10, sortedRows), PutOptions{OnProgress: uploadedBytes.Store})
 	require.NoError(t, err)
-	assert.Equal(t, []string{
-		"/1 13 {\"height\":1}\n", "/2 13 {\"height\":2}\n", "complete [/1 /2]",
-		fmt.Sprintf("submit object %x", sha256.Sum256([]byte(sortedRows))),
-	}, drainChannel(events))
+	observed := drainChannel(events)
+	require.Len(t, observed, 4)
+	assert.ElementsMatch(t, []string{"/1 13 {\"height\":1}\n", "/2 13 {\"height\":2}\n"}, observed[:2])
+	assert.Equal(t, []string{"complete [/1 /2]", fmt.Sprintf("submit object %x", sha256.Sum256([]byte(sortedRows)))}, observed[2:])
 	assert.EqualValues(t, len(sortedRows), uploadedBytes.Load())
 }
 

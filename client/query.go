@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -23,9 +24,18 @@ const maxProblemBytes = 64 << 10
 // of the answer, and the last of them may be cut short.
 var ErrIncomplete = errors.New("incomplete answer")
 
+// Open bounds of a Query.
+const (
+	// DatasetStart, as From, selects the start of the first chunk.
+	DatasetStart int64 = math.MinInt64
+	// DatasetEnd, as To, selects the end of the last chunk.
+	DatasetEnd int64 = math.MaxInt64
+)
+
 // Query selects the rows of a dataset with keys in [From, To).
 type Query struct {
-	Dataset  string
+	Dataset string
+	// From and To select the whole dataset if both are zero.
 	From, To int64
 	// AllowGaps accepts a range that visible chunks do not fully cover.
 	AllowGaps bool
@@ -52,11 +62,20 @@ type Answer struct {
 
 	body   io.ReadCloser
 	cancel context.CancelFunc
+	// isInsideRow means that the last byte read is no line feed.
+	isInsideRow bool
 }
 
 func (a *Answer) Read(buffer []byte) (int, error) {
 	length, err := a.body.Read(buffer)
-	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped EOF is a broken connection, not the end of the answer.
+	if length > 0 {
+		a.isInsideRow = buffer[length-1] != '\n'
+	}
+	isEnd := err == io.EOF //nolint:errorlint // A wrapped EOF is a broken connection, not the end of the answer.
+	switch {
+	case isEnd && a.isInsideRow: // A proxy may end an aborted answer as if it were complete.
+		err = fmt.Errorf("%w: the last row is cut short", ErrIncomplete)
+	case err != nil && !isEnd:
 		err = fmt.Errorf("%w: %s", ErrIncomplete, err.Error())
 	}
 	return length, err
@@ -108,6 +127,9 @@ func (c *Client) retryGateway(ctx context.Context, attempt func(gateway string, 
 
 // requestRows applies timeout to the response header only.
 func (c *Client) requestRows(ctx context.Context, gateway string, query Query, timeout time.Duration) (answer *Answer, err error) {
+	if query.From > query.To {
+		return nil, fmt.Errorf("invalid range: From %d exceeds To %d; for no upper bound, set To to DatasetEnd", query.From, query.To)
+	}
 	query.MinSnapshot = max(query.MinSnapshot, c.minSnapshot.Load())
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
@@ -150,7 +172,16 @@ func (c *Client) requestRows(ctx context.Context, gateway string, query Query, t
 }
 
 func (q Query) buildURL(gateway string) string {
-	parameters := url.Values{"from": {strconv.FormatInt(q.From, 10)}, "to": {strconv.FormatInt(q.To, 10)}}
+	if q.From == 0 && q.To == 0 {
+		q.From, q.To = DatasetStart, DatasetEnd
+	}
+	parameters := url.Values{}
+	if q.From != DatasetStart {
+		parameters.Set("from", strconv.FormatInt(q.From, 10))
+	}
+	if q.To != DatasetEnd {
+		parameters.Set("to", strconv.FormatInt(q.To, 10))
+	}
 	if q.AllowGaps {
 		parameters.Set("allow_gaps", "true")
 	}

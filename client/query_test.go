@@ -101,3 +101,35 @@ func TestQueryRefusesCloseDelimitedAnswer(t *testing.T) {
 	_, _, err := newTestClient(t, Config{Gateways: []string{proxy.URL}}).ReadRows(t.Context(), Query{Dataset: "blocks", To: 10})
 	assert.ErrorContains(t, err, "Content-Length")
 }
+
+func TestAnswerThatEndsInsideARowIsAnError(t *testing.T) {
+	answer, err := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
+		serveRows("5")(response, request)
+		_, _ = io.WriteString(response, `{"height`)
+	}).QueryRows(t.Context(), testQuery)
+	require.NoError(t, err)
+	defer answer.Close()
+	_, err = io.ReadAll(answer)
+	assert.ErrorIs(t, err, ErrIncomplete)
+}
+
+func TestQueryOmitsOpenBounds(t *testing.T) {
+	parameters := make(chan string, 1)
+	client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
+		parameters <- request.URL.RawQuery
+		serveRows("0")(response, request)
+	})
+	for expected, query := range map[string]Query{
+		"":             {},
+		"from=0":       {To: DatasetEnd},
+		"to=0":         {From: DatasetStart},
+		"from=0&to=5":  {To: 5},
+		"from=-5&to=0": {From: -5},
+	} {
+		_, _, err := client.ReadRows(t.Context(), query)
+		require.NoError(t, err)
+		assert.Equal(t, expected, <-parameters)
+	}
+	_, _, err := client.ReadRows(t.Context(), Query{From: 5})
+	assert.ErrorContains(t, err, "From 5 exceeds To 0")
+}

@@ -62,7 +62,8 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 			preferred.Store(int64(index))
 			return err
 		}
-		if unusableCount++; !failure.isNodeUnusable {
+		unusableCount++
+		if !failure.isNodeUnusable {
 			unusableCount = 0
 		} else if unusableCount == len(nodes) {
 			return failure.error
@@ -102,7 +103,7 @@ func (c *Client) retryScheduler(ctx context.Context, attempt func(addresses []st
 	// retry would store the index that it chose, and not the one that answered.
 	var firstIndex atomic.Int64
 	firstIndex.Store(c.schedulerIndex.Load())
-	needsSelection := !c.isSchedulerResponsive.Load()
+	needsSelection := !c.lastAttemptAnswered.Load()
 	return c.retry(ctx, addresses, &firstIndex, func(index int, timeout time.Duration) (err error) {
 		if needsSelection && len(addresses) > 1 {
 			index, err = c.selectScheduler(ctx, addresses, index, timeout)
@@ -112,7 +113,7 @@ func (c *Client) retryScheduler(ctx context.Context, attempt func(addresses []st
 		}
 		failure, isTransient := errors.AsType[transientError](err)
 		needsSelection = isTransient
-		c.isSchedulerResponsive.Store(!isTransient)
+		c.lastAttemptAnswered.Store(!isTransient)
 		if isTransient {
 			failure.node = addresses[index]
 			return failure

@@ -9,8 +9,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -27,23 +31,28 @@ const (
 // maxUploadCount limits the uploads that one Put creates.
 const maxUploadCount = 3
 
+// maxConcurrentTransfers is the number of connections for the parts of one object. S3
+// gives each under 1 Gbit/s.
+const maxConcurrentTransfers = 8
+
 // obsoleteUploadError means that the origin no longer accepts an upload's URLs: the
 // object has been stored meanwhile, or the credentials that signed them have expired.
 type obsoleteUploadError struct{ error }
 
-// storeObject sends the parts of upload, and sets the chunk's URL. It replaces an
+// storeObject sends the parts of upload, and returns the object's URL. It replaces an
 // obsolete upload by a new one, which verifies the object if that now exists.
-func (c *Client) storeObject(ctx context.Context, dataset string, chunk *pb.ChunkSpec, upload *pb.CreateUploadResponse,
+func (c *Client) storeObject(ctx context.Context, request *pb.CreateUploadRequest, upload *pb.CreateUploadResponse,
 	content io.ReaderAt, onProgress func(int64),
-) error {
+) (string, error) {
 	for uploadCount := 1; ; uploadCount++ {
-		chunk.Url = upload.Url
-		err := c.uploadObject(ctx, dataset, chunk, upload, content, onProgress)
-		if _, isObsolete := errors.AsType[obsoleteUploadError](err); !isObsolete || uploadCount == maxUploadCount {
-			return err
+		err := c.uploadObject(ctx, request, upload, content, onProgress)
+		_, isObsolete := errors.AsType[obsoleteUploadError](err)
+		if !isObsolete || uploadCount == maxUploadCount {
+			return upload.Url, err
 		}
-		if upload, err = c.createUpload(ctx, dataset, chunk); err != nil {
-			return err
+		upload, err = c.createUpload(ctx, request)
+		if err != nil {
+			return "", err
 		}
 	}
 }
@@ -51,10 +60,10 @@ func (c *Client) storeObject(ctx context.Context, dataset string, chunk *pb.Chun
 // createUpload returns the first generation whose object is missing or correct.
 // An origin may have stored other bytes than it was sent, and a version may name
 // that object, so it is neither reused nor replaced.
-func (c *Client) createUpload(ctx context.Context, dataset string, chunk *pb.ChunkSpec) (*pb.CreateUploadResponse, error) {
-	for generation := uint32(0); ; {
-		upload, err := callScheduler(ctx, c, schedulerService.CreateUpload,
-			&pb.CreateUploadRequest{Dataset: dataset, Size: chunk.Size, Sha256: chunk.Sha256, Generation: generation})
+func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
+	request = proto.CloneOf(request)
+	for {
+		upload, err := callScheduler(ctx, c, schedulerService.CreateUpload, request)
 		if err != nil || upload.ExistingUrl == "" {
 			return upload, err
 		}
@@ -66,19 +75,26 @@ func (c *Client) createUpload(ctx context.Context, dataset string, chunk *pb.Chu
 		if err != nil {
 			return nil, fmt.Errorf("verify the existing object %s: %w", upload.Url, err)
 		}
-		if digest == chunk.Sha256 {
+		if digest == request.Sha256 {
 			return upload, nil
 		}
-		generation = max(generation, upload.Generation) + 1
+		request.Generation = max(request.Generation, upload.Generation) + 1
 	}
 }
 
-func (c *Client) hashObject(ctx context.Context, objectURL string, recordProgress func()) (string, error) {
+func newDownloadRequest(ctx context.Context, objectURL string) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, objectURL, nil)
+	if err == nil {
+		request.Header.Set("Accept-Encoding", "identity")
+	}
+	return request, err
+}
+
+func (c *Client) hashObject(ctx context.Context, objectURL string, recordProgress func()) (string, error) {
+	request, err := newDownloadRequest(ctx, objectURL)
 	if err != nil {
 		return "", err
 	}
-	request.Header.Set("Accept-Encoding", "identity")
 	response, err := c.sendToOrigin(request)
 	if err != nil {
 		return "", err
@@ -109,37 +125,58 @@ func (c *Client) retryOrigin(ctx context.Context, target string, attempt func(ct
 	})
 }
 
-func (c *Client) uploadObject(ctx context.Context, dataset string, chunk *pb.ChunkSpec, upload *pb.CreateUploadResponse,
+// uploadProgress sums the progress of concurrent parts, and serializes the calls of onProgress.
+type uploadProgress struct {
+	onProgress func(int64)
+	mutex      sync.Mutex
+	partBytes  []int64
+	totalBytes int64
+}
+
+func (p *uploadProgress) setPartBytes(index int, sentBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.totalBytes += sentBytes - p.partBytes[index]
+	p.partBytes[index] = sentBytes
+	if p.onProgress != nil {
+		p.onProgress(p.totalBytes)
+	}
+}
+
+func (c *Client) uploadObject(ctx context.Context, request *pb.CreateUploadRequest, upload *pb.CreateUploadResponse,
 	content io.ReaderAt, onProgress func(int64),
 ) error {
 	etags := make([]string, len(upload.Parts))
+	progress := uploadProgress{onProgress: onProgress, partBytes: make([]int64, len(upload.Parts))}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentTransfers)
 	for index, part := range upload.Parts {
-		err := c.retryOrigin(ctx, part.PutUrl, func(ctx context.Context, recordProgress func()) (err error) {
-			etags[index], err = c.uploadPart(ctx, part, content, recordProgress, onProgress)
-			return err
+		group.Go(func() error {
+			return c.retryOrigin(groupContext, part.PutUrl, func(ctx context.Context, recordProgress func()) (err error) {
+				etags[index], err = c.uploadPart(ctx, part, content, func(sentBytes int64) {
+					recordProgress()
+					progress.setPartBytes(index, sentBytes)
+				})
+				return err
+			})
 		})
-		if err != nil {
-			return err
-		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	if upload.UploadId == "" {
 		return nil
 	}
 	_, err := callSchedulerWithTimeoutFactor(ctx, c, completionTimeoutFactor, schedulerService.CompleteUpload,
-		&pb.CompleteUploadRequest{Dataset: dataset, Sha256: chunk.Sha256, UploadId: upload.UploadId, Etags: etags, Generation: upload.Generation})
+		&pb.CompleteUploadRequest{Dataset: request.Dataset, Sha256: request.Sha256, UploadId: upload.UploadId, Etags: etags, Generation: upload.Generation})
 	return err
 }
 
 // uploadPart makes one attempt, and returns the ETag of the response.
-func (c *Client) uploadPart(ctx context.Context, part *pb.UploadPart, content io.ReaderAt, recordProgress func(), onProgress func(int64)) (string, error) {
+func (c *Client) uploadPart(ctx context.Context, part *pb.UploadPart, content io.ReaderAt, onProgress func(int64)) (string, error) {
 	var body io.Reader = http.NoBody // Another empty body would be sent chunked, which S3 refuses.
 	if part.Size > 0 {
-		body = &observedReader{ctx: ctx, source: io.NewSectionReader(content, part.Offset, part.Size), onRead: func(readBytes int64) {
-			recordProgress()
-			if onProgress != nil {
-				onProgress(part.Offset + readBytes)
-			}
-		}}
+		body = &observedReader{ctx: ctx, source: io.NewSectionReader(content, part.Offset, part.Size), onRead: onProgress}
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, part.PutUrl, body)
 	if err != nil {
@@ -155,6 +192,24 @@ func (c *Client) uploadPart(ctx context.Context, part *pb.UploadPart, content io
 	}
 	defer response.Body.Close()
 	return response.Header.Get("ETag"), nil
+}
+
+// observedReader reports its position after each read, and stops when ctx ends.
+type observedReader struct {
+	ctx       context.Context
+	source    io.Reader
+	readBytes int64
+	onRead    func(readBytes int64)
+}
+
+func (r *observedReader) Read(buffer []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	length, err := r.source.Read(buffer)
+	r.readBytes += int64(length)
+	r.onRead(r.readBytes)
+	return length, err
 }
 
 // sendToOrigin returns only a successful response.

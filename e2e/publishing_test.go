@@ -50,7 +50,7 @@ func TestBadChangesAreExplainedAndLeaveTheDataAlone(t *testing.T) {
 		{"put events good.jsonl --range 100:0", `invalid range "100:0"`},
 		{"import events range.csv", "line 3: invalid range 300:200"},
 		{"put events good.jsonl --range 0:150", "chunk 0:150 overlaps chunk 0:100"},
-		{"import events overlap.csv", "chunk 50:150 overlaps chunk 0:100"},
+		{"import events overlap.csv --allow-empty", "chunk 50:150 overlaps chunk 0:100"},
 		{"delete events --range 0:50", "covers only part of chunk 0:100"},
 		{"import events hash.csv", fmt.Sprintf("expected %x", sha256.Sum256([]byte(correction)))},
 		{"import events missing.csv", "/absent: status 404"},
@@ -69,7 +69,7 @@ func TestBadChangesAreExplainedAndLeaveTheDataAlone(t *testing.T) {
 		ID            uint64
 		WaitingReason string `json:"waiting_reason"`
 	}
-	id := runJSONCommand[change](w, "chunk put events large.bin --range 0:100").ID
+	id := runJSONCommand[change](w, "chunk put events large.bin --range 0:100 --format opaque").ID
 	waitUntil(t, "the change has its waiting reason", func() bool {
 		return strings.Contains(runJSONCommand[change](w, "change status %d", id).WaitingReason, "does not fit")
 	})

@@ -31,10 +31,12 @@ func TestRerunWithDefaultFlagsKeepsLaterChanges(t *testing.T) {
 		assert.Contains(t, w.runCommand("%s", command), "changes nothing")
 	}
 
-	assert.Regexp(t, "skips 2 outdated chunks.*\n.*chunk 0:10 is outdated", w.runCommand(importManifest))
+	assert.Regexp(t, "^nothing was imported\n.*\n.*skips 2 outdated chunks.*\n.*chunk 0:10 is outdated", w.runCommand(importManifest))
 	assert.Contains(t, w.runCommand(importManifest+" --json"), `"skipped_count": 2`)
 	assert.Regexp(t, "chunk 0:10 is outdated.*--force", w.runFailingCommand(importManifest+" --atomic"))
 	assert.Regexp(t, "chunk 0:10 is outdated.*--force", w.runFailingCommand(putFirst))
+	w.writeFile("undo.csv", manifestHeader+w.storeObject(dev, "part-0", 0, 10, buildRows(0, 10, 0)))
+	assert.Regexp(t, "nothing was imported.*chunk 0:10 is outdated.*change revert", w.runFailingCommand("chunk import events undo.csv --wait"))
 	assert.Equal(t, buildRows(0, 10, 2)+buildRows(10, 30, 0), queryAll())
 
 	w.runCommand("chunk put events refill.jsonl --range 30:40 --wait")

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,91 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/client"
-	"github.com/fathom-archive/chunksched/internal/base/units"
-	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/cli/manifest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// standardInputPath is the file argument that selects standard input.
-const standardInputPath = "-"
-
-func newChunkPutCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "put DATASET FILE --range START:END",
-		Short: "Upload a file, and append it or correct the chunk with its range",
-		Long: `Upload FILE (- for standard input) to the origin, and submit it as an append, or as
-a correction if a chunk has exactly its range. A JSON Lines file must be sorted by
-the dataset's key field, with every key in the range.
-
-Bytes that the range had before a later correction or deletion are refused, so that
-the rerun of a job cannot undo it. --force reverts to them.`,
-		Example: `  chunksched chunk put blocks part-7.jsonl --range 7000:8000 --wait
-  chunksched chunk put blocks merged.parquet --range 0:8000 --replace 0:8000`,
-		Args: requireArguments("DATASET", "FILE"),
-	}
-	var flags submitFlags
-	var keys *pb.KeyRange
-	var format pb.ChunkFormat
-	flags.bindWithAdditions(command)
-	addParsedFlag(command.Flags(), &keys, parseRange, "range", "", "key range `START:END` of the chunk; END is exclusive")
-	addParsedFlag(command.Flags(), &format, manifest.ParseFormat, "format", "auto", "`FORMAT`: jsonl, opaque, or auto to decide by the file's extension and first bytes")
-	markRequired(command, "range")
-	return bindClientCommand(command, func(call invocation) error {
-		dataset, path := call.arguments[0], call.arguments[1]
-		file, size, err := openSeekable(path, call.InOrStdin())
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		if format == pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
-			format = manifest.InferFormat(path)
-		}
-		return flags.submitOneChange(call, func(ctx context.Context, progress *progressLine) (*pb.Change, error) {
-			object := client.Object{Start: keys.Start, End: keys.End, Content: file, Size: size, Format: format}
-			change, err := call.client.Put(ctx, dataset, object, client.PutOptions{
-				ChangeOptions: flags.options,
-				OnProgress: func(uploadedBytes int64) {
-					progress.update("uploaded %s of %s", units.FormatSize(uploadedBytes), units.FormatSize(size))
-				},
-			})
-			if _, isLineError := errors.AsType[*rows.LineError](err); isLineError {
-				err = fmt.Errorf("%s: %w", path, err)
-			}
-			return change, err
-		})
-	})
-}
-
-// openSeekable opens a file. It first copies a pipe to an unlinked temporary file.
-func openSeekable(path string, standardInput io.Reader) (*os.File, int64, error) {
-	source := standardInput
-	if path != standardInputPath {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, 0, err
-		}
-		info, err := file.Stat()
-		if err == nil && info.Mode().IsRegular() {
-			return file, info.Size(), nil
-		}
-		defer file.Close()
-		if err != nil || info.IsDir() {
-			return nil, 0, fmt.Errorf("%s is not a readable file", path)
-		}
-		source = file
-	}
-	spool, err := os.CreateTemp("", "chunksched-put-")
-	if err != nil {
-		return nil, 0, err
-	}
-	_ = os.Remove(spool.Name())
-	size, err := io.Copy(spool, source)
-	if err != nil {
-		return nil, 0, errors.Join(err, spool.Close())
-	}
-	return spool, size, nil
-}
 
 func newChunkImportCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -103,10 +20,11 @@ func newChunkImportCommand() *cobra.Command {
 		Short: "Register objects that are already in the origin",
 		Long: `Register the objects listed in MANIFEST (- for standard input), a CSV or JSON Lines
 file with the fields start, end, url, size and sha256. Nothing is submitted unless
-the whole manifest is valid.
+the whole manifest is valid. "chunk diff" gives the optional fields of a patch.
 
 Repeating an import changes nothing. A chunk that has been corrected or deleted since
-is skipped, or with --atomic the import is refused. --force reverts such chunks.`,
+is skipped. The import is refused if that skips every chunk, or any with --atomic.
+--force reverts such chunks.`,
 		Example: `  chunksched chunk import blocks backfill.csv --priority bulk
   chunksched chunk import blocks repartition.jsonl --atomic --replace 0:8000 --wait`,
 		Args: requireArguments("DATASET", "MANIFEST"),
@@ -176,6 +94,10 @@ func printImport(call invocation, changes []*pb.Change, flags submitFlags) error
 			output.addLine("dry run: the import %s", describeEffect(total))
 			writeSkipped(output, total)
 			return
+		case total.SkippedCount > 0 && total.AddedCount == 0:
+			output.addLine("nothing was imported")
+		case total.SkippedCount > 0 && flags.wait:
+			output.addLine("only part of the import was applied: snapshot %d", total.Snapshot)
 		case flags.wait:
 			output.addLine("the import is visible: snapshot %d", total.Snapshot)
 		case len(changes) == 1:

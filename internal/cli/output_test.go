@@ -57,7 +57,7 @@ func TestQuerySucceedsOnlyWithACompleteAnswer(t *testing.T) {
 
 	output, err = runQuery("broken")
 	assert.ErrorIs(t, err, client.ErrIncomplete)
-	assert.Equal(t, "{\"key\":1}\n{\"key\":2}\n", output, "a cut row is not printed")
+	assert.Equal(t, "{\"key\":1}\n{\"key\":2}\n!incomplete answer\n", output, "a line that is not JSON replaces the cut row")
 
 	output, err = runQuery("broken", "--json")
 	assert.ErrorIs(t, err, client.ErrIncomplete)

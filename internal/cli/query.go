@@ -13,27 +13,31 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 )
 
-const rowBufferSize = 64 << 10
+const (
+	rowBufferSize = 64 << 10
+	// incompleteMarker is a line that is not valid JSON.
+	incompleteMarker = "!incomplete answer\n"
+)
 
 func newQueryCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "query DATASET --from A --to B",
+		Use:   "query DATASET [--from A] [--to B]",
 		Short: "Print the rows with keys in [A, B)",
-		Long: `Print the rows with keys in [A, B) as JSON Lines, from one snapshot. The exit status
-is 0 only if the answer is complete. With --json, print one object with the fields
+		Long: `Print the rows with keys in [A, B) as JSON Lines, from one snapshot. The bounds
+default to those of the dataset. If the answer is incomplete, the exit status is 1 and
+the last line is not valid JSON. With --json, print one object with the fields
 snapshot, stale and rows.`,
 		Example: `  chunksched query blocks --from 7000 --to 7010
   chunksched query blocks --from 0 --to 100 --gateway https://gateway.example.org`,
 		Args: requireArguments("DATASET"),
 	}
-	var query client.Query
+	query := client.Query{From: client.DatasetStart, To: client.DatasetEnd}
 	addConfigFlag(command)
 	asJSON := addJSONFlag(command)
 	addKeyFlags(command, &query.From, &query.To)
 	command.Flags().BoolVar(&query.AllowGaps, "allow-gaps", false, "accept a range that chunks do not fully cover")
 	addParsedFlag(command.Flags(), &query.MinSnapshot, parseID, "min-snapshot", "", "read snapshot `N` or a newer one")
 	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL`, instead of those of the configuration; repeatable")
-	markRequired(command, "from", "to")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		query.Dataset = arguments[0]
 		if err := checkKeyFlags(query.From, query.To); err != nil {
@@ -75,8 +79,8 @@ func newGatewayClient(command *cobra.Command, gateways []string) (*client.Client
 	return client.New(config)
 }
 
-// writeAnswer writes whole rows only. After an error, it leaves the JSON object
-// unterminated, so that no parser takes it for a complete answer.
+// writeAnswer writes whole rows only. After an error, it ends with incompleteMarker, for
+// a consumer in a pipeline that does not see the exit status.
 func writeAnswer(destination io.Writer, answer *client.Answer, asJSON bool) error {
 	output := bufio.NewWriterSize(destination, rowBufferSize)
 	if asJSON {
@@ -95,19 +99,23 @@ func writeAnswer(destination io.Writer, answer *client.Answer, asJSON bool) erro
 			return err
 		}
 	}
-	if asJSON && scanner.Err() == nil {
-		fmt.Fprintln(output, "\n]}")
+	if asJSON {
+		fmt.Fprintln(output)
+	}
+	switch {
+	case scanner.Err() != nil:
+		fmt.Fprint(output, incompleteMarker)
+	case asJSON:
+		fmt.Fprintln(output, "]}")
 	}
 	return errors.Join(scanner.Err(), output.Flush())
 }
 
-// splitWholeLines is a bufio.SplitFunc whose tokens include their line feed.
-func splitWholeLines(data []byte, atEOF bool) (advance int, token []byte, err error) {
+// splitWholeLines is a bufio.SplitFunc whose tokens include their line feed. It drops
+// a partial last line, for which client.Answer returns an error.
+func splitWholeLines(data []byte, _ bool) (advance int, token []byte, err error) {
 	if index := bytes.IndexByte(data, '\n'); index >= 0 {
 		return index + 1, data[:index+1], nil
-	}
-	if atEOF && len(data) > 0 {
-		return 0, nil, fmt.Errorf("%w: the last row is cut short", client.ErrIncomplete)
 	}
 	return 0, nil, nil
 }

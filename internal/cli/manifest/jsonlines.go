@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/patch"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -45,8 +46,12 @@ func parseJSONObject(line string) (*pb.ChunkSpec, error) {
 			return nil, fmt.Errorf("field %s appears twice", fieldNames[field])
 		case value.Type == gjson.String:
 			fields[field] = value.Str
-		case value.Type == gjson.Number && field != urlField:
+		case value.Type == gjson.Number && field != urlField && field != patchURLField:
 			fields[field] = value.Raw // A float64 would round keys above 2^53.
+		case field == baseSHA256Field && value.IsArray() && len(value.Array()) <= patch.MaxBaseCount:
+			for _, digest := range value.Array() {
+				fields[field] += digest.String() + " "
+			}
 		default:
 			return nil, fmt.Errorf("%s has the invalid value %.80s", fieldNames[field], value.Raw)
 		}

@@ -1,8 +1,9 @@
 // Package manifest reads lists of origin objects, from CSV or JSON Lines.
 //
 // Each record has the fields start, end, url, size and sha256, and optionally
-// format. Field names ignore letter case, spaces, hyphens and underscores, and
-// other fields are ignored. A title above the records, blank lines and lines that
+// format, blake3, and together patch_url, patch_size and base_sha256. Field names
+// ignore letter case, spaces, hyphens and underscores, and other fields are
+// ignored. A title above the records, blank lines and lines that
 // start with # are skipped. Every error names its line.
 package manifest
 

@@ -133,3 +133,25 @@ func BenchmarkRead200000Records(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+func TestReadParsesThePatchFields(t *testing.T) {
+	const patchHeader = "start,end,url,size,sha256,BLAKE3,Patch URL,patch_size,base-sha256\n"
+	expected := &pb.ChunkSpec{End: 1, Url: "a", Size: 9, Sha256: digest, Root: digest, Patch: &pb.Patch{Url: "p", Size: 5, BaseSha256: []string{digest, digest}}}
+	for _, text := range []string{
+		patchHeader + "0,1,a,9,HASH,UPPERHASH,p,5,HASH UPPERHASH\n1,2,b,9,HASH,,,,\n",
+		`{"start":0,"end":1,"url":"a","size":9,"sha256":"HASH","blake3":"HASH","patch_url":"p","patch_size":5,"base_sha256":["HASH","HASH"]}`,
+	} {
+		chunks, err := Read(strings.NewReader(expandDigests(text)))
+		require.NoError(t, err)
+		assert.True(t, proto.Equal(expected, chunks[0]), "the chunk is %v", chunks[0])
+	}
+	for cells, message := range map[string]string{
+		",,5,HASH":  "line 2: patch_url is missing or empty",
+		",p,0,HASH": "line 2: patch_size 0 is not positive",
+		",p,5,abc":  `line 2: base_sha256 "abc" is not 64`,
+		"abc,,,":    `line 2: blake3 "abc" is not 64`,
+	} {
+		_, err := Read(strings.NewReader(expandDigests(patchHeader + "0,1,a,9,HASH," + cells)))
+		assert.ErrorContains(t, err, message)
+	}
+}

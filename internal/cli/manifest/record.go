@@ -1,6 +1,8 @@
 package manifest
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"regexp"
@@ -9,6 +11,8 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/patch"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -20,18 +24,29 @@ const (
 	sizeField
 	sha256Field
 	formatField
+	blake3Field
+	patchURLField
+	patchSizeField
+	baseSHA256Field
 	fieldCount
 )
 
 const requiredFieldList = "start,end,url,size,sha256"
 
-var fieldNames = [fieldCount]string{"start", "end", "url", "size", "sha256", "format"}
+var fieldNames = [fieldCount]string{"start", "end", "url", "size", "sha256", "format", "blake3", "patch_url", "patch_size", "base_sha256"}
+
+var normalizedFieldNames = func() (names [fieldCount]string) {
+	for field, name := range fieldNames {
+		names[field] = normalizeName(name)
+	}
+	return names
+}()
 
 // record holds the text of each field; a missing one is empty.
 type record [fieldCount]string
 
 // findField returns the index of the named field, or -1.
-func findField(name string) int { return slices.Index(fieldNames[:], normalizeName(name)) }
+func findField(name string) int { return slices.Index(normalizedFieldNames[:], normalizeName(name)) }
 
 func normalizeName(name string) string {
 	return strings.Map(func(character rune) rune {
@@ -44,38 +59,89 @@ func normalizeName(name string) string {
 
 func (r record) parse() (*pb.ChunkSpec, error) {
 	for field := range r {
-		if r[field] = strings.TrimSpace(r[field]); r[field] == "" && field < formatField {
-			return nil, fmt.Errorf("%s is missing or empty", fieldNames[field])
-		}
+		r[field] = strings.TrimSpace(r[field])
 	}
-	chunk := &pb.ChunkSpec{Url: r[urlField], Sha256: strings.ToLower(r[sha256Field])}
-	var err error
-	if chunk.Start, err = r.parseInteger(startField); err != nil {
+	if err := r.requireFields(startField, formatField); err != nil {
 		return nil, err
 	}
-	if chunk.End, err = r.parseInteger(endField); err != nil {
-		return nil, err
+	chunk := &pb.ChunkSpec{}
+	var failures [fieldCount]error
+	chunk.Start, failures[startField] = r.parseInteger(startField)
+	chunk.End, failures[endField] = r.parseInteger(endField)
+	chunk.Url, failures[urlField] = r.parseURL(urlField)
+	chunk.Size, failures[sizeField] = r.parseInteger(sizeField)
+	chunk.Sha256, failures[sha256Field] = parseDigest(sha256Field, r[sha256Field])
+	chunk.Format, failures[formatField] = ParseFormat(r[formatField])
+	if r[blake3Field] != "" {
+		chunk.Root, failures[blake3Field] = parseDigest(blake3Field, r[blake3Field])
 	}
-	if chunk.Size, err = r.parseInteger(sizeField); err != nil {
-		return nil, err
+	if cmp.Or(r[patchURLField:]...) != "" {
+		chunk.Patch, failures[patchURLField] = r.parsePatch()
 	}
-	if chunk.Format, err = ParseFormat(r[formatField]); err != nil {
-		return nil, err
-	}
-	digest, err := hex.DecodeString(chunk.Sha256)
+	err := cmp.Or(failures[:]...)
 	switch {
-	case err != nil || len(digest) != 32:
-		return nil, fmt.Errorf("sha256 %.80q is not 64 hexadecimal digits", r[sha256Field])
+	case err != nil:
+		return nil, err
 	case chunk.Start >= chunk.End:
 		return nil, fmt.Errorf("invalid range %d:%d: start must be below end", chunk.Start, chunk.End)
 	case chunk.Size < 0:
 		return nil, fmt.Errorf("size %d is negative", chunk.Size)
-	case strings.ContainsRune(chunk.Url, unicode.ReplacementChar):
-		return nil, fmt.Errorf("url %.200q is not valid UTF-8: save the manifest as UTF-8", chunk.Url)
-	case strings.ContainsFunc(chunk.Url, unicode.IsControl):
-		return nil, fmt.Errorf("url %.200q has a control character", chunk.Url)
 	}
 	return chunk, nil
+}
+
+// requireFields checks the fields with indexes in [start, end).
+func (r record) requireFields(start, end int) error {
+	index := slices.Index(r[start:end], "")
+	if index >= 0 {
+		return fmt.Errorf("%s is missing or empty", fieldNames[start+index])
+	}
+	return nil
+}
+
+func (r record) parsePatch() (*pb.Patch, error) {
+	if err := r.requireFields(patchURLField, fieldCount); err != nil {
+		return nil, fmt.Errorf("%w: a patch needs %s", err, strings.Join(fieldNames[patchURLField:], ", "))
+	}
+	url, urlError := r.parseURL(patchURLField)
+	size, sizeError := r.parseInteger(patchSizeField)
+	bases := strings.FieldsFunc(r[baseSHA256Field], func(character rune) bool {
+		return unicode.IsSpace(character) || strings.ContainsRune(",;|", character)
+	})
+	err := cmp.Or(urlError, sizeError)
+	switch {
+	case err != nil:
+		return nil, err
+	case size <= 0:
+		return nil, fmt.Errorf("patch_size %d is not positive", size)
+	case len(bases) == 0 || len(bases) > patch.MaxBaseCount:
+		return nil, fmt.Errorf("base_sha256 has %d hashes, expected 1 to %d", len(bases), patch.MaxBaseCount)
+	}
+	for index, text := range bases {
+		bases[index], err = parseDigest(baseSHA256Field, text)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &pb.Patch{Url: url, Size: size, BaseSha256: bases}, nil
+}
+
+func parseDigest(field int, text string) (string, error) {
+	digest, err := hex.DecodeString(text)
+	if err != nil || len(digest) != sha256.Size {
+		return "", fmt.Errorf("%s %.80q is not 64 hexadecimal digits", fieldNames[field], text)
+	}
+	return strings.ToLower(text), nil
+}
+
+func (r record) parseURL(field int) (string, error) {
+	switch {
+	case strings.ContainsRune(r[field], unicode.ReplacementChar):
+		return "", fmt.Errorf("%s %.200q is not valid UTF-8: save the manifest as UTF-8", fieldNames[field], r[field])
+	case strings.ContainsFunc(r[field], unicode.IsControl):
+		return "", fmt.Errorf("%s %.200q has a control character", fieldNames[field], r[field])
+	}
+	return r[field], nil
 }
 
 var (
@@ -107,19 +173,13 @@ func (r record) parseInteger(field int) (int64, error) {
 func ParseFormat(name string) (pb.ChunkFormat, error) {
 	switch normalizeName(name) {
 	case "", "auto":
-		return pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED, nil
+		return format.Unspecified, nil
 	case "jsonl", "jsonlines", "ndjson":
-		return pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES, nil
+		return format.JSONLines, nil
+	case "parquet":
+		return format.Parquet, nil
 	case "opaque":
-		return pb.ChunkFormat_CHUNK_FORMAT_OPAQUE, nil
+		return format.Opaque, nil
 	}
-	return 0, fmt.Errorf("unknown format %.80q: expected auto, jsonl or opaque", name)
-}
-
-// InferFormat returns the format that a file name or URL implies, if any.
-func InferFormat(name string) pb.ChunkFormat {
-	if name = strings.ToLower(name); strings.HasSuffix(name, ".jsonl") || strings.HasSuffix(name, ".ndjson") {
-		return pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
-	}
-	return pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+	return 0, fmt.Errorf("unknown format %.80q: expected auto, jsonl, parquet or opaque", name)
 }

@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
+)
+
+// An import submits through the API without reading the objects, so its cases test the
+// checks of the schedulers and the workers.
+func TestMistakenFilesDoNotReplaceRows(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "3", "--gateways", "1")
+	w.runCommand("dataset create events")
+	w.putRows(100, 0)
+	const page = "<html>502 Bad Gateway</html>\n"
+	compressed := formattest.CompressGzip(t, buildRows(0, 100, 1))
+	assert.Contains(t, w.runFailingCommand("chunk put events - --range 0:100 --wait"), "--allow-empty")
+	for name, test := range map[string]struct{ content, putError, importError string }{
+		"empty.jsonl":  {"", "--allow-empty", "--allow-empty"},
+		"page":         {page, "has the format jsonl", "line 1"},
+		"b.jsonl":      {page, "line 1", "line 1"},
+		"cut.jsonl.gz": {compressed[:len(compressed)/2], "unexpected EOF", "line 1"},
+		"a.parquet":    {formattest.BuildParquet(t, 0, 100), "has the format jsonl", "line 1"},
+	} {
+		w.requireRefusedFile(dev, name, test.content, test.putError, test.importError)
+		require.Equal(t, buildRows(0, 100, 0), w.runCommand("query events"), name)
+	}
+
+	w.writeFile("a.jsonl.gz", compressed)
+	w.writeFile("a.zst", formattest.CompressZstd(buildRows(0, 100, 2)))
+	for arguments, expected := range map[string]string{"a.jsonl.gz": buildRows(0, 100, 1), "a.zst": buildRows(0, 100, 2), "- --allow-empty": ""} {
+		w.runCommand("chunk put events %s --range 0:100 --wait", arguments)
+		assert.Equal(t, expected, w.runCommand("query events"), arguments)
+	}
+	w.writeFile("data.bin", "binary")
+	w.runCommand("chunk put events data.bin --range 0:100 --format opaque --wait")
+	assert.Equal(t, len("binary"), w.listChunks()[0].Size)
+}
+
+// requireRefusedFile puts and imports content as the chunk 0:100 of "events".
+func (w workspace) requireRefusedFile(dev *devCluster, name, content, putError, importError string) {
+	w.writeFile(name, content)
+	w.writeFile("manifest.csv", manifestHeader+w.storeObject(dev, name, 0, 100, content))
+	require.Contains(w.t, w.runFailingCommand("chunk put events %s --range 0:100 --wait", name), putError, name)
+	require.Contains(w.t, w.runFailingCommand("chunk import events manifest.csv --wait"), importError, name)
+}
+
+func TestInvalidParquetIsNotPublished(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "3", "--gateways", "1")
+	w.runCommand("dataset create events")
+	valid := formattest.BuildParquet(t, 0, 100)
+	for _, extension := range []string{".parquet", ""} {
+		w.requireRefusedFile(dev, "cut"+extension, valid[:len(valid)-10], "it is truncated", "it is truncated")
+		w.requireRefusedFile(dev, "other"+extension, formattest.BuildParquet(t, 7000, 8000), "key 7000 is outside", "key 7000 is outside")
+	}
+	require.Empty(t, w.listChunks())
+	w.writeFile("valid.parquet", valid)
+	w.runCommand("chunk put events valid.parquet --range 0:100 --wait")
+	assert.Equal(t, len(valid), w.listChunks()[0].Size)
+}
+
+func TestQueryWithoutBoundsReadsEveryRowOrReportsAGap(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "3", "--gateways", "1")
+	w.runCommand("dataset create events")
+	manifest := manifestHeader
+	for name, start := range map[string]int{"first": -10, "middle": 0, "last": 10} {
+		manifest += w.storeObject(dev, name, start, start+10, buildRows(start, start+10, 0))
+	}
+	w.writeFile("manifest.csv", manifest)
+	w.runCommand("chunk import events manifest.csv --wait")
+	cluster, err := client.Open(w.getPath("cluster", "client.yaml"))
+	require.NoError(t, err)
+	defer cluster.Close()
+	rows, _, err := cluster.ReadRows(t.Context(), client.Query{Dataset: "events"})
+	require.NoError(t, err)
+	assert.Equal(t, buildRows(-10, 20, 0), string(rows))
+	assert.Equal(t, buildRows(5, 20, 0), w.runCommand("query events --from 5"))
+
+	w.runCommand("chunk delete events --range 0:10 --wait")
+	_, _, err = cluster.ReadRows(t.Context(), client.Query{Dataset: "events"})
+	assert.ErrorContains(t, err, "[0, 10)")
+	assert.Contains(t, w.runFailingCommand("query events"), "[0, 10)")
+	assert.Equal(t, buildRows(-10, 0, 0)+buildRows(10, 20, 0), w.runCommand("query events --allow-gaps"))
+}

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/cli/manifest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// putFlags are the flags of chunk put.
+type putFlags struct {
+	submitFlags
+	keys      *pb.KeyRange
+	format    pb.ChunkFormat
+	basePaths []string
+	noPatch   bool
+}
+
+func newChunkPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put DATASET FILE --range START:END",
+		Short: "Upload a file, and append it or correct the chunk with its range",
+		Long: `Upload FILE (- for standard input) to the origin, and submit it as an append, or as
+a correction if a chunk has exactly its range. FILE must have the dataset's format, and
+every key must be in the range. JSON Lines must be sorted by the dataset's key field,
+and may be compressed with gzip or zstd.
+
+A correction also gets a patch, from which the holders of the old version build the
+new one. The old bytes are read from --base, or else from the origin.
+
+Bytes that the range had before a later correction or deletion are refused, so that
+the rerun of a job cannot undo it. --force reverts to them.`,
+		Example: `  chunksched chunk put blocks part-7.jsonl --range 7000:8000 --wait
+  chunksched chunk put blocks fixed.jsonl --range 7000:8000 --base part-7.jsonl --wait
+  chunksched chunk put blocks merged.jsonl --range 0:8000 --replace 0:8000`,
+		Args: requireArguments("DATASET", "FILE"),
+	}
+	var flags putFlags
+	flags.bindWithAdditions(command)
+	addParsedFlag(command.Flags(), &flags.keys, parseRange, "range", "", "key range `START:END` of the chunk; END is exclusive")
+	addParsedFlag(command.Flags(), &flags.format, manifest.ParseFormat, "format", "auto",
+		"`FORMAT`: jsonl, parquet, opaque, or auto for that of the dataset, which its first chunk sets")
+	command.Flags().StringArrayVar(&flags.basePaths, "base", nil, "local copy `FILE` of a replaced chunk, which saves reading it from the origin; repeatable")
+	command.Flags().BoolVar(&flags.noPatch, "no-patch", false, "make no patch, so that workers download the whole file")
+	command.MarkFlagsMutuallyExclusive("base", "no-patch")
+	markRequired(command, "range")
+	return bindClientCommand(command, flags.putChunk)
+}
+
+func (f *putFlags) putChunk(call invocation) error {
+	dataset, path := call.arguments[0], call.arguments[1]
+	inputs, err := openInputFiles(append([]string{path}, f.basePaths...), call.InOrStdin())
+	if err != nil {
+		return err
+	}
+	defer inputs.close()
+	content := inputs.contents[0]
+	object := client.Object{Start: f.keys.Start, End: f.keys.End, Content: content, Size: content.Size(), Format: f.format, Name: path}
+	if path == standardInputPath {
+		object.Name = "standard input"
+	}
+	var patch client.PatchResult
+	changes, err := f.submitChanges(call, func(ctx context.Context, progress *progressLine) ([]*pb.Change, error) {
+		change, err := call.client.Put(ctx, dataset, object, client.PutOptions{
+			ChangeOptions: f.options,
+			Bases:         inputs.contents[1:],
+			NoPatch:       f.noPatch,
+			OnPatch:       func(result client.PatchResult) { patch = result },
+			OnProgress:    func(uploadedBytes int64) { progress.update("uploaded %s", units.FormatSize(uploadedBytes)) },
+		})
+		return []*pb.Change{change}, err
+	})
+	if err != nil {
+		return err
+	}
+	if len(f.basePaths) > 0 && patch.DownloadedBaseCount > 0 {
+		call.PrintErrf("warning: no --base file has the bytes of %s, so the origin was read\n", formatCount(patch.DownloadedBaseCount, "replaced chunk"))
+	}
+	return printPut(call, changes[0], patch)
+}
+
+func printPut(call invocation, change *pb.Change, patch client.PatchResult) error {
+	result := convertMessage(change)
+	result["patch_size"], result["no_patch_reason"] = patch.PatchSize, ""
+	result["patch_fraction"] = float64(patch.PatchSize) / float64(max(patch.ObjectSize, 1))
+	if patch.Err != nil {
+		result["no_patch_reason"] = patch.Err.Error()
+	}
+	if !call.asJSON {
+		if err := printChange(call, change); err != nil {
+			return err
+		}
+	}
+	return call.print(result, func(output table) {
+		switch {
+		case patch.Err != nil:
+			output.addLine("  no patch: %v", patch.Err)
+		case patch.PatchSize > 0:
+			output.addLine("  its patch has %s", describePatchSize(patch.PatchSize, patch.ObjectSize))
+		}
+	})
+}
