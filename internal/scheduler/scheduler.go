@@ -186,7 +186,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.streams = map[schedulercore.StreamID]*outbox{}
 	s.machine = schedulercore.NewMachine(state.New())
 	s.core = schedulercore.New(schedulercore.Config{
-		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: time.Now, DefersProofs: true,
+		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: time.Now,
 		GetCommonCommandVersion: func() uint32 { return s.node.GetCommonCommandVersion() },
 	}, s.machine, s, 0)
 	return s, nil

@@ -41,6 +41,7 @@ type Output interface {
 	// Probe checks that the named worker answers at address. The driver follows
 	// it with ProbeFinished, unless StepDown comes first.
 	Probe(name, address string, session uint64)
+	Inspector
 }
 
 // Planner is the placement policy; see planner.Planner.
@@ -80,7 +81,6 @@ type Config struct {
 	GetCommonCommandVersion func() uint32
 	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
 	ReadWallClock func() time.Time
-	DefersProofs  bool
 	// NewPlanner is called at the start of each term. Nil selects planner.New.
 	NewPlanner func(current *state.State, now time.Duration) Planner
 }
@@ -98,7 +98,6 @@ type Core struct {
 	// timers are those of the last periodic barrier, or nil.
 	timers *pb.LeaderTimers
 
-	inspector         Inspector
 	runningChecks     runningChecks
 	runningAuditCount int
 
@@ -121,7 +120,6 @@ func New(config Config, machine *Machine, output Output, now time.Duration) *Cor
 		config.InitialSettings = settings.Default()
 	}
 	c := &Core{config: config, output: output, forwarder: forwarder{sequence: 1, flushAt: now}}
-	c.inspector, _ = output.(Inspector)
 	c.runningChecks.byVersion = map[uint64]checkKind{}
 	c.ReplaceMachine(machine, now)
 	return c

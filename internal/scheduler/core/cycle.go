@@ -49,10 +49,8 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	l.expireSilentWorkers(now)
 	step.MassFailure = l.isMassFailure(now)
 	l.addWorkerOperations(step)
-	if l.state.CommandVersion() >= proofsCommandVersion && l.core.inspector != nil {
-		if !l.core.config.DefersProofs {
-			l.advanceUpgrade(step)
-		}
+	if l.state.CommandVersion() >= proofsCommandVersion {
+		l.advanceUpgrade(step)
 		l.addRootOperations(step)
 		l.addObjectOperations(step)
 		l.addQuarantineOperations(step)

@@ -155,7 +155,7 @@ func (l *leader) startObjectChecks() {
 			}
 			running.byVersion[task.version.ID] = kind
 			running.counts[kind]++
-			l.core.inspector.CheckObject(ObjectCheck{describeStoredChunk(task.version), kind != checkSize, kind == checkVisibleContents})
+			l.core.output.CheckObject(ObjectCheck{describeStoredChunk(task.version), kind != checkSize, kind == checkVisibleContents})
 		}
 	}
 }

@@ -200,7 +200,7 @@ func (l *leader) startAudit(record *faultRecord, now time.Duration) {
 	}
 	record.isAuditing, record.isAuditRequested = true, false
 	l.core.runningAuditCount++
-	l.core.inspector.AuditWorker(Audit{
+	l.core.output.AuditWorker(Audit{
 		Worker: worker.ID, Session: worker.Session, Name: worker.Name, Address: worker.Spec.GetAddress(), Copies: l.sampleCopies(record, now),
 	})
 }
