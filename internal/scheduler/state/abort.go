@@ -117,7 +117,10 @@ func (p *abortPlan) tryInheritance(change *Change) bool {
 		}
 		formerCount := len(removes)
 		removes = slices.DeleteFunc(removes, func(version *Version) bool { return version.Change == earlier })
-		if len(earlier.Adds) == 0 || formerCount-len(removes) < len(earlier.Adds) {
+		replacesAdditions := len(earlier.Adds) > 0 && formerCount-len(removes) == len(earlier.Adds)
+		// A deletion that only the aborted change asked for must not take effect.
+		emptiesNoKey := coversRanges(earlier.Adds, earlier.Removes) || coversRanges(change.Adds, earlier.Removes)
+		if !replacesAdditions || !emptiesNoKey {
 			return false
 		}
 		removes, inherited = append(removes, earlier.Removes...), append(inherited, earlier)

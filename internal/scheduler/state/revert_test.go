@@ -105,3 +105,13 @@ func TestRevertKeepsASupersededChange(t *testing.T) {
 	require.True(t, f.TryPublish(correction))
 	assert.Equal(t, appended.GetUrl(), f.submitPending(&pb.ChangeRequest{RevertChange: id}).Adds[0].URL)
 }
+
+func TestCancelledDeletionIsNotInherited(t *testing.T) {
+	f := newRerunFixture(t)
+	f.publishRequest(newAddition(f.NewChunk(0, 1, 1), f.NewChunk(1, 2, 1)))
+	shrinking := f.submitPending(newReplacement(0, 2, f.NewChunk(1, 2, 1)))
+	f.Start(shrinking)
+	correction := f.Put(f.NewChunk(1, 2, 1))
+	f.failChange(shrinking)
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_FAILED, correction.State)
+}
