@@ -2,6 +2,7 @@ package cli
 
 import (
 	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"io"
 	"os"
@@ -41,6 +42,8 @@ no faults. That cluster's origin must be the one that bench serves.`,
 	historyPath := flags.String("history", "", "write the history, for check, to `FILE`; a name that ends in .gz is compressed")
 	flags.StringVar(&options.Directory, "temp-dir", "", "keep the nodes' data below `DIR` during the run (default: the system's temporary directory)")
 	flags.StringVar(&options.LogDirectory, "logs", "", "copy the nodes' logs to `DIR` at the end")
+	breakdownPath := flags.String("breakdown", "", "write the figures by site and by kind of change, and the steps of each change, to `FILE` as JSON")
+	flags.BoolVar(&options.UsesPutCommand, "chunk-put", false, "publish each edit of one chunk by running chunk put --base on files")
 	loadExternal := addExternalFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		spec, err := scenarioFlags.loadScenario(arguments[0])
@@ -57,14 +60,25 @@ no faults. That cluster's origin must be the one that bench serves.`,
 			}
 		}
 		debug.SetGCPercent(benchGCPercent)
-		options.Progress = command.ErrOrStderr()
+		options.Progress, options.BreaksDown = command.ErrOrStderr(), *breakdownPath != ""
 		result, err := bench.Run(command.Context(), spec, options)
 		if err = errors.Join(err, closeHistory()); err != nil {
 			return err
 		}
-		return scenarioFlags.writeReport(result.Report)
+		return errors.Join(scenarioFlags.writeReport(result.Report), writeBreakdown(*breakdownPath, result))
 	}
 	return command
+}
+
+func writeBreakdown(path string, result *bench.Result) error {
+	if path == "" {
+		return nil
+	}
+	text, err := json.MarshalIndent(result.Breakdown, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
 }
 
 // addExternalFlags returns a function that gives nil unless the flags select a running cluster.
@@ -76,17 +90,19 @@ func addExternalFlags(command *cobra.Command) func() (*bench.External, error) {
 	flags.StringVar(&external.OriginURL, "origin-url", "", "running cluster: the `URL` at which workers reach --origin-listen")
 	flags.StringArrayVar(&external.ObserverTokens, "observer-token", nil, "running cluster: a join `TOKEN` of the gateway role; repeatable")
 	flags.StringArrayVar(&external.SchedulerMetricsURLs, "scheduler-metrics", nil, "running cluster: a scheduler's metrics `URL`, for the cycle time; repeatable")
+	flags.StringArrayVar(&external.GatewaySites, "gateway-site", nil, "running cluster: the `SITE` of each gateway of --config, in order; repeatable")
 	flags.StringVar(&external.FaultsPath, "faults", "", "running cluster: JSON Lines `FILE` of the faults that others inject, read at the end")
 	return func() (_ *bench.External, err error) {
 		// The variable is there for the client commands, and must not direct load at their cluster.
 		hasConfig := *configPath != "" && *configPath != os.Getenv(variablePrefix+"CONFIG")
-		hasOthers := external.OriginURL+external.FaultsPath != "" || len(external.ObserverTokens)+len(external.SchedulerMetricsURLs) > 0
+		hasOthers := external.OriginURL+external.FaultsPath != "" || len(external.ObserverTokens)+len(external.SchedulerMetricsURLs)+len(external.GatewaySites) > 0
 		switch {
 		case external.OriginListen == "" && !hasConfig && !hasOthers:
 			return nil, nil
 		case external.OriginListen == "" || *configPath == "":
 			return nil, errors.New("a running cluster needs both --config and --origin-listen")
 		}
+		external.ClientConfigPath = *configPath
 		external.Client, err = client.LoadConfig(*configPath)
 		return &external, err
 	}

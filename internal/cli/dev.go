@@ -30,7 +30,7 @@ type devOptions struct {
 	directory                 string
 	workerCount, gatewayCount uint
 	worker                    localcluster.NodeSpec
-	assignments               []string
+	assignments, sites        []string
 }
 
 func newDevCommand() *cobra.Command {
@@ -55,6 +55,7 @@ A node that dies is not restarted; its command in DIR/cluster.json restarts it.`
 	flags.UintVar(&options.gatewayCount, "gateways", 2, "number `N` of gateways")
 	addParsedFlag(flags, &options.worker.Capacity, parsePositiveSize, "capacity", "10GB", "`SIZE` of the chunks that each worker may store")
 	addParsedFlag(flags, &options.worker.DownloadBudget, parsePositiveRate, "download-budget", "200MB/s", "download `RATE` of each worker")
+	flags.StringSliceVar(&options.sites, "sites", nil, "label new workers and gateways with these comma-separated `NAMES` in turn")
 	addSettingsFlag(flags, &options.assignments, "cluster setting `KEY=VALUE`; repeatable; cycle defaults to "+devCycle)
 	markRequired(command, "dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -132,7 +133,14 @@ func prepareDevCluster(command *cobra.Command, cluster *localcluster.Cluster, op
 		if int(count) < savedCount {
 			command.PrintErrf("warning: --%s is %d, but the directory has %d, and all of them are started\n", flagName, count, savedCount)
 		}
-		return slices.Repeat([]localcluster.NodeSpec{spec}, max(0, int(count)-savedCount))
+		var specs []localcluster.NodeSpec
+		for index := savedCount; index < int(count); index++ {
+			if len(options.sites) > 0 {
+				spec.Site = options.sites[index%len(options.sites)]
+			}
+			specs = append(specs, spec)
+		}
+		return specs
 	}
 	if _, err := cluster.AddNodes(slices.Concat(
 		listMissing("workers", options.worker, options.workerCount),

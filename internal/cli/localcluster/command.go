@@ -111,6 +111,9 @@ func (b commandBuilder) buildMemberArguments(node *Node) ([]string, error) {
 		return nil, err
 	}
 	arguments := []string{"--join", token, "--schedulers", strings.Join(addresses, ",")}
+	if node.Site != "" {
+		arguments = append(arguments, "--site", node.Site)
+	}
 	if node.Role != RoleWorker {
 		return arguments, nil
 	}

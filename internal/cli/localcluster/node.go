@@ -33,6 +33,8 @@ type NodeSpec struct {
 	Name string `json:"name"`
 	// Operator defaults to the name, which makes the worker its own failure domain.
 	Operator string `json:"operator,omitempty"`
+	// Site labels a worker or a gateway.
+	Site     string `json:"site,omitempty"`
 	Capacity int64  `json:"capacity,omitempty"`
 	// DownloadBudget is in bytes per second.
 	DownloadBudget float64 `json:"download_budget,omitempty"`

@@ -9,8 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/lab/bench/intercept"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/measure"
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
 	"github.com/fathom-archive/chunksched/internal/lab/report"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
@@ -28,6 +32,10 @@ type Options struct {
 	History io.Writer
 	// Progress receives one line for each phase and scenario event.
 	Progress io.Writer
+	// UsesPutCommand publishes each edit of a single chunk with `chunk put --base`, not through the API.
+	UsesPutCommand bool
+	// BreaksDown fills Result.Breakdown.
+	BreaksDown bool
 	// External selects a running cluster instead of local processes.
 	External *External
 }
@@ -36,7 +44,10 @@ type Options struct {
 type Result struct {
 	Report *report.Report
 	// Verdict has the checker's examples.
-	Verdict *checker.Result
+	Verdict   *checker.Result
+	Breakdown *measure.Breakdown
+	// ForgedAnswers counts the answers that forge_answers has altered.
+	ForgedAnswers map[intercept.Forgery]int
 }
 
 // CheckFlawless returns an error unless the run had no violation, no wrong
@@ -70,20 +81,38 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, e
 	case err != nil || checkErr != nil:
 		return nil, errors.Join(err, checkErr)
 	}
-	return &Result{addVerdict(r.recorder.Finish(time.Since(started), finishedAt), verdict), verdict}, nil
+	result := &Result{Report: addVerdict(r.recorder.Finish(time.Since(started), finishedAt), verdict), Verdict: verdict}
+	if options.BreaksDown {
+		result.Breakdown = r.tracer.Load().Finish(r.changes)
+	}
+	if r.interceptor != nil {
+		result.ForgedAnswers = r.interceptor.GetForgedCounts()
+	}
+	for _, forgery := range slices.Sorted(maps.Keys(result.ForgedAnswers)) {
+		r.printProgress("forged %d answers by %s", result.ForgedAnswers[forgery], forgery)
+	}
+	return result, nil
 }
 
+var simulatorActions = []scenario.Action{scenario.StepClocks, scenario.BreakDisks, scenario.HangSchedulerDisks, scenario.PartitionSite}
+
 func checkSupport(s *scenario.Scenario, options Options) error {
-	if s.NetworkLatency != 0 {
-		return fmt.Errorf("network_latency %s is supported only by sim", s.NetworkLatency)
-	}
 	for _, event := range s.Events {
-		if event.Action == scenario.StepClocks {
+		if slices.Contains(simulatorActions, event.Action) {
 			return fmt.Errorf("line %d: action %s is supported only by sim", event.Line, event.Action)
 		}
 	}
 	if options.External != nil {
+		// The delays then describe the cluster's real network, so that sim can run the same file.
 		return options.External.checkSupport(s)
+	}
+	if s.NetworkLatency != 0 {
+		return fmt.Errorf("network_latency %s is supported only by sim", s.NetworkLatency)
+	}
+	for _, site := range s.Sites {
+		if slices.ContainsFunc(site.RoundTrips, func(roundTrip time.Duration) bool { return roundTrip > 0 }) {
+			return fmt.Errorf("round_trip of site %q is supported only by sim", site.Name)
+		}
 	}
 	return nil
 }

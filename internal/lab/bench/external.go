@@ -22,6 +22,10 @@ import (
 type External struct {
 	// Client has an administrator's credentials and the gateways' URLs.
 	Client client.Config
+	// ClientConfigPath is the file of Client, for Options.UsesPutCommand.
+	ClientConfigPath string
+	// GatewaySites has the site of each of Client.Gateways, or is empty.
+	GatewaySites []string
 	// ObserverTokens are join tokens of the gateway role, with distinct names.
 	ObserverTokens []string
 	// OriginListen is the host:port of the benchmark's origin.
@@ -50,6 +54,8 @@ func (e *External) checkSupport(s *scenario.Scenario) error {
 		return fmt.Errorf("the origin address %q names no host, so an origin URL is required", e.OriginListen)
 	case len(e.Client.Gateways) == 0:
 		return errors.New("the client configuration names no gateway")
+	case (len(e.GatewaySites) > 0 || len(s.Sites) > 1) && len(e.GatewaySites) != len(e.Client.Gateways):
+		return fmt.Errorf("%d gateway sites are given: expected one for each of the %d gateways", len(e.GatewaySites), len(e.Client.Gateways))
 	case len(e.ObserverTokens) == 0:
 		return errors.New("an observer token is required: create one for the gateway role")
 	}
@@ -79,11 +85,14 @@ func (d *externalDeployment) open(ctx context.Context) (result endpoints, err er
 		return result, err
 	}
 	result = endpoints{
-		client: d.Client, observerTokens: d.ObserverTokens, schedulerMetricsURLs: d.SchedulerMetricsURLs,
+		client: d.Client, clientConfigPath: d.ClientConfigPath, observerTokens: d.ObserverTokens, schedulerMetricsURLs: d.SchedulerMetricsURLs,
 		originURL: cmp.Or(d.OriginURL, "http://"+d.OriginListen), maxConnections: load.RemoteMaxConnections,
 	}
 	for _, url := range d.Client.Gateways {
 		result.gateways = append(result.gateways, load.Gateway{Name: url, URL: url})
+	}
+	for index, site := range d.GatewaySites {
+		result.gateways[index].Site = site
 	}
 	return result, nil
 }

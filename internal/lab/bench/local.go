@@ -14,6 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/faults"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/intercept"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/load"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/observer"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
@@ -28,8 +29,7 @@ const (
 
 // localDeployment is a cluster of child processes in a temporary directory.
 type localDeployment struct {
-	run       *run
-	directory string
+	run *run
 	// processorCount is the harness's GOMAXPROCS before limitProcessors.
 	processorCount int
 	network        *faults.Network
@@ -45,6 +45,9 @@ func (d *localDeployment) open(ctx context.Context) (result endpoints, err error
 	if err := d.startCluster(); err != nil {
 		return result, err
 	}
+	r.interceptor = intercept.New(ctx, d.cluster.Authority())
+	d.network.Interceptor, d.network.FindOtherVersion = r.interceptor, d.findOtherVersion
+	r.origin.SetTunnelHandler(&intercept.Relay{Interceptor: r.interceptor, FindWorker: d.network.FindWorker, OnTransfer: r.observePeerTransfer})
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	// Nodes that start before there is a leader would only back off.
@@ -69,6 +72,23 @@ func (d *localDeployment) open(ctx context.Context) (result endpoints, err error
 	return d.describeEndpoints()
 }
 
+// findOtherVersion returns a version with other bytes that a worker holds, of the same
+// keys if possible. It returns zero, which no worker holds, if there is none.
+func (d *localDeployment) findOtherVersion(worker string, version uint64) (found uint64) {
+	requested := d.run.store.GetByVersion(version)
+	for _, held := range d.run.scanner.ListCopies(worker) {
+		object := d.run.store.GetByVersion(held)
+		if requested == nil || object == nil || object.Content == requested.Content {
+			continue
+		}
+		if object.Start == requested.Start {
+			return held
+		}
+		found = held
+	}
+	return found
+}
+
 // limitProcessors keeps the harness's idle threads, which spin and collect garbage,
 // off the cores of the nodes. A harness that carries the nodes' reads needs them all.
 func (d *localDeployment) limitProcessors() {
@@ -84,10 +104,10 @@ func (d *localDeployment) startCluster() (err error) {
 	if err := r.startOrigin("127.0.0.1:0"); err != nil {
 		return err
 	}
-	if d.directory, err = os.MkdirTemp(r.options.Directory, "chunksched-bench-"); err != nil {
+	d.network, err = faults.NewNetwork(r.scenario)
+	if err != nil {
 		return err
 	}
-	d.network = faults.NewNetwork(r.scenario)
 	// The kernel shares a busy machine by thread, so at equal priority the many workers
 	// starve this process if it carries their reads. A lower priority has its own cost:
 	// any other busy program then starves the workers.
@@ -96,7 +116,7 @@ func (d *localDeployment) startCluster() (err error) {
 		niceness = map[localcluster.Role]int{localcluster.RoleGateway: 5, localcluster.RoleWorker: 10}
 	}
 	d.cluster, err = localcluster.Open(localcluster.Config{
-		Directory: d.directory, Binary: r.options.Binary, Settings: r.scenario.Config, OriginURL: r.origin.URL(),
+		Directory: r.directory, Binary: r.options.Binary, Settings: r.scenario.Config, OriginURL: r.origin.URL(),
 		RouteToScheduler: d.network.RouteToScheduler, AdvertiseWorker: d.network.AdvertiseWorker,
 		Niceness: niceness,
 		// Each process gets a share of the machine, as it would have a machine of its own size.
@@ -112,9 +132,9 @@ func (d *localDeployment) describeEndpoints() (result endpoints, err error) {
 	if result.client, err = d.cluster.GetClientConfig(); err != nil {
 		return result, err
 	}
-	result.originURL = d.run.origin.URL()
+	result.originURL, result.clientConfigPath = d.run.origin.URL(), filepath.Join(d.run.directory, localcluster.ClientConfigFile)
 	for _, node := range d.cluster.ListNodes(localcluster.RoleGateway) {
-		result.gateways = append(result.gateways, load.Gateway{Name: node.Name, URL: node.URL()})
+		result.gateways = append(result.gateways, load.Gateway{Name: node.Name, URL: node.URL(), Site: node.Site})
 	}
 	// One observer for each scheduler compares them, and has no failover gap.
 	for index, node := range d.cluster.ListNodes(localcluster.RoleScheduler) {
@@ -126,7 +146,7 @@ func (d *localDeployment) describeEndpoints() (result endpoints, err error) {
 		result.observerTokens = append(result.observerTokens, token)
 		result.schedulerMetricsURLs = append(result.schedulerMetricsURLs, node.MetricsURL())
 	}
-	return result, nil
+	return result, d.cluster.Publish()
 }
 
 func (d *localDeployment) HasFault(node string, actions ...scenario.Action) bool {
@@ -181,9 +201,6 @@ func (d *localDeployment) close() (err error) {
 	}
 	if d.network != nil {
 		d.network.Close()
-	}
-	if d.directory != "" {
-		err = errors.Join(err, os.RemoveAll(d.directory))
 	}
 	return err
 }

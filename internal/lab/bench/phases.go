@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/measure"
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -34,6 +36,10 @@ type step struct {
 // execute goes through the phases, and returns the time at which settle ended.
 func (r *run) execute() (finishedAt time.Duration, err error) {
 	s := r.scenario
+	r.directory, err = os.MkdirTemp(r.options.Directory, "chunksched-bench-")
+	if err != nil {
+		return 0, err
+	}
 	cluster, err := r.deployment.open(r.ctx)
 	if err == nil {
 		err = r.connect(cluster)
@@ -68,7 +74,7 @@ func (r *run) execute() (finishedAt time.Duration, err error) {
 		return 0, err
 	}
 	finishedAt = r.log.GetElapsed()
-	r.changes.Freeze()
+	r.changes.Freeze(finishedAt)
 	stopClients()
 	r.printProgress("checking the history")
 	r.transfers.ResolveReasons(true)
@@ -89,6 +95,9 @@ func (r *run) listWorkloadSteps() (steps []step, fleetEvents []scenario.Event) {
 	addStep(0, func() {
 		r.log.Record(checker.Event{WarmupEnd: true})
 		r.recorder.StartMeasurement(r.log.GetElapsed())
+		if r.options.BreaksDown {
+			r.tracer.Store(measure.NewTracer())
+		}
 	})
 	for _, event := range s.BuildTimeline() {
 		if !isWorkloadAction(event.Action) {
@@ -107,7 +116,7 @@ func (r *run) listWorkloadSteps() (steps []step, fleetEvents []scenario.Event) {
 
 func isWorkloadAction(action scenario.Action) bool {
 	return slices.Contains([]scenario.Action{
-		scenario.CorrectChunks, scenario.RepartitionChunks, scenario.AppendChunks, scenario.SetQueryRate, scenario.ShiftPopularity,
+		scenario.CorrectChunks, scenario.RevertChange, scenario.RepartitionChunks, scenario.AppendChunks, scenario.SetQueryRate, scenario.ShiftPopularity,
 	}, action)
 }
 
@@ -181,7 +190,8 @@ func (r *run) loadInitialChunks() error {
 	timeout := stallTimeout + time.Duration(float64(maxSize)/slowest.DownloadBudget*float64(time.Second))
 	for remaining := len(changes); remaining > 0; {
 		previous := remaining
-		if !waitUntil(r.ctx, timeout, func() bool { remaining, _ = r.changes.Count(); return remaining < previous }) {
+		hasProgressed := waitUntil(r.ctx, timeout, func() bool { remaining, _ = r.changes.Count(); return remaining < previous })
+		if !hasProgressed {
 			return cmp.Or(r.ctx.Err(), fmt.Errorf("the initial load made no progress for %s with %d chunks left: %s", timeout, remaining, r.explainStall()))
 		}
 	}

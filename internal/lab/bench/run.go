@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/bench/disk"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/eventlog"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/httporigin"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/intercept"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/load"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/measure"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/observer"
@@ -48,8 +50,9 @@ type deployment interface {
 
 // endpoints tell how to reach a deployment.
 type endpoints struct {
-	client   client.Config
-	gateways []load.Gateway
+	client           client.Config
+	clientConfigPath string
+	gateways         []load.Gateway
 	// maxConnections is for each gateway, and zero for the default.
 	maxConnections int
 	// observerTokens are join tokens of the gateway role.
@@ -63,6 +66,8 @@ type endpoints struct {
 type run struct {
 	scenario *scenario.Scenario
 	options  Options
+	// directory is temporary.
+	directory string
 	// ctx ends when a task fails, at an interrupt, and in stop.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -77,6 +82,8 @@ type run struct {
 	transfers  *measure.Transfers
 	deployment deployment
 	origin     *httporigin.Origin
+	// interceptor is nil for a cluster that the benchmark did not start.
+	interceptor *intercept.Interceptor
 
 	// The fields below are set once the deployment is open.
 	client    *client.Client
@@ -85,6 +92,8 @@ type run struct {
 	publisher *publisher.Publisher
 	generator *load.Generator
 
+	// tracer is nil during the warmup, and without Options.BreaksDown.
+	tracer        atomic.Pointer[measure.Tracer]
 	queryCount    atomic.Int64
 	progressMutex sync.Mutex
 }
@@ -93,6 +102,7 @@ func newRun(ctx context.Context, s *scenario.Scenario, options Options) (_ *run,
 	header := checker.Header{
 		Scenario: s.Name, Seed: s.Seed, Floors: map[string]int{}, Cycle: checker.FromDuration(s.Settings.Cycle),
 		GraceWindow: checker.FromDuration(s.Settings.GraceWindow), MaxQueryDuration: checker.FromDuration(s.Settings.MaxQueryDuration),
+		RepairDelay: checker.FromDuration(s.Settings.RepairDelay), HasOriginBudget: s.Settings.OriginBudget > 0,
 	}
 	for _, dataset := range s.Datasets {
 		header.Floors[dataset.Name] = dataset.Replicas
@@ -135,13 +145,7 @@ func (r *run) printProgress(format string, arguments ...any) {
 }
 
 func (r *run) startOrigin(address string) (err error) {
-	r.origin, err = httporigin.Start(address, r.store, func(download httporigin.Download) {
-		r.log.Record(checker.Event{
-			Time:   r.log.Now() - checker.FromDuration(time.Since(download.Started)),
-			Origin: &checker.OriginRequest{Worker: download.Worker, Object: int64(download.Object), Offset: download.Offset, Bytes: download.Bytes},
-		})
-		r.transfers.AddDownload(download.Worker, download.Object, download.Bytes)
-	})
+	r.origin, err = httporigin.Start(address, r.store, r.scenario.OriginFirstByte, r.observeDownload)
 	return err
 }
 
@@ -152,32 +156,30 @@ func (r *run) connect(cluster endpoints) (err error) {
 	if r.client, err = client.New(cluster.client); err != nil {
 		return err
 	}
-	var identities []*pki.Credentials
-	for _, token := range cluster.observerTokens {
-		ctx, cancel := context.WithTimeout(r.ctx, stallTimeout)
-		credentials, err := pki.Obtain(ctx, pki.JoinConfig{Role: pki.RoleGateway, Token: token})
-		cancel()
-		if err != nil {
-			return fmt.Errorf("observer: %w", err)
-		}
-		identities = append(identities, credentials)
+	identities, err := r.obtainObserverIdentities(cluster)
+	if err != nil {
+		return fmt.Errorf("observer: %w", err)
 	}
-	r.changes = measure.NewChanges(s, len(cluster.gateways), r.observer, r.recorder, r.log, func(gateway int) bool {
+	putCommand, err := r.preparePutCommand(cluster.clientConfigPath)
+	if err != nil {
+		return err
+	}
+	var gatewaySites []string
+	for _, gateway := range cluster.gateways {
+		gatewaySites = append(gatewaySites, gateway.Site)
+	}
+	r.changes = measure.NewChanges(s, gatewaySites, r.observer, r.recorder, r.log, func(gateway int) bool {
 		return r.deployment.HasFault(cluster.gateways[gateway].Name)
 	})
 	r.prober = measure.NewProber(s, identities[0], r.store, r.observer, r.log)
 	r.publisher = publisher.New(publisher.Config{
-		Scenario: s, Client: r.client, Store: r.store, Log: r.log, OriginURL: cluster.originURL,
-		Spawn: r.spawn, OnSubmit: r.changes.Submit, OnAck: r.changes.Acknowledge,
+		Scenario: s, Client: r.client, Store: r.store, Log: r.log, Origin: r.origin, OriginURL: cluster.originURL,
+		PutCommand: putCommand, Spawn: r.spawn, OnSubmit: r.changes.Submit, OnAck: r.changes.Acknowledge,
 	})
 	r.generator, err = load.NewGenerator(load.Config{
 		Scenario: s, Catalog: r.catalog, Store: r.store, Log: r.log, Gateways: cluster.gateways, TLS: cluster.client.GatewayTLS,
 		GetServedEnd: r.changes.GetServedEnd, OnSnapshot: r.changes.ObserveGateway, MaxConnections: cluster.maxConnections,
-		// The recorder takes only the latency. The checker classifies the outcome.
-		OnLatency: func(latency time.Duration) {
-			r.queryCount.Add(1)
-			r.recorder.AddQuery(report.QuerySucceeded, false, latency)
-		},
+		OnShortQuery: r.observeShortQuery,
 	})
 	if err != nil {
 		return err
@@ -195,6 +197,24 @@ func (r *run) connect(cluster endpoints) (err error) {
 	r.spawn(r.prober.Run)
 	r.spawn(r.samplePeriodically)
 	return nil
+}
+
+// obtainObserverIdentities gives each scheduler an observer of its own, if there are as many tokens.
+func (r *run) obtainObserverIdentities(cluster endpoints) (identities []*pki.Credentials, err error) {
+	ctx, cancel := context.WithTimeout(r.ctx, stallTimeout)
+	defer cancel()
+	for index, token := range cluster.observerTokens {
+		config := pki.JoinConfig{Role: pki.RoleGateway, Token: token}
+		if len(cluster.observerTokens) == len(cluster.client.Schedulers) {
+			config.Schedulers = []string{cluster.client.Schedulers[index]}
+		}
+		credentials, err := pki.Obtain(ctx, config)
+		if err != nil {
+			return nil, err
+		}
+		identities = append(identities, credentials)
+	}
+	return identities, nil
 }
 
 func (r *run) observeUpdate(update observer.Update) {
@@ -256,5 +276,5 @@ func (r *run) release() error {
 	if r.client != nil {
 		r.client.Close()
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(r.directory))
 }

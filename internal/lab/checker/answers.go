@@ -18,14 +18,14 @@ func (q *query) describe() string {
 
 // queryLog holds what the gateways served, and the queries that cannot be judged yet.
 type queryLog struct {
-	gateways  map[string]*gatewayState
-	failures  []query
-	unsent    []Event
-	warmupEnd Time
+	gateways               map[string]*gatewayState
+	failures, wrongAnswers []query
+	unsent                 []Event
+	warmupEnd              Time
 	// A gateway can serve a snapshot before the history shows it, and a version
 	// before the publisher has received the acknowledgement.
 	awaitingSnapshot []query
-	awaitingAck      map[int64][]query
+	awaitingAck      map[uint64][]query
 	awaitingListings []timedListing
 }
 
@@ -35,7 +35,7 @@ type timedListing struct {
 }
 
 func newQueryLog() queryLog {
-	return queryLog{gateways: map[string]*gatewayState{}, awaitingAck: map[int64][]query{}}
+	return queryLog{gateways: map[string]*gatewayState{}, awaitingAck: map[uint64][]query{}}
 }
 
 func (c *Checker) addAnswers(answers *Answers, now Time) error {
@@ -71,6 +71,7 @@ func (c *Checker) addQuery(q query) {
 
 func (c *Checker) reportWrongAnswer(rule Rule, q *query, detail string) {
 	c.result.Queries.Wrong++
+	c.wrongAnswers = append(c.wrongAnswers, *q)
 	c.report(rule, q.finished, "%s: %s", q.describe(), detail)
 }
 
@@ -93,12 +94,13 @@ func (c *Checker) checkAnswer(q query) {
 			c.reportWrongAnswer(ruleIncompleteAnswer, &q, fmt.Sprintf("object %d of [%d, %d) does not continue at key %d", id, object.Start, object.End, next))
 			return
 		}
-		if object.version == 0 && !c.ended {
-			c.awaitingAck[id] = append(c.awaitingAck[id], q)
+		version := c.findExpectedVersion(&q, object)
+		if c.objectsByVersion[version] == nil && !c.ended {
+			c.awaitingAck[version] = append(c.awaitingAck[version], q)
 			return
 		}
-		if !c.isExpectedObject(object, &q) {
-			c.reportWrongAnswer(ruleWrongVersion, &q, fmt.Sprintf("received version %d (object %d)", object.version, id))
+		if !c.hasReceivedRows(version, object, &q) {
+			c.reportWrongAnswer(ruleWrongVersion, &q, fmt.Sprintf("received version %d (object %d), expected version %d", object.version, id, version))
 			return
 		}
 		next = object.End
@@ -118,17 +120,26 @@ func (c *Checker) mayHaveNoRows(q *query) bool {
 	return object == nil || q.To-q.From <= object.MaxKeyGap
 }
 
-func (c *Checker) isExpectedObject(object *objectState, q *query) bool {
-	if object.version == 0 {
-		// The version of an unacknowledged object is unknown, but it is no other object's.
-		chunks := c.findChunks(q.Dataset, object.Start, object.End, q.Snapshot)
-		return len(chunks) == 1 && c.objectsByVersion[chunks[0].Version] == nil
-	}
+// findExpectedVersion returns the version that a query must read for the keys of a
+// received object, or zero if there is none.
+func (c *Checker) findExpectedVersion(q *query, received *objectState) uint64 {
 	if q.Version != 0 {
-		return object.version == q.Version
+		return q.Version
 	}
-	version := c.versions[object.version]
-	return version != nil && version.isVisibleIn(q.Snapshot)
+	sameStart, _ := getOrCreate(c.datasets, q.Dataset).all.Get(received.Start)
+	for _, version := range slices.Backward(sameStart) {
+		if version.End == received.End && version.isVisibleIn(q.Snapshot) {
+			return version.Version
+		}
+	}
+	return 0
+}
+
+// hasReceivedRows tells whether a version equals the received object in the query's range.
+func (c *Checker) hasReceivedRows(version uint64, received *objectState, q *query) bool {
+	return version != 0 && slices.ContainsFunc(c.listPossibleObjects(version), func(object *objectState) bool {
+		return object.hasRowsOf(received, q.From, q.To)
+	})
 }
 
 func (c *Checker) checkDeferredAnswers() {
@@ -142,17 +153,17 @@ func (c *Checker) checkDeferredAnswers() {
 	}
 }
 
-func (c *Checker) checkAnswersOfObject(id int64) {
-	queries := c.awaitingAck[id]
-	delete(c.awaitingAck, id)
+func (c *Checker) checkAnswersOfVersion(version uint64) {
+	queries := c.awaitingAck[version]
+	delete(c.awaitingAck, version)
 	for _, q := range queries {
 		c.checkAnswer(q)
 	}
 }
 
 func (c *Checker) checkRemainingAnswers() {
-	for _, id := range slices.Sorted(maps.Keys(c.awaitingAck)) {
-		c.checkAnswersOfObject(id)
+	for _, version := range slices.Sorted(maps.Keys(c.awaitingAck)) {
+		c.checkAnswersOfVersion(version)
 	}
 	// checkGateways reports their snapshots as unpublished.
 	c.result.Queries.Wrong += int64(len(c.awaitingSnapshot))

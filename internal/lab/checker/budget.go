@@ -9,16 +9,29 @@ import (
 // windowPhases is the number of offsets within a cycle at which windows start.
 const windowPhases = 8
 
+// transfer is a number of bytes that a worker moved at some time within [start, end].
 type transfer struct {
-	at    Time
-	bytes int64
+	start, end Time
+	bytes      int64
 }
 
-func (w *workerState) addTransfer(at Time, bytes int64) {
-	w.transfers = append(w.transfers, transfer{at, bytes})
+func (c *Checker) addOriginRequest(request *OriginRequest, now Time) {
+	worker := c.getWorker(request.Worker)
+	worker.transfers = append(worker.transfers, transfer{now, now, request.Bytes})
+	if request.Patch {
+		worker.requestedPatches[request.Object] = true
+	}
 }
 
-// window is a run of consecutive cycles and the bytes requested in it.
+// addPeerTransfer charges the receiver at its request, as for the origin. The
+// source may hold the bytes back until its own budget admits them.
+func (c *Checker) addPeerTransfer(peer *PeerTransfer, now Time) {
+	receiver, source := c.getWorker(peer.Worker), c.getWorker(peer.Source)
+	receiver.transfers = append(receiver.transfers, transfer{peer.Requested, peer.Requested, peer.Bytes})
+	source.transfers = append(source.transfers, transfer{min(peer.Requested, now), now, peer.Bytes})
+}
+
+// window is a run of consecutive cycles and the bytes of the transfers that lie within it.
 type window struct {
 	start      Time
 	cycleCount int64
@@ -28,60 +41,58 @@ type window struct {
 // getRate returns the bytes per cycle, with one extra cycle for arrival jitter.
 func (w window) getRate() float64 { return float64(w.bytes) / float64(w.cycleCount+1) }
 
-// writeSpan says that a worker's files grew by bytes within [start, end].
-type writeSpan struct {
-	start, end Time
-	bytes      int64
-}
-
-func (s writeSpan) getExcess(bytesPerSecond float64) float64 {
-	return float64(s.bytes) - bytesPerSecond*(s.end-s.start).Duration().Seconds()
-}
-
-// writeLog finds the consecutive scans whose growth most exceeds a rate, by Kadane's algorithm.
-type writeLog struct {
-	current, largest writeSpan
-}
-
-func (l *writeLog) addSpan(span writeSpan, bytesPerSecond float64) {
-	l.current.end, l.current.bytes = span.end, l.current.bytes+span.bytes
-	if span.getExcess(bytesPerSecond) > l.current.getExcess(bytesPerSecond) {
-		l.current = span
-	}
-	if l.current.getExcess(bytesPerSecond) > l.largest.getExcess(bytesPerSecond) {
-		l.largest = l.current
-	}
-}
-
 func (c *Checker) checkBudgets() {
 	for _, name := range slices.Sorted(maps.Keys(c.workers)) {
 		worker := c.workers[name]
 		if worker.DownloadBudget <= 0 {
 			continue
 		}
-		slices.SortFunc(worker.transfers, func(a, b transfer) int { return cmp.Compare(a.at, b.at) })
 		densest := findDensestWindow(worker.transfers, c.header.Cycle)
 		budget := worker.DownloadBudget * c.header.Cycle.Duration().Seconds()
 		use := densest.getRate() / budget
 		c.result.MaxBudgetUse = max(c.result.MaxBudgetUse, use)
 		if use > 1 {
-			c.report(ruleBudget, densest.start, "%s downloaded %d bytes in %d cycles with a budget of %.0f bytes per cycle",
+			c.report(ruleBudget, densest.start, "%s downloaded and uploaded %d bytes in %d cycles with a budget of %.0f bytes per cycle",
 				name, densest.bytes, densest.cycleCount, budget)
 		}
-		if span := worker.writes.largest; span.getExcess(worker.DownloadBudget) > budget {
-			c.report(ruleBudgetOnDisk, span.start, "the chunk files of %s grew by %d bytes in %s with a budget of %.0f bytes per cycle",
-				name, span.bytes, (span.end - span.start).Duration(), budget)
+		writes := c.findLargestWriteExcess(worker)
+		if writes.getExcess(worker.DownloadBudget) > budget {
+			c.report(ruleBudgetOnDisk, writes.start, "the downloaded files of %s grew by %d bytes in %s with a budget of %.0f bytes per cycle",
+				name, writes.bytes, (writes.end - writes.start).Duration(), budget)
 		}
 	}
+}
+
+// windowSearch holds one worker's transfers in the orders that a sweep needs.
+type windowSearch struct {
+	cycle Time
+	byEnd []transfer
+	// starts holds the start of each transfer, in order.
+	starts []Time
+	// minStarts[i] is the earliest start in byEnd[i:].
+	minStarts []Time
+}
+
+func newWindowSearch(transfers []transfer, cycle Time) windowSearch {
+	search := windowSearch{cycle: cycle, byEnd: transfers, minStarts: make([]Time, len(transfers))}
+	slices.SortFunc(search.byEnd, func(a, b transfer) int { return cmp.Compare(a.end, b.end) })
+	minStart := never
+	for index, transfer := range slices.Backward(search.byEnd) {
+		minStart = min(minStart, transfer.start)
+		search.minStarts[index], search.starts = minStart, append(search.starts, transfer.start)
+	}
+	slices.Sort(search.starts)
+	return search
 }
 
 // findDensestWindow maximizes getRate by Dinkelbach's method: the window with the
 // largest excess over the best known rate has a higher rate, unless none has.
 func findDensestWindow(transfers []transfer, cycle Time) window {
+	search := newWindowSearch(transfers, cycle)
 	var densest window
 	for phase := range Time(windowPhases) {
 		for {
-			candidate := findLargestExcess(transfers, cycle, phase*cycle/windowPhases, densest.getRate())
+			candidate := search.findLargestExcess(phase*cycle/windowPhases, densest.getRate())
 			if candidate.getRate() <= densest.getRate() {
 				break
 			}
@@ -91,20 +102,33 @@ func findDensestWindow(transfers []transfer, cycle Time) window {
 	return densest
 }
 
-// findLargestExcess returns the window that maximizes bytes - rate*cycleCount,
-// by Kadane's algorithm, with cycles that start at multiples of cycle minus offset.
-func findLargestExcess(transfers []transfer, cycle, offset Time, rate float64) window {
+// findLargestExcess returns the window that maximizes bytes - rate*cycleCount, with
+// cycles that start at multiples of the cycle minus offset. It extends one window
+// from each start. Of those that will contain every later transfer, it keeps only the best.
+func (s windowSearch) findLargestExcess(offset Time, rate float64) window {
 	getExcess := func(w window) float64 { return float64(w.bytes) - rate*float64(w.cycleCount) }
-	var largest, current window
-	for index, transfer := range transfers {
-		restarted := window{transfer.at, 1, transfer.bytes}
-		current.cycleCount = int64((transfer.at+offset)/cycle-(current.start+offset)/cycle) + 1
-		current.bytes += transfer.bytes
-		if index == 0 || getExcess(restarted) > getExcess(current) {
-			current = restarted
+	var largest window
+	var open []window
+	starts := s.starts
+	for index, transfer := range s.byEnd {
+		for len(starts) > 0 && starts[0] <= transfer.end {
+			open, starts = append(open, window{start: starts[0]}), starts[1:]
 		}
-		if index == 0 || getExcess(current) > getExcess(largest) {
-			largest = current
+		for position := range open {
+			extended := &open[position]
+			extended.cycleCount = int64((transfer.end+offset)/s.cycle-(extended.start+offset)/s.cycle) + 1
+			if extended.start <= transfer.start {
+				extended.bytes += transfer.bytes
+			}
+			if largest.cycleCount == 0 || getExcess(*extended) > getExcess(largest) {
+				largest = *extended
+			}
+		}
+		for len(open) > 1 && open[1].start <= s.minStarts[index] {
+			if getExcess(open[0]) > getExcess(open[1]) {
+				open[1] = open[0]
+			}
+			open = open[1:]
 		}
 	}
 	return largest

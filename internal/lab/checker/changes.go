@@ -9,9 +9,10 @@ import (
 // changeState is what the publisher sent and received for one idempotency key.
 type changeState struct {
 	*Submission
-	submitted Time
-	ack       *Ack
-	outcome   *Outcome
+	// acknowledged is when ack was received.
+	acknowledged Time
+	ack          *Ack
+	outcome      *Outcome
 	// outcomeTime is when outcome was received.
 	outcomeTime Time
 }
@@ -21,6 +22,26 @@ type objectState struct {
 	Object
 	dataset string
 	version uint64
+	base    *objectState
+}
+
+// getOriginal returns the first object with the same bytes. It is nil for nil.
+func (o *objectState) getOriginal() *objectState {
+	for o != nil && o.base != nil && len(o.EditedKeys) == 0 {
+		o = o.base
+	}
+	return o
+}
+
+// hasRowsOf tells whether o is other, or derives from it without an edit in [from, to).
+func (o *objectState) hasRowsOf(other *objectState, from, to int64) bool {
+	for ; o != nil && o != other; o = o.base {
+		index, _ := slices.BinarySearch(o.EditedKeys, from)
+		if index < len(o.EditedKeys) && o.EditedKeys[index] < to {
+			return false
+		}
+	}
+	return o != nil
 }
 
 // changeLog holds the submitted changes.
@@ -35,6 +56,15 @@ func newChangeLog() changeLog {
 	return changeLog{changesByKey: map[string]*changeState{}, objects: map[int64]*objectState{}, objectsByVersion: map[uint64]*objectState{}}
 }
 
+// listPossibleObjects returns the object of a version or, if no acknowledgement names
+// the version, every object without one.
+func (l *changeLog) listPossibleObjects(version uint64) []*objectState {
+	if object := l.objectsByVersion[version]; object != nil {
+		return []*objectState{object}
+	}
+	return slices.DeleteFunc(slices.Collect(maps.Values(l.objects)), func(object *objectState) bool { return object.version != 0 })
+}
+
 func (l *changeLog) getChange(key string) (*changeState, error) {
 	change := l.changesByKey[key]
 	if change == nil {
@@ -43,15 +73,15 @@ func (l *changeLog) getChange(key string) (*changeState, error) {
 	return change, nil
 }
 
-func (c *Checker) addSubmission(submission *Submission, now Time) error {
+func (c *Checker) addSubmission(submission *Submission) error {
 	if c.changesByKey[submission.Key] != nil || len(submission.Objects) == 0 {
 		return fmt.Errorf("submission %q repeats a key or has no objects", submission.Key)
 	}
-	change := &changeState{Submission: submission, submitted: now}
+	change := &changeState{Submission: submission}
 	c.changes = append(c.changes, change)
 	c.changesByKey[submission.Key] = change
 	for _, object := range submission.Objects {
-		c.objects[object.ID] = &objectState{Object: object, dataset: submission.Dataset}
+		c.objects[object.ID] = &objectState{Object: object, dataset: submission.Dataset, base: c.objects[object.Base]}
 	}
 	return nil
 }
@@ -67,7 +97,7 @@ func (c *Checker) addAck(ack *Ack, now Time) error {
 		}
 		return nil
 	}
-	change.ack = ack
+	change.ack, change.acknowledged = ack, now
 	for index, added := range change.Objects {
 		object := c.objects[added.ID]
 		object.version = ack.FirstVersion + uint64(index)
@@ -75,7 +105,7 @@ func (c *Checker) addAck(ack *Ack, now Time) error {
 			c.report(ruleLostChange, now, "version %d was issued for object %d and again for object %d", object.version, other.ID, object.ID)
 		}
 		c.objectsByVersion[object.version] = object
-		c.checkAnswersOfObject(object.ID)
+		c.checkAnswersOfVersion(object.version)
 	}
 	return nil
 }
@@ -89,20 +119,21 @@ func (c *Checker) addOutcome(outcome *Outcome, now Time) error {
 }
 
 func (c *Checker) checkChanges() {
+	type chunkShape struct{ Start, End, Size int64 }
 	// An unacknowledged submission may have been committed, once.
-	unclaimed := map[Object]int{}
+	unclaimed := map[chunkShape]int{}
 	for _, change := range c.changes {
 		if change.ack != nil {
 			c.checkAcknowledgedChange(change)
 			continue
 		}
 		for _, object := range change.Objects {
-			unclaimed[Object{Start: object.Start, End: object.End, Size: object.Size}]++
+			unclaimed[chunkShape{Start: object.Start, End: object.End, Size: object.Size}]++
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.versions)) {
 		version := c.versions[id]
-		shape := Object{Start: version.Start, End: version.End, Size: version.Size}
+		shape := chunkShape{Start: version.Start, End: version.End, Size: version.Size}
 		object := c.objectsByVersion[id]
 		switch {
 		case object == nil && unclaimed[shape] > 0:
@@ -143,9 +174,14 @@ func (c *Checker) checkAcknowledgedChange(change *changeState) {
 
 // hasSuccessor tells whether a change that may be ordered after change overlaps it.
 func (c *Checker) hasSuccessor(change *changeState) bool {
-	start, end := change.Objects[0].Start, change.Objects[len(change.Objects)-1].End
 	return slices.ContainsFunc(c.changes, func(other *changeState) bool {
-		return other.Dataset == change.Dataset && (other.ack == nil || other.ack.Change > change.ack.Change) &&
-			other.Objects[0].Start < end && other.Objects[len(other.Objects)-1].End > start
+		return (other.ack == nil || other.ack.Change > change.ack.Change) && other.overlaps(change)
+	})
+}
+
+// overlaps tells whether two changes have a key in common.
+func (s *changeState) overlaps(other *changeState) bool {
+	return s.Dataset == other.Dataset && slices.ContainsFunc(s.Objects, func(a Object) bool {
+		return slices.ContainsFunc(other.Objects, func(b Object) bool { return a.Start < b.End && b.Start < a.End })
 	})
 }

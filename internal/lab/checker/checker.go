@@ -1,4 +1,4 @@
-// Package checker checks a recorded history against the promises P1 to P9.
+// Package checker checks a recorded history against the promises P1 to P11.
 //
 // It imports no other package of this module, so a bug in the checked code
 // cannot hide itself. Every rule uses only bounds that the history proves, such
@@ -23,6 +23,7 @@ type Checker struct {
 	header  Header
 	result  Result
 	ended   bool
+	endTime Time
 	workers map[string]*workerState
 	catalog
 	changeLog
@@ -71,7 +72,10 @@ func (c *Checker) Add(event Event) error {
 		c.addServed(*event.Served, now)
 	case event.Origin != nil:
 		observations["origin_requests"]++
-		c.getWorker(event.Origin.Worker).addTransfer(now, event.Origin.Bytes)
+		c.addOriginRequest(event.Origin, now)
+	case event.Peer != nil:
+		observations["peer_transfers"]++
+		c.addPeerTransfer(event.Peer, now)
 	case event.Disk != nil:
 		observations["disk_scans"]++
 		c.addDiskScan(event.Disk, now)
@@ -84,20 +88,21 @@ func (c *Checker) Add(event Event) error {
 	case event.Digest != nil:
 		c.addDigest(event.Digest, now)
 	case event.Submission != nil:
-		return c.addSubmission(event.Submission, now)
+		return c.addSubmission(event.Submission)
 	case event.Ack != nil:
 		observations["acks"]++
 		return c.addAck(event.Ack, now)
 	case event.Outcome != nil:
 		return c.addOutcome(event.Outcome, now)
 	case event.Worker != nil:
-		c.getWorker(event.Worker.Name).Worker = *event.Worker
+		worker := c.getWorker(event.Worker.Name)
+		worker.Worker, worker.joined = *event.Worker, now
 	case event.Fault != nil:
 		return c.addFault(event.Fault, now)
 	case event.WarmupEnd:
 		c.warmupEnd, c.result.Queries.Total = now, 0
 	case event.End:
-		c.ended = true
+		c.ended, c.endTime = true, now
 	default:
 		return errors.New("the event has no known kind")
 	}
@@ -116,6 +121,8 @@ func (c *Checker) Finish() (*Result, error) {
 	c.classifyUnsent()
 	c.checkAbsences()
 	c.checkBudgets()
+	c.checkForgeries()
+	c.checkProgress()
 	c.countViolations()
 	slices.SortStableFunc(c.result.Examples, func(a, b Example) int { return cmp.Compare(a.Seconds, b.Seconds) })
 	return &c.result, nil
@@ -125,15 +132,17 @@ func (c *Checker) countViolations() {
 	observations := c.result.Observations
 	hasSnapshots := observations["snapshots"] > 0
 	checkable := map[string]bool{
-		"P1": hasSnapshots && observations["disk_scans"]+observations["probes"] > 0,
-		"P2": hasSnapshots,
-		"P3": hasSnapshots,
-		"P4": hasSnapshots,
-		"P5": c.result.MaxBudgetUse > 0,
-		"P6": c.result.Queries.Total > 0,
-		"P7": c.result.MaxDiskUse > 0,
-		"P8": observations["acks"] > 0,
-		"P9": c.firstStateLoss != never,
+		"P1":  hasSnapshots && observations["disk_scans"]+observations["probes"] > 0,
+		"P2":  hasSnapshots,
+		"P3":  hasSnapshots,
+		"P4":  hasSnapshots,
+		"P5":  c.result.MaxBudgetUse > 0,
+		"P6":  c.result.Queries.Total > 0,
+		"P7":  c.result.MaxDiskUse > 0,
+		"P8":  observations["acks"] > 0,
+		"P9":  c.firstStateLoss != never,
+		"P10": observations["forgery_faults"] > 0 && c.result.Queries.Total > 0,
+		"P11": c.isProgressCheckable(),
 	}
 	counts := map[string]int64{}
 	for _, at := range c.violationTimes {

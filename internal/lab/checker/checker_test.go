@@ -71,7 +71,7 @@ var violatingHistories = []historyCase{
 		h["snap3"] = &Event{Time: 60 * second, Snapshot: &Snapshot{Number: 3, Chunks: []Chunk{newChunk(3, 0, 2, 3), newChunk(4, 0, 3, 0, "w1", "w2")}}}
 	}},
 	{"acknowledged change forgotten", ruleLostChange, func(h testHistory) {
-		h["submit3"] = &Event{Time: 60 * second, Submission: &Submission{Key: "k3", Dataset: "d", Objects: []Object{{104, 0, 10, 100, 2}}}}
+		h["submit3"] = &Event{Time: 60 * second, Submission: &Submission{Key: "k3", Dataset: "d", Objects: []Object{newObject(104, 0)}}}
 		h["ack3"] = &Event{Time: 61 * second, Ack: &Ack{Key: "k3", Change: 3, FirstVersion: 4}}
 		h["outcome"] = &Event{Time: 62 * second, Outcome: &Outcome{Key: "k3", State: StateUnknown}}
 	}},
@@ -89,6 +89,31 @@ var violatingHistories = []historyCase{
 		h["f1"], h["f2"] = newFault(22*second, 1, "g", EffectDown), &Event{Time: 23 * second, Fault: &Fault{ID: 1, Ended: true}}
 	}},
 	{"URL fails at the end of the retention", ruleAvoidableFailure, func(h testHistory) { h.addFailedURLRead(50 * second) }},
+	{"edited row of the base", ruleWrongVersion, func(h testHistory) { h.deriveCorrection(2, 5); h["query2"].Query.Objects[0] = 101 }},
+	{"edited row too early", ruleWrongVersion, func(h testHistory) { h.deriveCorrection(5); h["query1"].Query.Objects[0] = 103 }},
+	{"download from a peer", ruleBudget, func(h testHistory) {
+		h["peer"] = &Event{Time: 9 * second, Peer: &PeerTransfer{Worker: "w1", Source: "w2", Requested: 2 * second, Bytes: 101}}
+	}},
+	{"uploads to peers", ruleBudget, func(h testHistory) { h.addUploads(13 * second) }},
+	{"edit written without its patch", ruleBudgetOnDisk, func(h testHistory) { h.deriveCorrection(5); h.addFastBuild() }},
+	{"edit written without its base", ruleBudgetOnDisk, func(h testHistory) {
+		h.deriveCorrection(5)
+		h.addPatchRequest()
+		h.addFastBuild()
+		h["scan1"].Disk.Added, h["deletion"].Disk.Removed = []uint64{2}, nil
+	}},
+	{"forged bytes", ruleForgedAnswer, func(h testHistory) {
+		h["f1"], h["query1"].Query.Mismatch = newFault(6*second, 1, "w1", EffectForgery), "byte 7 differs"
+	}},
+	{"refusal without failover", ruleFailureByForger, func(h testHistory) { h.addFailure(); h["f1"] = newFault(23*second, 1, "w1", EffectForgery) }},
+	{"change beside idle workers", ruleStalledChange, func(h testHistory) { h.addPendingChange(92 * second) }},
+	{"change with one scheduler down", ruleStalledChange, func(h testHistory) {
+		h.addPendingChange(92 * second)
+		h["f1"] = newFault(60*second, 1, "s1", EffectDown)
+	}},
+	{"no repair", ruleStalledRepair, func(h testHistory) { h.addIdleWorkers(); h["f1"] = newFault(63*second, 1, "w1", EffectDown) }},
+	{"no drain", ruleStalledDrain, func(h testHistory) { h.addIdleWorkers(); h["f1"] = newFault(63*second, 1, "w1", EffectDrain) }},
+	{"no deletion", ruleStalledDeletion, func(h testHistory) { delete(h, "deletion") }},
 	{"client queue", ruleUnsentQueries, func(h testHistory) { h["unsent"] = &Event{Time: 9 * second, Unsent: &Unsent{"g", 8 * second, 1}} }},
 	{"overload without a limit", ruleAvoidableFailure, func(h testHistory) { h.addFailure().Query.Overloaded = true }},
 }
@@ -120,7 +145,7 @@ func TestEveryRuleHasAViolatingHistory(t *testing.T) {
 	}
 	source, err := os.ReadFile("result.go")
 	require.NoError(t, err)
-	rules := regexp.MustCompile(`Rule\{"P?\d?", "(\w+)"\}`).FindAllSubmatch(source, -1)
+	rules := regexp.MustCompile(`Rule\{"P?\d*", "(\w+)"\}`).FindAllSubmatch(source, -1)
 	require.Len(t, rules, len(tested))
 	for _, rule := range rules {
 		assert.True(t, tested[string(rule[1])], "rule %s", rule[1])
@@ -142,6 +167,28 @@ func TestValidHistoriesAreAccepted(t *testing.T) {
 			h["write0"].Disk.Injected = true
 		},
 		"URL fails after the retention": func(h testHistory) { h.addFailedURLRead(50*second + 1) },
+		"rows that an edit leaves":      func(h testHistory) { h.deriveCorrection(4); h["query2"].Query.Objects[0] = 101 },
+		"paced uploads":                 func(h testHistory) { h.addUploads(15 * second) },
+		"build from a patch":            func(h testHistory) { h.deriveCorrection(5); h.addPatchRequest(); h.addFastBuild() },
+		"local copy":                    func(h testHistory) { h.deriveCorrection(); h.addFastBuild() },
+		"probe of a forger": func(h testHistory) {
+			h["f1"], h["probe"].Probe.Result = newFault(27*second, 1, "w1", EffectForgery), ProbeWrongBytes
+		},
+		"failure with only forgers": func(h testHistory) {
+			h.addFailure()
+			h["f1"], h["f2"] = newFault(23*second, 1, "w1", EffectForgery), newFault(23*second, 2, "w2", EffectForgery)
+		},
+		"change within its time limit": func(h testHistory) { h.addPendingChange(90 * second) },
+		"change without space":         func(h testHistory) { h.addPendingChange(92 * second); h["w4"].Worker.Capacity = 100 },
+		"change without an origin": func(h testHistory) {
+			h.addPendingChange(92 * second)
+			h["f1"] = newFault(60*second, 1, OriginNode, EffectDown)
+		},
+		"change without a majority": func(h testHistory) {
+			h.addPendingChange(92 * second)
+			h["f1"], h["f2"] = newFault(60*second, 1, "s1", EffectDown), newFault(60*second, 2, "s2", EffectDown)
+		},
+		"repair within its time limit": func(h testHistory) { h.addIdleWorkers(); h["f1"] = newFault(65*second, 1, "w1", EffectDown) },
 		"stale mark": func(h testHistory) {
 			h["old"] = &Event{Time: 32 * second, Served: &Served{Gateway: "g2", Sent: 31 * second, Snapshot: 1, Stale: true}}
 		},
@@ -196,7 +243,7 @@ func TestPromisesWithoutObservationsAreNull(t *testing.T) {
 		assert.Nil(t, count, promise)
 	}
 	for promise, count := range newValidHistory().check(t).Violations {
-		assert.Equal(t, promise == "P9", count == nil, promise)
+		assert.Equal(t, promise == "P9" || promise == "P10", count == nil, promise)
 	}
 }
 
@@ -216,14 +263,19 @@ func TestDensestWindowMatchesExhaustiveSearch(t *testing.T) {
 		var at Time
 		for range rapid.IntRange(0, 30).Draw(t, "count") {
 			at += Time(rapid.IntRange(0, 3*cycle).Draw(t, "gap"))
-			transfers = append(transfers, transfer{at, rapid.Int64Range(0, 100).Draw(t, "bytes")})
+			end := at + Time(rapid.IntRange(0, 4*cycle).Draw(t, "duration"))
+			transfers = append(transfers, transfer{at, end, rapid.Int64Range(0, 100).Draw(t, "bytes")})
 		}
 		var expected float64
-		for first := range transfers {
-			var bytes int64
-			for _, last := range transfers[first:] {
-				bytes += last.bytes
-				expected = max(expected, float64(bytes)/float64((last.at-transfers[first].at)/cycle+2))
+		for _, first := range transfers {
+			for _, last := range transfers {
+				var bytes int64
+				for _, contained := range transfers {
+					if contained.start >= first.start && contained.end <= last.end {
+						bytes += contained.bytes
+					}
+				}
+				expected = max(expected, float64(bytes)/float64(max(0, last.end-first.start)/cycle+2))
 			}
 		}
 		assert.InDelta(t, expected, findDensestWindow(transfers, cycle).getRate(), 1e-9)
@@ -234,7 +286,7 @@ func TestMalformedHistoriesAreRefused(t *testing.T) {
 	const header = `{"chunksched_history":1,"cycle":1,"grace_window":1,"max_query_duration":1}` + "\n"
 	for input, expected := range map[string]string{
 		"":                                      "empty",
-		`{"chunksched_history":2}`:              "line 1: chunksched_history is 2",
+		`{"chunksched_history":3}`:              "line 1: chunksched_history is 3",
 		header:                                  "truncated",
 		header + `{"t":1,"other":{}}`:           "line 2: the event has no known kind",
 		header + `{"ack":{"key":"k"}}`:          `key "k" has no submission`,

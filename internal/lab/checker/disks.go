@@ -20,16 +20,20 @@ type absence struct {
 // workerState is what the history shows of one worker.
 type workerState struct {
 	Worker
+	joined    Time
 	isScanned bool
+	peakBytes int64
 	// files is true for a complete file, and false for one that is gone.
 	files   map[uint64]bool
 	damages map[uint64][]*damage
 	// required holds the listings whose file has not been found absent.
-	required  []*listedReplica
-	absences  []absence
-	probes    []timedProbe
-	transfers []transfer
-	writes    writeLog
+	required    []*listedReplica
+	absences    []absence
+	probes      []timedProbe
+	transfers   []transfer
+	growthScans []timedScan
+	// requestedPatches is by object.
+	requestedPatches map[int64]bool
 	// isOverCapacity makes one excess count once, however many scans show it.
 	isOverCapacity bool
 }
@@ -42,7 +46,10 @@ type timedProbe struct {
 func (c *Checker) getWorker(name string) *workerState {
 	worker := c.workers[name]
 	if worker == nil {
-		worker = &workerState{Worker: Worker{Name: name, Operator: name}, files: map[uint64]bool{}, damages: map[uint64][]*damage{}}
+		worker = &workerState{
+			Worker: Worker{Name: name, Operator: name},
+			files:  map[uint64]bool{}, damages: map[uint64][]*damage{}, requestedPatches: map[int64]bool{},
+		}
 		c.workers[name] = worker
 	}
 	return worker
@@ -58,7 +65,7 @@ func (w *workerState) isCopyDamaged(version uint64, from, to Time) bool {
 
 func (c *Checker) addDiskScan(scan *DiskScan, now Time) {
 	worker := c.getWorker(scan.Worker)
-	worker.isScanned = true
+	worker.isScanned, worker.peakBytes = true, max(worker.peakBytes, scan.Bytes)
 	for _, version := range scan.Removed {
 		worker.files[version] = false
 		if scan.Injected {
@@ -72,7 +79,7 @@ func (c *Checker) addDiskScan(scan *DiskScan, now Time) {
 		}
 	}
 	if !scan.Injected && scan.Written > 0 {
-		worker.writes.addSpan(writeSpan{scan.PreviousStarted, now, scan.Written}, worker.DownloadBudget)
+		worker.growthScans = append(worker.growthScans, timedScan{scan, now})
 	}
 	worker.required = slices.DeleteFunc(worker.required, func(replica *listedReplica) bool {
 		isPresent, wasPresent := worker.files[replica.version.Version]
@@ -92,11 +99,22 @@ func (c *Checker) addDiskScan(scan *DiskScan, now Time) {
 }
 
 func (c *Checker) addProbe(probe *Probe, now Time) {
-	switch worker := c.getWorker(probe.Worker); probe.Result {
-	case ProbeMissing:
+	if probe.Result == ProbeMissing || probe.Result == ProbeWrongBytes {
+		worker := c.getWorker(probe.Worker)
 		worker.probes = append(worker.probes, timedProbe{probe, now})
-	case ProbeWrongBytes:
-		c.report(ruleWrongBytes, now, "%s served wrong bytes of version %d", probe.Worker, probe.Version)
+	}
+}
+
+func (c *Checker) checkFailedProbe(probe timedProbe) {
+	if probe.Result == ProbeWrongBytes {
+		if !c.hasFault(probe.Worker, EffectForgery, probe.Sent, probe.finished) {
+			c.report(ruleWrongBytes, probe.finished, "%s served wrong bytes of version %d", probe.Worker, probe.Version)
+		}
+		return
+	}
+	isCovered := probe.finished <= c.findPublication(probe.Snapshot+1).after+c.header.GraceWindow
+	if isCovered && c.isCopyUsable(probe.Worker, probe.Version, probe.Sent, probe.finished) {
+		c.report(ruleProbeMissed, probe.finished, "%s does not serve version %d, for which the covered snapshot %d lists it", probe.Worker, probe.Version, probe.Snapshot)
 	}
 }
 
@@ -111,10 +129,7 @@ func (c *Checker) checkAbsences() {
 			}
 		}
 		for _, probe := range worker.probes {
-			isCovered := probe.finished <= c.findPublication(probe.Snapshot+1).after+c.header.GraceWindow
-			if isCovered && c.isCopyUsable(name, probe.Version, probe.Sent, probe.finished) {
-				c.report(ruleProbeMissed, probe.finished, "%s does not serve version %d, for which the covered snapshot %d lists it", name, probe.Version, probe.Snapshot)
-			}
+			c.checkFailedProbe(probe)
 		}
 	}
 }

@@ -11,6 +11,8 @@ type faultInterval struct {
 	start, end Time
 }
 
+func (f *faultInterval) overlaps(from, to Time) bool { return f.start <= to && f.end >= from }
+
 // faultLog holds the injected faults.
 type faultLog struct {
 	faultsByID   map[int]*faultInterval
@@ -33,7 +35,9 @@ func (c *Checker) addFault(fault *Fault, now Time) error {
 		return nil
 	}
 	switch fault.Effect {
-	case EffectDown, EffectDegraded:
+	case EffectDown, EffectDegraded, EffectDrain:
+	case EffectForgery:
+		c.result.Observations["forgery_faults"]++
 	case EffectDiskLoss, EffectClockStep:
 		c.firstStateLoss = min(c.firstStateLoss, now)
 	case EffectCorruption:
@@ -51,7 +55,7 @@ func (c *Checker) addFault(fault *Fault, now Time) error {
 // hasFault tells whether a fault with the effect overlaps [from, to] on the node.
 func (l *faultLog) hasFault(node, effect string, from, to Time) bool {
 	return slices.ContainsFunc(l.faultsByNode[node], func(fault *faultInterval) bool {
-		return fault.Effect == effect && fault.start <= to && fault.end >= from
+		return fault.Effect == effect && fault.overlaps(from, to)
 	})
 }
 
@@ -60,7 +64,8 @@ func (c *Checker) isCopyUsable(worker string, version uint64, from, to Time) boo
 	state := c.getWorker(worker)
 	// Without scans, any copy may have been on a lost disk.
 	mayBeLost := !state.isScanned && c.hasFault(worker, EffectDiskLoss, 0, to)
-	return !mayBeLost && !c.hasFault(worker, EffectDown, from, to) && !state.isCopyDamaged(version, from, to)
+	isServing := !c.hasFault(worker, EffectDown, from, to) && !c.hasFault(worker, EffectForgery, from, to)
+	return isServing && !mayBeLost && !state.isCopyDamaged(version, from, to)
 }
 
 func (c *Checker) classifyFailures() {
@@ -77,6 +82,7 @@ func (c *Checker) classifyFailures() {
 			counts.FailedOverload++
 		default:
 			counts.FailedAvoidable++
+			c.reportIfForgerListed(ruleFailureByForger, &q)
 			c.report(ruleAvoidableFailure, q.finished, "%s, after %s: %s", q.describe(), (q.finished - q.Sent).Duration(), q.Error)
 		}
 	}
@@ -98,6 +104,14 @@ func (c *Checker) classifyUnsent() {
 	}
 }
 
+// findSnapshotOf returns the snapshot that a query named, or else its gateway's newest.
+func (c *Checker) findSnapshotOf(q *query) uint64 {
+	if q.Snapshot != 0 {
+		return q.Snapshot
+	}
+	return getOrCreate(c.gateways, q.Gateway).findServedBefore(q.finished)
+}
+
 // inspectFailure tells whether the gateway was up with a covered snapshot and
 // each chunk had a usable listed copy, and whether for some chunk all of those
 // copies were on workers with a query capacity.
@@ -105,10 +119,7 @@ func (c *Checker) inspectFailure(q *query) (isAvoidable, isLimited bool) {
 	if q.Paced >= c.header.MaxQueryDuration || c.hasFault(q.Gateway, EffectDown, q.Sent, q.finished) {
 		return false, false
 	}
-	number := q.Snapshot
-	if number == 0 {
-		number = getOrCreate(c.gateways, q.Gateway).findServedBefore(q.finished)
-	}
+	number := c.findSnapshotOf(q)
 	if !c.isInGraceWindow(number, q.Sent) {
 		return false, false
 	}

@@ -66,8 +66,8 @@ func decodeHeader(line []byte) (*Checker, error) {
 	if err := json.Unmarshal(line, &header); err != nil {
 		return nil, fmt.Errorf("invalid history header: %w", err)
 	}
-	if header.Version != FormatVersion {
-		return nil, fmt.Errorf("chunksched_history is %d: expected a history of format version %d", header.Version, FormatVersion)
+	if header.Version < 1 || header.Version > FormatVersion {
+		return nil, fmt.Errorf("chunksched_history is %d: expected a history of format version 1 to %d", header.Version, FormatVersion)
 	}
 	return New(header)
 }

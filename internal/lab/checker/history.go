@@ -2,12 +2,15 @@ package checker
 
 import "time"
 
-// FormatVersion is the version of the history format that this package reads and writes.
-const FormatVersion = 1
+// FormatVersion is the version of the history format that this package writes. Each
+// version only adds to the previous one, so it reads them all.
+const FormatVersion = 2
 
 // Time is a monotonic time in microseconds since the start of a history, or a
 // difference of two such times.
 type Time int64
+
+const second Time = 1_000_000
 
 // FromDuration converts a duration to microseconds.
 func FromDuration(duration time.Duration) Time { return Time(duration.Microseconds()) }
@@ -23,6 +26,9 @@ type Header struct {
 	Cycle            Time   `json:"cycle"`
 	GraceWindow      Time   `json:"grace_window"`
 	MaxQueryDuration Time   `json:"max_query_duration"`
+	RepairDelay      Time   `json:"repair_delay,omitempty"`
+	// HasOriginBudget means that work may wait although workers are idle.
+	HasOriginBudget bool `json:"has_origin_budget,omitempty"`
 	// Floors holds the replica floor of each dataset.
 	Floors map[string]int `json:"floors"`
 }
@@ -43,6 +49,7 @@ type Event struct {
 	Answers    *Answers       `json:"answers,omitempty"`
 	Unsent     *Unsent        `json:"unsent,omitempty"`
 	Origin     *OriginRequest `json:"origin,omitempty"`
+	Peer       *PeerTransfer  `json:"peer,omitempty"`
 	Disk       *DiskScan      `json:"disk,omitempty"`
 	Probe      *Probe         `json:"probe,omitempty"`
 	Fault      *Fault         `json:"fault,omitempty"`
@@ -63,8 +70,8 @@ type Worker struct {
 	QueryCapacity float64 `json:"query_capacity,omitempty"`
 }
 
-// Object is a file in the origin. Each of its rows contains its ID, which the
-// publisher chooses, so that a client can tell which object it has received.
+// Object is a file in the origin. Each row contains the ID of the object that
+// wrote it, so that a client can tell which object it has received.
 type Object struct {
 	ID    int64 `json:"id"`
 	Start int64 `json:"start"`
@@ -73,9 +80,13 @@ type Object struct {
 	// MaxKeyGap is the largest number of consecutive keys without a row. The first
 	// and the last key of the range have one.
 	MaxKeyGap int64 `json:"max_key_gap"`
+	// Base, if not zero, is an earlier object with the same rows, apart from those of
+	// EditedKeys, which are in order. A revert has a base and no edited key.
+	Base       int64   `json:"base,omitempty"`
+	EditedKeys []int64 `json:"edited_keys,omitempty"`
 }
 
-// Submission is the first attempt to submit a change.
+// Submission declares a change before the first attempt to submit it.
 type Submission struct {
 	Key     string `json:"key"`
 	Dataset string `json:"dataset"`
@@ -94,6 +105,7 @@ type Ack struct {
 // The states of an Outcome that the rules distinguish.
 const (
 	StateUnknown    = "unknown"
+	StatePending    = "pending"
 	StateVisible    = "visible"
 	StateSuperseded = "superseded"
 )
@@ -167,7 +179,7 @@ type Query struct {
 	Version uint64 `json:"version,omitempty"`
 	// Paced is the time over which the client spread its reads.
 	Paced Time `json:"paced,omitempty"`
-	// Objects are the objects whose exact bytes the client received, in order.
+	// Objects has, for each chunk in order, the oldest object with exactly the received bytes.
 	Objects []int64 `json:"objects,omitempty"`
 	// Mismatch describes received bytes that belong to no object, or an
 	// incomplete answer that ended without an error.
@@ -204,6 +216,18 @@ type OriginRequest struct {
 	Object int64  `json:"object"`
 	Offset int64  `json:"offset"`
 	Bytes  int64  `json:"bytes"`
+	// Patch means that the bytes are of the object's patch.
+	Patch bool `json:"patch,omitempty"`
+}
+
+// PeerTransfer is a part of a response body from the worker Source to Worker, at
+// the time of its arrival.
+type PeerTransfer struct {
+	Worker    string `json:"worker"`
+	Source    string `json:"source"`
+	Version   uint64 `json:"version"`
+	Requested Time   `json:"requested"`
+	Bytes     int64  `json:"bytes"`
 }
 
 // DiskScan lists how a worker's complete chunk files differ from the previous scan.
@@ -218,6 +242,8 @@ type DiskScan struct {
 	// scan that started at PreviousStarted. It includes bytes from peers.
 	Written         int64 `json:"written,omitempty"`
 	PreviousStarted Time  `json:"previous_started,omitempty"`
+	// WrittenByVersion splits Written.
+	WrittenByVersion map[uint64]int64 `json:"written_by_version,omitempty"`
 	// Injected means that a fault, not the worker, caused the difference.
 	Injected bool `json:"injected,omitempty"`
 }
@@ -245,6 +271,10 @@ const (
 	EffectDown = "down"
 	// EffectDegraded is a node that still answers, and so excuses no failure.
 	EffectDegraded = "degraded"
+	// EffectDrain is a worker that has announced its departure. It excuses no failure.
+	EffectDrain = "drain"
+	// EffectForgery is a worker that alters, shortens or refuses its answers.
+	EffectForgery = "forgery"
 	// EffectDiskLoss is a disk that was emptied or replaced by an old copy.
 	EffectDiskLoss = "disk_loss"
 	// EffectClockStep is a change of the wall clock.
@@ -252,6 +282,9 @@ const (
 	// EffectCorruption is damage to the worker's copy of Version.
 	EffectCorruption = "corruption"
 )
+
+// OriginNode is the Node of a fault of the origin.
+const OriginNode = "origin"
 
 // Fault is recorded before a fault starts and, with the same ID and Ended set,
 // after the node has recovered.

@@ -11,7 +11,7 @@ const maxExamples = 5
 
 // Rule is one condition that a history must meet.
 type Rule struct {
-	// Promise is P1 to P8, or empty for avoidable failures, which are counted apart.
+	// Promise is empty for avoidable failures, which are counted apart.
 	Promise string `json:"promise,omitempty"`
 	Name    string `json:"rule"`
 }
@@ -41,12 +41,18 @@ var (
 	ruleAppliedTwice         = Rule{"P8", "applied_twice"}
 	ruleLostChange           = Rule{"P8", "lost_change"}
 	ruleReorderedChange      = Rule{"P8", "reordered_change"}
+	ruleForgedAnswer         = Rule{"P10", "forged_answer"}
+	ruleFailureByForger      = Rule{"P10", "failure_by_forger"}
+	ruleStalledChange        = Rule{"P11", "stalled_change"}
+	ruleStalledRepair        = Rule{"P11", "stalled_repair"}
+	ruleStalledDrain         = Rule{"P11", "stalled_drain"}
+	ruleStalledDeletion      = Rule{"P11", "stalled_deletion"}
 	ruleAvoidableFailure     = Rule{"", "avoidable_failure"}
 	ruleUnsentQueries        = Rule{"", "unsent_queries"}
 )
 
 // Promises names the promises in order.
-var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9"}
+var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11"}
 
 // Example is one violation or avoidable failure.
 type Example struct {
@@ -76,7 +82,7 @@ type Result struct {
 	// promises that follow the first disk or clock fault.
 	Violations map[string]*int64 `json:"violations"`
 	Queries    QueryCounts       `json:"queries"`
-	// MaxBudgetUse is the largest number of bytes that one worker requested in
+	// MaxBudgetUse is the largest number of bytes that one worker requested or uploaded in
 	// any n cycles, over n+1 budgets.
 	MaxBudgetUse float64 `json:"max_budget_use"`
 	// MaxDiskUse is the largest share of its capacity that one worker used.

@@ -16,7 +16,7 @@ import (
 func drawObject(t *rapid.T, id uint64, start int64) Object {
 	size := rapid.Int64Range(2*RowSize, 50*RowSize).Draw(t, "size")
 	keyCount := rapid.Int64Range(size/RowSize, 500).Draw(t, "keyCount")
-	return Object{scenario.Chunk{Object: id, Start: start, End: start + keyCount, Size: size}, 1}
+	return Object{Chunk: scenario.Chunk{Object: id, Start: start, End: start + keyCount, Size: size}, Seed: 1}
 }
 
 // filterRows is the naive form of a rows query.
@@ -67,17 +67,50 @@ func TestVerifierAcceptsOnlyTheExactAnswer(t *testing.T) {
 	})
 }
 
+func TestVerifierAcceptsOnlyOneEditOfAChunk(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var store Store
+		original := drawObject(t, 1, 0)
+		store.Add(original)
+		const objectCount = 5
+		for id := uint64(2); id <= objectCount; id++ {
+			edit := original
+			edit.Object = id
+			edit.DrawEdit(store.Get(rapid.Uint64Range(1, id-1).Draw(t, "base")), rapid.Float64Range(0, 1).Draw(t, "fraction"))
+			store.Add(edit)
+		}
+		from := rapid.Int64Range(0, original.End-1).Draw(t, "from")
+		var answers [][]byte
+		for id := range uint64(objectCount) {
+			answers = append(answers, filterRows(t, *store.Get(id + 1), from, original.End))
+		}
+		// The answer continues with another object's rows, as a wrong resume would.
+		head, tail := rapid.SampledFrom(answers).Draw(t, "head"), rapid.SampledFrom(answers).Draw(t, "tail")
+		offset := rapid.IntRange(0, len(head)/RowSize-1).Draw(t, "row") * RowSize
+		answer := slices.Concat(head[:offset], tail[offset:])
+
+		var verifier Verifier
+		verifier.Reset(&store, from, original.End)
+		_ = verifier.Add(answer)
+		oldest := slices.IndexFunc(answers, func(other []byte) bool { return bytes.Equal(other, answer) })
+		require.Equal(t, oldest >= 0, verifier.Finish() == nil)
+		if oldest >= 0 {
+			require.Equal(t, []int64{int64(oldest + 1)}, verifier.GetObjects())
+		}
+	})
+}
+
 func TestContentDependsOnSeedAndObject(t *testing.T) {
 	chunk := scenario.Chunk{Object: 1, End: 100, Size: 1000}
-	hash := Object{chunk, 1}.ComputeSHA256()
-	require.Equal(t, hash, Object{chunk, 1}.ComputeSHA256())
-	require.NotEqual(t, hash, Object{chunk, 2}.ComputeSHA256())
+	hash := Object{Chunk: chunk, Seed: 1}.ComputeSHA256()
+	require.Equal(t, hash, Object{Chunk: chunk, Seed: 1}.ComputeSHA256())
+	require.NotEqual(t, hash, Object{Chunk: chunk, Seed: 2}.ComputeSHA256())
 	chunk.Object = 2
-	require.NotEqual(t, hash, Object{chunk, 1}.ComputeSHA256())
+	require.NotEqual(t, hash, Object{Chunk: chunk, Seed: 1}.ComputeSHA256())
 }
 
 func BenchmarkReadAt(b *testing.B) {
-	object := Object{scenario.Chunk{Object: 1234, Start: 1 << 36, End: 1<<36 + scenario.KeysPerChunk, Size: 1 << 20}, 1}
+	object := Object{Chunk: scenario.Chunk{Object: 1234, Start: 1 << 36, End: 1<<36 + scenario.KeysPerChunk, Size: 1 << 20}, Seed: 1}
 	buffer := make([]byte, 4096)
 	b.SetBytes(int64(len(buffer)))
 	for b.Loop() {

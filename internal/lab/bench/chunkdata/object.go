@@ -22,13 +22,19 @@ const RowSize = 128
 const objectField = `,"object":`
 
 // Object is the content of one chunk version. Its rows are spread evenly from the
-// first to the last key of its range, and each names the object:
+// first to the last key of its range, and each names the object that wrote it:
 //
 //	{"key":8591,"object":17,"data":"hcpa..."}
 type Object struct {
 	scenario.Chunk
 	Seed uint64
+	// Base, if not nil, supplies every row but editedRows. A revert edits none.
+	Base       *Object
+	editedRows []int64
 }
+
+// rowBuffer holds the longest row, and the overrun of its last random word.
+type rowBuffer [2*RowSize + 8]byte
 
 // Validate refuses a chunk that has no space for a first and a last row, or more rows than keys.
 func (o Object) Validate() error {
@@ -70,7 +76,7 @@ func multiplyAndDivide(a, b, divisor int64) (quotient, remainder int64) {
 
 // ReadAt implements io.ReaderAt.
 func (o Object) ReadAt(buffer []byte, offset int64) (int, error) {
-	var scratch [2*RowSize + 8]byte
+	var scratch rowBuffer
 	count := 0
 	for count < len(buffer) {
 		position := offset + int64(count)
@@ -83,18 +89,19 @@ func (o Object) ReadAt(buffer []byte, offset int64) (int, error) {
 	return count, nil
 }
 
-func (o Object) appendRow(buffer []byte, row int64) []byte {
+func (o *Object) appendRow(buffer []byte, row int64) []byte {
 	const suffix = "\"}\n"
 	dataEnd := RowSize - len(suffix)
 	if row == o.CountRows()-1 {
 		dataEnd += int(o.Size % RowSize)
 	}
+	writer := o.findLastWriter(row, row+1).Object
 	buffer = strconv.AppendInt(append(buffer, `{"key":`...), o.GetKey(row), 10)
-	buffer = strconv.AppendUint(append(buffer, objectField...), o.Object, 10)
+	buffer = strconv.AppendUint(append(buffer, objectField...), writer, 10)
 	buffer = append(buffer, `,"data":"`...)
 	// SplitMix64, with each byte reduced to a letter from a to p.
 	const increment = 0x9e3779b97f4a7c15
-	for state := mix(mix(o.Seed+o.Object*increment) + uint64(row)); len(buffer) < dataEnd; state += increment {
+	for state := mix(mix(o.Seed+writer*increment) + uint64(row)); len(buffer) < dataEnd; state += increment {
 		buffer = binary.LittleEndian.AppendUint64(buffer, mix(state)&0x0f0f0f0f0f0f0f0f+0x6161616161616161)
 	}
 	return append(buffer[:dataEnd], suffix...)
@@ -118,11 +125,20 @@ func (o Object) ComputeSHA256() string {
 
 // Store holds the published objects. It is safe for concurrent use.
 type Store struct {
-	objects, objectsByVersion, versions sync.Map
+	objects, objectsByVersion, newestByContent, versions sync.Map
 }
 
 // Add publishes an object.
-func (s *Store) Add(object Object) { s.objects.Store(object.Object, &object) }
+func (s *Store) Add(object Object) {
+	s.objects.Store(object.Object, &object)
+	s.newestByContent.Store(object.Content, &object)
+}
+
+// GetByContent returns the newest object with those bytes, or nil. It is their
+// original unless a revert has restored them.
+func (s *Store) GetByContent(content uint64) *Object {
+	return loadValue[*Object](&s.newestByContent, content)
+}
 
 // SetVersion records the version ID that the cluster gave to an object.
 func (s *Store) SetVersion(id, version uint64) {

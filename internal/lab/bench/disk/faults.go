@@ -10,9 +10,20 @@ import (
 	"strconv"
 )
 
+func getCopyPath(directory string, version uint64) string {
+	return filepath.Join(directory, completeDirectory, strconv.FormatUint(version, 10))
+}
+
+// IsSameFile tells whether two versions in a worker's directory are hard links to one file.
+func IsSameFile(directory string, version, otherVersion uint64) bool {
+	info, err := os.Stat(getCopyPath(directory, version))
+	otherInfo, otherErr := os.Stat(getCopyPath(directory, otherVersion))
+	return err == nil && otherErr == nil && os.SameFile(info, otherInfo)
+}
+
 // FlipByte inverts a random byte of a complete chunk file in a worker's directory.
 func FlipByte(directory string, version uint64, random *rand.Rand) error {
-	file, err := os.OpenFile(filepath.Join(directory, completeDirectory, strconv.FormatUint(version, 10)), os.O_RDWR, 0)
+	file, err := os.OpenFile(getCopyPath(directory, version), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}

@@ -123,6 +123,12 @@ func (s *Scanner) HasCopy(worker string, version uint64) (exists bool) {
 	return exists
 }
 
+// ListCopies returns the versions of the complete files in the last scan, in order.
+func (s *Scanner) ListCopies(worker string) (versions []uint64) {
+	_ = s.useDirectory(worker, func(d *directory) error { versions = slices.Sorted(maps.Keys(d.sizes)); return nil })
+	return versions
+}
+
 // IsDownloading tells whether the last scan found a partial file.
 func (s *Scanner) IsDownloading(worker string) (isDownloading bool) {
 	_ = s.useDirectory(worker, func(d *directory) error { isDownloading = d.isDownloading; return nil })
@@ -151,7 +157,7 @@ const (
 )
 
 func (s *Scanner) scanDirectory(d *directory, kind scanKind) error {
-	scan := &checker.DiskScan{Worker: d.worker, Started: s.log.Now(), Injected: kind == scanInjected}
+	scan := &checker.DiskScan{Worker: d.worker, Started: s.log.Now(), Injected: kind == scanInjected, WrittenByVersion: map[uint64]int64{}}
 	previous, previousSizes, wasOverCapacity := d.sizes, d.allSizes, d.bytes > d.capacity
 	err := d.readFiles()
 	if err == nil && d.bytes > d.capacity {
@@ -163,10 +169,14 @@ func (s *Scanner) scanDirectory(d *directory, kind scanKind) error {
 	}
 	scan.Added, scan.Removed, scan.Bytes = subtractKeys(d.sizes, previous), subtractKeys(previous, d.sizes), d.bytes
 	for version, size := range d.allSizes {
-		scan.Written += max(0, size-previousSizes[version])
+		if growth := size - previousSizes[version]; growth > 0 {
+			scan.Written += growth
+			scan.WrittenByVersion[version] = growth
+		}
 	}
 	scan.PreviousStarted, d.started = d.started, scan.Started
-	if kind != scanPeriodic || len(scan.Added)+len(scan.Removed) > 0 || scan.Written > 0 || wasOverCapacity != (d.bytes > d.capacity) {
+	hasChanged := len(scan.Added)+len(scan.Removed) > 0 || scan.Written > 0 || wasOverCapacity != (d.bytes > d.capacity)
+	if kind != scanPeriodic || hasChanged {
 		s.log.Record(checker.Event{Disk: scan})
 	}
 	for _, version := range scan.Added {

@@ -49,6 +49,9 @@ func (l *Log) Now() checker.Time { return checker.FromDuration(time.Since(l.star
 // GetElapsed returns the history's time as a duration.
 func (l *Log) GetElapsed() time.Duration { return time.Since(l.start) }
 
+// ConvertTime returns the history's time at an instant.
+func (l *Log) ConvertTime(instant time.Time) time.Duration { return instant.Sub(l.start) }
+
 // Record adds an event, at the current time unless it has one. It ignores an
 // event after Close.
 func (l *Log) Record(event checker.Event) {

@@ -13,7 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
 )
 
-var externalEffects = []string{checker.EffectDown, checker.EffectDegraded, checker.EffectDiskLoss, checker.EffectClockStep}
+var externalEffects = []string{checker.EffectDown, checker.EffectDegraded, checker.EffectForgery, checker.EffectDiskLoss, checker.EffectClockStep}
 
 // externalFault is one line of a faults file. Times are Unix seconds on the
 // benchmark's machine. To is zero for a fault that does not end.
@@ -32,7 +32,7 @@ func RecordExternalFaults(path string, log *eventlog.Log) error {
 		return err
 	}
 	convertTime := func(unixSeconds float64) checker.Time {
-		return max(1, log.Now()-checker.FromDuration(time.Since(time.UnixMicro(int64(unixSeconds*1e6)))))
+		return max(1, checker.FromDuration(log.ConvertTime(time.UnixMicro(int64(unixSeconds*1e6)))))
 	}
 	for index, line := range slices.Collect(bytes.Lines(text)) {
 		if len(bytes.TrimSpace(line)) == 0 {

@@ -43,13 +43,16 @@ func (i *Injector) corruptReplicas(event scenario.Event) error {
 		return slices.DeleteFunc(i.Recorder.ListVersions(worker), func(version uint64) bool { return !i.Scanner.HasCopy(i.workers[worker].Name, version) })
 	}
 	random := event.NewRandom()
-	for _, replica := range scenario.SelectReplicas(event, i.fleet.SelectWorkers(event, i.Catalog, fleetObserver{i}), listStoredVersions) {
+	for _, replica := range scenario.SelectReplicas(event, i.fleet.SelectWorkers(event, i.Catalog, fleetObserver{i, event}), listStoredVersions) {
 		worker, version := i.workers[replica.Worker], replica.Version
-		i.recordFault(event, worker.Name, checker.EffectCorruption, version)
+		damaged := slices.DeleteFunc(i.Scanner.ListCopies(worker.Name), func(other uint64) bool { return !disk.IsSameFile(worker.DataDirectory, version, other) })
+		for _, link := range damaged {
+			i.recordFault(event, worker.Name, checker.EffectCorruption, link)
+		}
 		if err := disk.FlipByte(worker.DataDirectory, version, random); err != nil {
 			return err
 		}
-		i.Recorder.LoseCopies(worker.workerIndex, func(listed uint64) bool { return listed == version }, i.Log.GetElapsed())
+		i.Recorder.LoseCopies(worker.workerIndex, func(listed uint64) bool { return slices.Contains(damaged, listed) }, i.Log.GetElapsed())
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,6 +71,7 @@ type Injector struct {
 	Config
 	fleet                         *scenario.Fleet
 	schedulers, gateways, workers []*member
+	forgeryCount                  atomic.Int64
 
 	// mutex guards the fields below and the faults of every member.
 	mutex       sync.Mutex
@@ -83,7 +85,11 @@ func NewInjector(config Config) (*Injector, error) {
 	for _, node := range i.Cluster.ListNodes(localcluster.RoleScheduler) {
 		i.schedulers = append(i.schedulers, i.addMember(node, -1))
 	}
-	gateways, err := i.Cluster.AddNodes(slices.Repeat([]localcluster.NodeSpec{{Role: localcluster.RoleGateway}}, i.Scenario.Gateways)...)
+	var specs []localcluster.NodeSpec
+	for _, site := range i.Scenario.ListGatewaySites() {
+		specs = append(specs, localcluster.NodeSpec{Role: localcluster.RoleGateway, Site: i.Scenario.Sites[site].Name})
+	}
+	gateways, err := i.Cluster.AddNodes(specs...)
 	if err != nil {
 		return nil, err
 	}
@@ -105,9 +111,9 @@ func (i *Injector) startWorkers(workers []scenario.Worker) error {
 	for index, worker := range workers {
 		class := worker.Class
 		specs[index] = localcluster.NodeSpec{
-			Role: localcluster.RoleWorker, Name: worker.Name, Operator: worker.Operator,
+			Role: localcluster.RoleWorker, Name: worker.Name, Operator: worker.Operator, Site: i.Scenario.Sites[worker.Site].Name,
 			Capacity: class.Capacity, DownloadBudget: class.DownloadBudget, QueryCapacity: class.QueryCapacity,
-			Arguments: i.buildScrubArguments(class),
+			Arguments: append(i.buildScrubArguments(class), "--download-proxy", i.Origin.URL()),
 		}
 		i.Network.addWorker(worker)
 		i.Recorder.AddWorker(worker, i.Log.GetElapsed())
@@ -140,7 +146,7 @@ func (i *Injector) Apply(ctx context.Context, event scenario.Event) error {
 		return i.startWorkers(i.fleet.JoinWorkers(event))
 	case scenario.OriginOutage:
 		i.printEvent(event, nil)
-		endOutage, endFault := i.Origin.StartOutage(), i.recordFault(event, "origin", checker.EffectDown, 0)
+		endOutage, endFault := i.Origin.StartOutage(), i.recordFault(event, checker.OriginNode, checker.EffectDown, 0)
 		i.scheduleEnd(event, func(context.Context) error { endOutage(); endFault(); return nil })
 		return nil
 	case scenario.CorruptReplicas:
@@ -176,7 +182,9 @@ func (i *Injector) applyToTarget(event scenario.Event, target *member, copyPath 
 		return i.fillDisk(event, target)
 	case scenario.DrainWorkers:
 		i.drainWorker(event, target)
-	case scenario.LagWorkers, scenario.SlowWorkers, scenario.PartitionWorkers,
+	case scenario.ForgeAnswers:
+		i.forgeAnswers(event, target)
+	case scenario.LagWorkers, scenario.SlowWorkers, scenario.PartitionWorkers, scenario.DenyOrigin,
 		scenario.LagGateways, scenario.PartitionGateways, scenario.PartitionSchedulers:
 		i.degradeLinks(event, target)
 	default:
@@ -224,7 +232,10 @@ func (i *Injector) changeFaults(target *member, change func()) {
 	var conditions httporigin.Conditions
 	for _, event := range target.faults {
 		conditions.Partitioned = conditions.Partitioned || cutsOff(event, scenario.FromOrigin)
-		if rate := event.Factor * target.DownloadBudget; event.Action == scenario.SlowWorkers && (conditions.BytesPerSecond == 0 || rate < conditions.BytesPerSecond) {
+		conditions.Denied = conditions.Denied || event.Action == scenario.DenyOrigin
+		rate := event.Factor * target.DownloadBudget
+		isSlowest := conditions.BytesPerSecond == 0 || rate < conditions.BytesPerSecond
+		if event.Action == scenario.SlowWorkers && isSlowest {
 			conditions.BytesPerSecond = rate
 		}
 	}

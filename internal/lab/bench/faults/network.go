@@ -3,10 +3,13 @@ package faults
 import (
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/intercept"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/proxy"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 // link is a proxy on the connections from one node to another. The link in
@@ -16,89 +19,118 @@ type link struct {
 	from, to *localcluster.Node
 }
 
-// Network puts proxies on the kinds of link that a scenario's faults need, and
-// on no others. It is safe for concurrent use.
+// descriptorsPerGateway is what a proxy on a worker's port uses for one gateway: both
+// ends of two connections. Proxies get half of the process's descriptors.
+const descriptorsPerGateway = 4
+
+// Network puts proxies on the links that a scenario's faults need, and on no others.
+// It is safe for concurrent use.
 type Network struct {
-	// proxiesControl is by the role of the node that dials a scheduler.
-	proxiesControl map[localcluster.Role]bool
-	// proxiesData is by worker class.
-	proxiesData      map[string]bool
+	// Interceptor and FindOtherVersion must be set before the first worker is added.
+	Interceptor *intercept.Interceptor
+	// FindOtherVersion returns the version that a forging worker serves in place of version.
+	FindOtherVersion func(worker string, version uint64) uint64
+
+	plan candidatePlan
+	// proxiesControl is for gateways and schedulers, by the role of the node that dials a scheduler.
+	proxiesControl   map[localcluster.Role]bool
 	proxiesMostReads bool
 
 	mutex sync.Mutex
 	links []link
-	// workerClasses is by worker name.
-	workerClasses map[string]string
+	// workerIndexes and forgers are by worker name.
+	workerIndexes    map[string]int
+	forgers          map[string]*intercept.Forger
+	workersByAddress map[string]pki.Identity
 }
 
 // NewNetwork returns a network without links.
-func NewNetwork(s *scenario.Scenario) *Network {
-	network := &Network{proxiesControl: map[localcluster.Role]bool{}, proxiesData: map[string]bool{}, workerClasses: map[string]string{}}
+func NewNetwork(s *scenario.Scenario) (*Network, error) {
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return nil, err
+	}
+	network := &Network{
+		plan:           planCandidates(s, int(descriptors.Cur/2)/(descriptorsPerGateway*max(1, s.Gateways))),
+		proxiesControl: map[localcluster.Role]bool{},
+		workerIndexes:  map[string]int{}, forgers: map[string]*intercept.Forger{}, workersByAddress: map[string]pki.Identity{},
+	}
 	for _, event := range s.Events {
-		switch {
-		case event.Action == scenario.LagWorkers, cutsOff(event, scenario.FromSchedulers):
-			network.proxiesControl[localcluster.RoleWorker] = true
-		case event.Action == scenario.LagGateways, event.Action == scenario.PartitionGateways:
+		switch event.Action {
+		case scenario.LagGateways, scenario.PartitionGateways:
 			network.proxiesControl[localcluster.RoleGateway] = true
-		case event.Action == scenario.PartitionSchedulers:
+		case scenario.PartitionSchedulers:
 			network.proxiesControl[localcluster.RoleScheduler] = true
 		}
 	}
-	var proxiedCount, workerCount int
-	for _, class := range s.Workers {
-		workerCount += class.Count
-		if slices.ContainsFunc(s.Events, func(event scenario.Event) bool { return affectsReads(event, class.Name) }) {
-			network.proxiesData[class.Name] = true
-			proxiedCount += class.Count
-		}
-	}
-	network.proxiesMostReads = 2*proxiedCount > workerCount
-	return network
+	network.proxiesMostReads = 2*(len(network.plan.data)+len(network.plan.forgers)) > len(s.NewFleet().Workers)
+	return network, nil
 }
 
-// affectsReads tells whether event can slow or cut the reads from a worker of class.
-func affectsReads(event scenario.Event, class string) bool {
-	return (event.Class == "" || event.Class == class) && (event.Action == scenario.SlowWorkers || cutsOff(event, scenario.FromGateways))
-}
-
-// cutsOff tells whether event partitions workers from peer.
-func cutsOff(event scenario.Event, peer string) bool {
-	return event.Action == scenario.PartitionWorkers && (event.From == peer || event.From == scenario.FromAll)
+// addWorker must precede the worker's RouteToScheduler and AdvertiseWorker.
+func (n *Network) addWorker(worker scenario.Worker) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.workerIndexes[worker.Name] = worker.Index
 }
 
 // RouteToScheduler implements localcluster.Config.RouteToScheduler.
 func (n *Network) RouteToScheduler(from, scheduler *localcluster.Node) (string, error) {
-	return n.routeLink(n.proxiesControl[from.Role], from, scheduler)
-}
-
-// addWorker must precede the worker's AdvertiseWorker.
-func (n *Network) addWorker(worker scenario.Worker) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.workerClasses[worker.Name] = worker.Class.Name
+	isProxied := n.proxiesControl[from.Role]
+	if from.Role == localcluster.RoleWorker {
+		isProxied = n.plan.control[n.workerIndexes[from.Name]]
+	}
+	if !isProxied {
+		return scheduler.Address, nil
+	}
+	return n.addLink(from, scheduler, scheduler.Address)
 }
 
 // AdvertiseWorker implements localcluster.Config.AdvertiseWorker.
-func (n *Network) AdvertiseWorker(worker *localcluster.Node) (string, error) {
+func (n *Network) AdvertiseWorker(worker *localcluster.Node) (address string, err error) {
 	n.mutex.Lock()
-	class := n.workerClasses[worker.Name]
-	n.mutex.Unlock()
-	return n.routeLink(n.proxiesData[class], nil, worker)
+	defer n.mutex.Unlock()
+	index, address := n.workerIndexes[worker.Name], worker.Address
+	identity := pki.Identity{Role: pki.RoleWorker, Name: worker.Name, Operator: worker.Operator}
+	if n.plan.forgers[index] {
+		forger, err := n.Interceptor.StartForger(identity, address, func(version uint64) uint64 { return n.FindOtherVersion(worker.Name, version) })
+		if err != nil {
+			return "", err
+		}
+		n.forgers[worker.Name], address = forger, forger.Address()
+	}
+	if n.plan.data[index] {
+		address, err = n.addLink(nil, worker, address)
+	}
+	n.workersByAddress[address] = identity
+	return address, err
+}
+
+// FindWorker implements intercept.Relay.FindWorker.
+func (n *Network) FindWorker(address string) (worker pki.Identity, exists bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	worker, exists = n.workersByAddress[address]
+	return worker, exists
+}
+
+func (n *Network) getForger(worker string) *intercept.Forger {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.forgers[worker]
 }
 
 // ProxiesMostReads reports whether the reads from over half of the workers pass through proxies.
 func (n *Network) ProxiesMostReads() bool { return n.proxiesMostReads }
 
-func (n *Network) routeLink(isProxied bool, from, to *localcluster.Node) (string, error) {
-	if !isProxied {
-		return to.Address, nil
-	}
-	started, err := proxy.Start(to.Address)
+// addLink returns the address of a new proxy to target.
+func (n *Network) addLink(from, to *localcluster.Node, target string) (string, error) {
+	started, err := proxy.Start(target)
 	if err != nil {
 		return "", err
 	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	n.links = append(n.links, link{started, from, to})
 	return started.Address(), nil
 }

@@ -100,7 +100,7 @@ func (i *Injector) pauseNode(event scenario.Event, target *member) error {
 // drainWorker stops the worker once the leader says that it holds nothing, as an
 // operator would.
 func (i *Injector) drainWorker(event scenario.Event, target *member) {
-	i.startFault(event, target, checker.EffectDegraded)
+	i.startFault(event, target, checker.EffectDrain)
 	i.Recorder.DrainWorker(target.workerIndex)
 	i.Spawn(func(ctx context.Context) error {
 		interval := i.Scenario.Settings.HeartbeatInterval

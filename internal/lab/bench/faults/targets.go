@@ -33,7 +33,7 @@ func (i *Injector) selectTargets(ctx context.Context, event scenario.Event) []*m
 		indexes = scenario.SelectNodes(event, len(candidates), isEligible)
 	default:
 		candidates = i.workers
-		indexes = i.fleet.SelectWorkers(event, i.Catalog, fleetObserver{i})
+		indexes = i.fleet.SelectWorkers(event, i.Catalog, fleetObserver{i, event})
 	}
 	targets := make([]*member, len(indexes))
 	for position, index := range indexes {
@@ -53,9 +53,14 @@ func (i *Injector) findLeader(ctx context.Context) int {
 }
 
 // fleetObserver implements scenario.FleetObserver.
-type fleetObserver struct{ *Injector }
+type fleetObserver struct {
+	*Injector
+	event scenario.Event
+}
 
-func (f fleetObserver) IsEligible(worker int) bool { return f.isEligible(f.workers[worker]) }
+func (f fleetObserver) IsEligible(worker int) bool {
+	return f.Network.plan.isCandidate(f.event, worker) && f.isEligible(f.workers[worker])
+}
 
 func (f fleetObserver) IsDownloading(worker int) bool {
 	return f.Scanner.IsDownloading(f.workers[worker].Name)

@@ -16,10 +16,11 @@ import (
 
 func TestOriginServesRangesAndInjectsFaults(t *testing.T) {
 	object := chunkdata.Object{Chunk: scenario.Chunk{Object: 7, End: 10000, Size: 100_000}, Seed: 1}
+	const firstByteDelay = 20 * time.Millisecond
 	var store chunkdata.Store
 	store.Add(object)
 	downloads := make(chan httporigin.Download, 10)
-	origin, err := httporigin.Start("127.0.0.1:0", &store, func(download httporigin.Download) { downloads <- download })
+	origin, err := httporigin.Start("127.0.0.1:0", &store, firstByteDelay, func(download httporigin.Download) { downloads <- download })
 	require.NoError(t, err)
 	defer origin.Close()
 	fetchRange := func(timeout time.Duration) (int, []byte, error) {
@@ -44,6 +45,12 @@ func TestOriginServesRangesAndInjectsFaults(t *testing.T) {
 	require.Equal(t, content[100:50100], body)
 	download := <-downloads
 	require.Equal(t, httporigin.Download{Worker: "w1", Object: 7, Started: download.Started, Offset: 100, Bytes: 50000}, download)
+
+	require.GreaterOrEqual(t, time.Since(download.Started), firstByteDelay)
+
+	origin.SetConditions("w1", httporigin.Conditions{Denied: true})
+	status, _, _ = fetchRange(time.Minute)
+	require.Equal(t, http.StatusForbidden, status)
 
 	endOutage := origin.StartOutage()
 	status, _, _ = fetchRange(time.Minute)

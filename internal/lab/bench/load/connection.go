@@ -30,6 +30,8 @@ type connection struct {
 
 	socket net.Conn
 	codec  httpcodec.Codec
+	// worker supplied the latest response. It is empty at a gateway without a site.
+	worker string
 	// stopClosing detaches the socket from the context that it was dialed with.
 	stopClosing func() bool
 }
@@ -73,6 +75,9 @@ func (c *connection) get(ctx context.Context, target, byteRange string, deadline
 	}
 	served.Snapshot, _ = strconv.ParseUint(string(c.codec.GetField("Chunksched-Snapshot")), 10, 64) // An error may have none.
 	served.Stale = string(c.codec.GetField("Chunksched-Stale")) == "true"
+	if c.Site != "" {
+		c.worker = string(c.codec.GetField("Chunksched-Worker"))
+	}
 	body := &c.codec
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
 		return body, nil

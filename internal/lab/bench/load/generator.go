@@ -28,7 +28,17 @@ const (
 )
 
 // Gateway is a target of the load.
-type Gateway struct{ Name, URL string }
+type Gateway struct{ Name, URL, Site string }
+
+// ShortQuery is the end of a query that is not a long scan.
+type ShortQuery struct {
+	GatewaySite string
+	// Latency counts from the scheduled start.
+	Latency   time.Duration
+	HasFailed bool
+	// Worker supplied the answer. It is empty after a failure, and at a gateway without a site.
+	Worker string
+}
 
 // Config describes the load.
 type Config struct {
@@ -44,9 +54,8 @@ type Config struct {
 	// GetServedEnd returns the key below which a gateway has served a dataset.
 	GetServedEnd func(gateway, dataset int) int64
 	// OnSnapshot reports the snapshot that a gateway serves, soon after each change.
-	OnSnapshot func(gateway int, number uint64)
-	// OnLatency reports the time from a short query's scheduled start to its end.
-	OnLatency func(latency time.Duration)
+	OnSnapshot   func(gateway int, number uint64)
+	OnShortQuery func(ShortQuery)
 }
 
 // Generator is an open-loop load: a query starts at its scheduled time, however

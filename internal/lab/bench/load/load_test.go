@@ -68,7 +68,7 @@ queries: {rate: 2000/s, timeout: 1m, long_fraction: 0.05, long_chunks: 1, long_d
 	generator, err := load.NewGenerator(load.Config{
 		Scenario: s, Catalog: catalog, Store: store, Log: log, Gateways: []load.Gateway{{Name: "g", URL: server.URL}},
 		GetServedEnd: func(int, int) int64 { return object.End }, MaxConnections: maxConnections,
-		OnLatency: func(time.Duration) {
+		OnShortQuery: func(load.ShortQuery) {
 			if finishedCount.Add(1) >= queryCount {
 				stopOnce()
 			}

@@ -62,7 +62,8 @@ func (p *senderPool) runSender(ctx context.Context, next request) {
 	defer sender.close()
 	inbox := make(chan request, 1)
 	for isOpen := true; isOpen; next, isOpen = <-inbox {
-		if sender.send(ctx, next); next.kind == longScan {
+		sender.send(ctx, next)
+		if next.kind == longScan {
 			return
 		}
 		p.refill(inbox)
@@ -97,7 +98,7 @@ func (p *senderPool) dropExpired() {
 		}
 		p.unsent.Count++
 		p.backlog = p.backlog[1:]
-		config.OnLatency(timeout)
+		config.OnShortQuery(ShortQuery{GatewaySite: p.client.Site, Latency: timeout, HasFailed: true})
 	}
 	if p.unsent != nil && (len(p.backlog) == 0 || p.unsent.Count >= answersPerEvent) {
 		config.Log.Record(checker.Event{Unsent: p.unsent})

@@ -51,7 +51,11 @@ func (s *sender) send(ctx context.Context, next request) {
 		return
 	}
 	if next.kind != longScan {
-		s.config.OnLatency(s.config.Log.GetElapsed() - next.scheduled)
+		result := ShortQuery{GatewaySite: s.Site, Latency: s.config.Log.GetElapsed() - next.scheduled, HasFailed: err != nil}
+		if err == nil {
+			result.Worker = s.worker
+		}
+		s.config.OnShortQuery(result)
 	}
 	if err != nil {
 		problem, isProblem := errors.AsType[*problemError](err)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/bench/eventlog"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/observer"
@@ -18,14 +19,17 @@ import (
 // changeProgress follows one change. Each number is zero until it is known.
 type changeProgress struct {
 	*scenario.Change
-	isMeasured   bool
-	firstVersion uint64
+	isMeasured bool
 	// snapshot is the first that shows the change or later versions of all its keys.
 	snapshot uint64
+	trace    *ChangeTrace
+	// isServed is by gateway.
+	isServed []bool
 }
 
 // gatewayProgress is what one gateway is known to have served.
 type gatewayProgress struct {
+	site     string
 	snapshot uint64
 	// appendCounts and ends are by dataset: the leading appends served, and their last key.
 	appendCounts []int
@@ -39,8 +43,9 @@ type Changes struct {
 	log      *eventlog.Log
 	hasFault func(gateway int) bool
 
-	mutex   sync.Mutex
-	pending map[*scenario.Change]*changeProgress
+	mutex    sync.Mutex
+	pending  map[*scenario.Change]*changeProgress
+	measured []*changeProgress
 	// appends holds each dataset's appends in key order.
 	appends       [][]*changeProgress
 	gateways      []gatewayProgress
@@ -49,13 +54,13 @@ type Changes struct {
 }
 
 // NewChanges returns a tracker that reports measured changes to recorder.
-func NewChanges(s *scenario.Scenario, gatewayCount int, snapshots *observer.Observer, recorder *report.Recorder, log *eventlog.Log, hasFault func(gateway int) bool) *Changes {
+func NewChanges(s *scenario.Scenario, gatewaySites []string, snapshots *observer.Observer, recorder *report.Recorder, log *eventlog.Log, hasFault func(gateway int) bool) *Changes {
 	c := &Changes{
 		observer: snapshots, recorder: recorder, log: log, hasFault: hasFault,
 		pending: map[*scenario.Change]*changeProgress{}, appends: make([][]*changeProgress, len(s.Datasets)),
 	}
-	for range gatewayCount {
-		c.gateways = append(c.gateways, gatewayProgress{appendCounts: make([]int, len(s.Datasets)), ends: make([]atomic.Int64, len(s.Datasets))})
+	for _, site := range gatewaySites {
+		c.gateways = append(c.gateways, gatewayProgress{site: site, appendCounts: make([]int, len(s.Datasets)), ends: make([]atomic.Int64, len(s.Datasets))})
 	}
 	return c
 }
@@ -64,19 +69,26 @@ func NewChanges(s *scenario.Scenario, gatewayCount int, snapshots *observer.Obse
 func (c *Changes) Add(change *scenario.Change, isMeasured bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	progress := &changeProgress{Change: change, isMeasured: isMeasured}
+	progress := &changeProgress{Change: change, isMeasured: isMeasured, trace: newChangeTrace(change), isServed: make([]bool, len(c.gateways))}
 	c.pending[change] = progress
-	if dataset := change.Add[0].Dataset; len(change.Remove) == 0 {
+	if isMeasured {
+		c.measured = append(c.measured, progress)
+	}
+	if len(change.Remove) == 0 {
+		dataset := change.Add[0].Dataset
 		c.appends[dataset] = append(c.appends[dataset], progress)
 	}
 }
 
-// Submit starts a change's clock.
-func (c *Changes) Submit(change *scenario.Change) {
+// Submit starts a change's clock at submitted. A command that publishes it started
+// preparation earlier.
+func (c *Changes) Submit(change *scenario.Change, submitted time.Time, preparation time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.pending[change].isMeasured {
-		c.recorder.SubmitChange(change, c.log.GetElapsed())
+	progress, now := c.pending[change], c.log.ConvertTime(submitted)
+	progress.trace.Submitted, progress.trace.CommandStarted = now.Seconds(), (-preparation).Seconds()
+	if progress.isMeasured && !c.isFrozen {
+		c.recorder.SubmitChange(change, now)
 	}
 }
 
@@ -84,8 +96,9 @@ func (c *Changes) Submit(change *scenario.Change) {
 func (c *Changes) Acknowledge(change *scenario.Change, firstVersion uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.pending[change].firstVersion = firstVersion
-	if c.findSnapshot(c.pending[change]) {
+	progress := c.pending[change]
+	progress.trace.FirstVersion, progress.trace.Acknowledged = firstVersion, progress.trace.getAge(c.log.GetElapsed())
+	if c.findSnapshot(progress) {
 		c.finishChanges()
 	}
 }
@@ -111,15 +124,16 @@ func (c *Changes) ObserveGateway(gateway int, number uint64) {
 // findSnapshot tells whether the change has just been found visible. Version IDs
 // increase with the order of submission.
 func (c *Changes) findSnapshot(progress *changeProgress) bool {
-	if progress.firstVersion == 0 || progress.snapshot != 0 {
+	if progress.trace.FirstVersion == 0 || progress.snapshot != 0 {
 		return false
 	}
 	var number uint64
+	var replicas []string
 	for _, added := range progress.Add {
 		next := added.Start
 		for _, chunk := range c.observer.FindChunks(progress.Dataset, added.Start, added.End) {
-			if chunk.Start <= next && chunk.Version >= progress.firstVersion {
-				next, number = chunk.End, max(number, chunk.VisibleFrom)
+			if chunk.Start <= next && chunk.Version >= progress.trace.FirstVersion {
+				next, number, replicas = chunk.End, max(number, chunk.VisibleFrom), chunk.Replicas
 			}
 		}
 		if next < added.End {
@@ -127,6 +141,7 @@ func (c *Changes) findSnapshot(progress *changeProgress) bool {
 		}
 	}
 	progress.snapshot = number
+	progress.trace.Visible, progress.trace.Replicas = progress.trace.getAge(c.log.GetElapsed()), replicas
 	return true
 }
 
@@ -138,13 +153,28 @@ func (c *Changes) finishChanges() {
 			servedByAll = min(servedByAll, c.gateways[index].snapshot)
 		}
 	}
+	now := c.log.GetElapsed()
 	for change, progress := range c.pending {
-		if progress.snapshot == 0 || progress.snapshot > servedByAll || c.isFrozen {
+		if progress.snapshot == 0 || c.isFrozen {
 			continue
 		}
-		if delete(c.pending, change); progress.isMeasured {
+		c.traceGateways(progress, now)
+		if progress.snapshot > servedByAll {
+			continue
+		}
+		delete(c.pending, change)
+		if progress.isMeasured {
 			c.finishedCount++
-			c.recorder.FinishChange(change, c.log.GetElapsed())
+			progress.trace.Served = progress.trace.getAge(now)
+			c.recorder.FinishChange(change, now)
+		}
+	}
+}
+
+func (c *Changes) traceGateways(progress *changeProgress, now time.Duration) {
+	for index, gateway := range c.gateways {
+		if !progress.isServed[index] && gateway.snapshot >= progress.snapshot {
+			progress.isServed[index], progress.trace.ServedBySite[gateway.site] = true, progress.trace.getAge(now)
 		}
 	}
 }
@@ -176,11 +206,16 @@ func (c *Changes) GetMaxServed() (number uint64) {
 	return number
 }
 
-// Freeze ends the measurement: a change that is pending now stays unfinished.
-func (c *Changes) Freeze() {
+// Freeze ends the measurement: a change that is pending, or not yet submitted, stays unfinished.
+func (c *Changes) Freeze(now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isFrozen = true
+	for _, progress := range c.measured {
+		if progress.trace.Submitted == 0 {
+			c.recorder.SubmitChange(progress.Change, now)
+		}
+	}
 }
 
 // Count returns the number of pending changes, and of finished measured ones.

@@ -90,7 +90,7 @@ func (p *Prober) Run(ctx context.Context) error {
 func (p *Prober) readReplica(ctx context.Context, replica observer.Replica, object *chunkdata.Object) string {
 	ctx, cancel := context.WithTimeout(ctx, p.scenario.Queries.Timeout)
 	defer cancel()
-	url := "https://" + p.observer.GetAddress(replica.Worker) + workerapi.GetVersionPath(replica.Version)
+	url := "https://" + p.observer.GetWorker(replica.Worker).GetAddress() + workerapi.GetVersionPath(replica.Version)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return checker.ProbeUnavailable

@@ -12,7 +12,7 @@ import (
 )
 
 // repairCauses are the faults after which the scheduler may replace a worker's replicas.
-var repairCauses = []scenario.Action{scenario.CrashWorkers, scenario.PauseWorkers, scenario.PartitionWorkers}
+var repairCauses = []scenario.Action{scenario.CrashWorkers, scenario.PauseWorkers, scenario.PartitionWorkers, scenario.ForgeAnswers}
 
 type transferKey struct {
 	worker string
@@ -25,9 +25,9 @@ type transfer struct {
 	// reason is empty while a hot copy cannot be told from a move for balance.
 	reason string
 	// replicaCount is the number of listed replicas at the start.
-	replicaCount                 int
-	originBytes, unreportedBytes int64
-	lastActivity                 time.Time
+	replicaCount    int
+	unreportedBytes int64
+	lastActivity    time.Time
 }
 
 // Transfers attributes downloaded bytes to a reason, which it infers from the
@@ -49,16 +49,25 @@ func NewTransfers(s *scenario.Scenario, store *chunkdata.Store, snapshots *obser
 	return &Transfers{scenario: s, store: store, observer: snapshots, recorder: recorder, hasFault: hasFault, incomplete: map[transferKey]*transfer{}}
 }
 
-// AddDownload counts bytes that the origin has sent.
-func (t *Transfers) AddDownload(worker string, object uint64, byteCount int64) {
+// AddBytes counts bytes that a worker has received for an object, from any source.
+// The object is nil for a version whose change is not yet acknowledged.
+func (t *Transfers) AddBytes(worker string, object *chunkdata.Object, byteCount int64) {
+	if object == nil {
+		t.recorder.AddBytesMoved("change", byteCount)
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current := t.getTransfer(transferKey{worker, object})
-	current.originBytes += byteCount
-	t.addBytes(current, byteCount)
+	current := t.getTransfer(transferKey{worker, object.Object})
+	current.lastActivity = time.Now()
+	if current.reason == "" {
+		current.unreportedBytes += byteCount
+	} else {
+		t.recorder.AddBytesMoved(current.reason, byteCount)
+	}
 }
 
-// AddCompleteFile ends a transfer. What the origin has not sent came from peers.
+// AddCompleteFile ends a transfer.
 func (t *Transfers) AddCompleteFile(worker string, version uint64) {
 	object := t.store.GetByVersion(version)
 	if object == nil {
@@ -66,17 +75,7 @@ func (t *Transfers) AddCompleteFile(worker string, version uint64) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current := t.getTransfer(transferKey{worker, object.Object})
-	t.addBytes(current, max(0, object.Size-current.originBytes))
-	delete(t.incomplete, current.transferKey)
-}
-
-func (t *Transfers) addBytes(current *transfer, byteCount int64) {
-	if current.lastActivity = time.Now(); current.reason == "" {
-		current.unreportedBytes += byteCount
-	} else {
-		t.recorder.AddBytesMoved(current.reason, byteCount)
-	}
+	delete(t.incomplete, transferKey{worker, object.Object})
 }
 
 func (t *Transfers) getTransfer(key transferKey) *transfer {

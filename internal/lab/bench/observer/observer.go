@@ -47,11 +47,10 @@ type Observer struct {
 	// newestAt is the latest time at which no snapshot above number existed.
 	newestAt checker.Time
 
-	mutex   sync.RWMutex
-	number  uint64
-	workers map[uint32]*pb.RoutingWorker
-	// addresses is by worker name.
-	addresses map[string]string
+	mutex         sync.RWMutex
+	number        uint64
+	workers       map[uint32]*pb.RoutingWorker
+	workersByName map[string]*pb.RoutingWorker
 	// visible holds the visible versions, and byStart indexes them by dataset and key.
 	visible map[uint64]*checker.Chunk
 	byStart map[string]*btree.Map[int64, *checker.Chunk]
@@ -63,7 +62,7 @@ type Observer struct {
 func New(log *eventlog.Log, clusterSettings settings.Settings, onUpdate func(Update)) *Observer {
 	return &Observer{
 		log: log, settings: clusterSettings, onUpdate: onUpdate,
-		workers: map[uint32]*pb.RoutingWorker{}, addresses: map[string]string{}, visible: map[uint64]*checker.Chunk{},
+		workers: map[uint32]*pb.RoutingWorker{}, workersByName: map[string]*pb.RoutingWorker{}, visible: map[uint64]*checker.Chunk{},
 		byStart: map[string]*btree.Map[int64, *checker.Chunk]{}, isListed: map[Replica]bool{},
 	}
 }
@@ -117,7 +116,7 @@ func (o *Observer) offerSnapshot(state *table, delta *pb.SnapshotDelta) {
 func (o *Observer) applyDelta(update *Update, state *table) []checker.Chunk {
 	o.number = update.Delta.Number
 	for _, worker := range update.Delta.Workers {
-		o.workers[worker.Id], o.addresses[worker.Name] = worker, worker.Address
+		o.workers[worker.Id], o.workersByName[worker.Name] = worker, worker
 	}
 	if update.Delta.Full {
 		for version, chunk := range o.visible {
@@ -210,9 +209,9 @@ func (o *Observer) IsRetired(replica Replica) bool {
 	return wasListed && !isListed
 }
 
-// GetAddress returns the address that a worker advertises.
-func (o *Observer) GetAddress(worker string) string {
+// GetWorker returns the named worker, or nil. The caller must not modify it.
+func (o *Observer) GetWorker(name string) *pb.RoutingWorker {
 	o.mutex.RLock()
 	defer o.mutex.RUnlock()
-	return o.addresses[worker]
+	return o.workersByName[name]
 }

@@ -34,7 +34,8 @@ func hashChunk(chunk *pb.RoutingChunk) uint64 {
 	if chunk == nil {
 		return 0
 	}
-	return xxhash.Sum64String(fmt.Sprint(chunk.Version, chunk.Dataset, chunk.Start, chunk.End, chunk.Size, chunk.Replicas, chunk.VisibleFrom, chunk.ReplacedAt))
+	return xxhash.Sum64String(fmt.Sprint(chunk.Version, chunk.Dataset, chunk.Start, chunk.End, chunk.Size, chunk.Replicas, chunk.VisibleFrom, chunk.ReplacedAt,
+		string(chunk.Sha256), string(chunk.Root)))
 }
 
 // applyDelta returns false if delta does not continue the table.
@@ -112,7 +113,8 @@ func (s *subscription) Connected() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.table, s.lastReceived = table{}, time.Now()
-	s.stream.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion}}})
+	hello := &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion, FeatureLevel: nodeprotocol.FeatureLevel}
+	s.stream.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: hello}})
 	s.sendReport()
 }
 

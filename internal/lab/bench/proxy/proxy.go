@@ -2,6 +2,7 @@
 package proxy
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -15,6 +16,8 @@ const (
 	// does not count as response time.
 	maxResponseTime = 20 * time.Millisecond
 	dialTimeout     = 5 * time.Second
+	// acceptRetryDelay applies while the process is out of file descriptors.
+	acceptRetryDelay = 10 * time.Millisecond
 )
 
 // Conditions are the faults of a link. The zero value is a healthy link.
@@ -52,7 +55,7 @@ func Start(target string) (*Proxy, error) {
 		return nil, err
 	}
 	p := &Proxy{listener: listener, target: target, changed: make(chan struct{}), connections: map[*connection]bool{}}
-	p.group.Go(p.acceptConnections)
+	p.group.Go(func() { AcceptConnections(listener, p.addConnection) })
 	return p, nil
 }
 
@@ -83,32 +86,35 @@ func (p *Proxy) Close() {
 	p.group.Wait()
 }
 
-func (p *Proxy) acceptConnections() {
+// AcceptConnections passes each connection to onConnection until listener is closed.
+func AcceptConnections(listener net.Listener, onConnection func(net.Conn)) {
 	for {
-		client, err := p.listener.Accept()
-		p.mutex.Lock()
-		isClosed := p.closed
-		if err == nil {
-			connection := newConnection(p, client)
-			p.connections[connection] = true
-			if isClosed {
-				connection.cancel()
-			}
-			p.group.Go(func() {
-				connection.run(p.target)
-				p.mutex.Lock()
-				defer p.mutex.Unlock()
-				delete(p.connections, connection)
-			})
-		}
-		p.mutex.Unlock()
-		if isClosed {
+		client, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
 			return
-		}
-		if err != nil {
-			time.Sleep(10 * time.Millisecond) // The process is out of file descriptors.
+		case err != nil:
+			time.Sleep(acceptRetryDelay)
+		default:
+			onConnection(client)
 		}
 	}
+}
+
+func (p *Proxy) addConnection(client net.Conn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	connection := newConnection(p, client)
+	p.connections[connection] = true
+	if p.closed {
+		connection.cancel()
+	}
+	p.group.Go(func() {
+		connection.run(p.target)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.connections, connection)
+	})
 }
 
 func (p *Proxy) getConditions() (conditions Conditions, delayStart time.Time, changed <-chan struct{}) {

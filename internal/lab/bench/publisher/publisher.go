@@ -6,14 +6,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"runtime"
-	"strings"
+	"slices"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/base/enumname"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/chunkdata"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/eventlog"
@@ -28,6 +30,8 @@ const (
 	// Every repeatPeriod-th change is submitted again one grace window after its
 	// acknowledgement, as by a job that is rerun.
 	repeatPeriod = 4
+	// visibilityPollInterval bounds how late a revert follows the change that it waits for.
+	visibilityPollInterval = 100 * time.Millisecond
 )
 
 // Config holds what a Publisher needs.
@@ -36,11 +40,14 @@ type Config struct {
 	Client    *client.Client
 	Store     *chunkdata.Store
 	Log       *eventlog.Log
+	Origin    *httporigin.Origin
 	OriginURL string
+	// PutCommand, if not nil, publishes each edit of a single chunk.
+	PutCommand *PutCommand
 	// Spawn runs a task until it returns or the run ends. An error ends the run.
 	Spawn func(task func(ctx context.Context) error)
-	// OnSubmit is called when a change is ready for its first attempt.
-	OnSubmit func(change *scenario.Change)
+	// OnSubmit reports when a change was ready for its first attempt, and how long PutCommand had run by then.
+	OnSubmit func(change *scenario.Change, submitted time.Time, preparation time.Duration)
 	// OnAck is called with the version of a change's first addition.
 	OnAck func(change *scenario.Change, firstVersion uint64)
 }
@@ -68,90 +75,143 @@ func New(config Config) *Publisher {
 // Publish stores a change's objects in the origin and submits it in the
 // background. Calls must be sequential, in the order of the changes.
 func (p *Publisher) Publish(change *scenario.Change) error {
-	submission := &checker.Submission{Key: change.IdempotencyKey, Dataset: change.Dataset}
-	done := make(chan struct{})
-	for _, chunk := range change.Add {
-		object := chunkdata.Object{Chunk: chunk, Seed: p.config.Scenario.Seed}
-		if err := object.Validate(); err != nil {
-			return fmt.Errorf("dataset %q: %w", change.Dataset, err)
-		}
-		p.config.Store.Add(object)
-		p.acknowledged[chunk.Object] = done
-		submission.Objects = append(submission.Objects, checker.Object{
-			ID: int64(chunk.Object), Start: chunk.Start, End: chunk.End, Size: chunk.Size, MaxKeyGap: object.GetMaxKeyGap(),
-		})
+	if err := p.addObjects(change); err != nil {
+		return err
 	}
 	var predecessors []chan struct{}
+	if change.Reverted != nil {
+		// The cluster must know every earlier change, to skip the same chunks as the catalog.
+		predecessors = slices.Collect(maps.Values(p.acknowledged))
+	}
 	for _, chunk := range change.Remove {
 		predecessors = append(predecessors, p.acknowledged[chunk.Object])
 		delete(p.acknowledged, chunk.Object)
 	}
+	done := make(chan struct{})
+	for _, chunk := range change.Add {
+		p.acknowledged[chunk.Object] = done
+	}
 	p.changeCount++
-	isRepeated := p.changeCount%repeatPeriod == 0
-	p.config.Spawn(func(ctx context.Context) error {
-		request := p.buildRequest(ctx, change)
-		p.config.OnSubmit(change)
-		p.config.Log.Record(checker.Event{Submission: submission})
-		for _, predecessor := range predecessors {
-			select {
-			case <-predecessor:
-			case <-ctx.Done():
-			}
-		}
-		accepted, err := p.submit(ctx, request)
-		if err != nil {
-			return err
-		}
-		for index, chunk := range change.Add {
-			p.config.Store.SetVersion(chunk.Object, accepted.FirstVersion+uint64(index))
-		}
-		p.changeIDs.Store(change.IdempotencyKey, accepted.Id)
-		p.config.OnAck(change, accepted.FirstVersion)
-		if close(done); isRepeated {
-			return p.repeat(ctx, request)
-		}
-		return nil
-	})
+	job := &job{Publisher: p, change: change, predecessors: predecessors, done: done, isRepeated: p.changeCount%repeatPeriod == 0}
+	switch {
+	case change.Reverted != nil:
+		p.config.Spawn(job.submitRevert)
+	case p.config.PutCommand != nil && change.IsEdit() && len(change.Add) == 1:
+		p.config.Spawn(job.runPutCommand)
+	default:
+		p.config.Spawn(job.submitObjects)
+	}
 	return nil
 }
 
-func (p *Publisher) buildRequest(ctx context.Context, change *scenario.Change) *pb.ChangeRequest {
-	p.hashSlots <- struct{}{}
-	defer func() { <-p.hashSlots }()
-	return change.BuildRequest(func(chunk scenario.Chunk, spec *pb.ChunkSpec) {
-		if object := p.config.Store.Get(chunk.Object); ctx.Err() == nil {
-			spec.Url = strings.TrimRight(p.config.OriginURL, "/") + httporigin.GetObjectPath(*object)
-			spec.Sha256, spec.Format = object.ComputeSHA256(), pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
-		}
-	})
+// job publishes one change.
+type job struct {
+	*Publisher
+	change       *scenario.Change
+	predecessors []chan struct{}
+	// done is closed after the acknowledgement.
+	done       chan struct{}
+	isRepeated bool
 }
 
-// submit retries until the change is acknowledged. Every change of a scenario is
-// valid, so a refusal is an error.
-func (p *Publisher) submit(ctx context.Context, request *pb.ChangeRequest) (*pb.Change, error) {
-	p.callSlots <- struct{}{}
-	defer func() { <-p.callSlots }()
+func (j *job) waitForPredecessors(ctx context.Context) error {
+	for _, predecessor := range j.predecessors {
+		select {
+		case <-predecessor:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (j *job) submitObjects(ctx context.Context) error {
+	request, err := j.buildRequest(ctx, j.change)
+	if err != nil {
+		return err
+	}
+	j.config.OnSubmit(j.change, time.Now(), 0)
+	if err := j.waitForPredecessors(ctx); err != nil {
+		return err
+	}
 	options := client.ChangeOptions{IdempotencyKey: request.IdempotencyKey, Replace: request.Replace}
+	return j.submit(ctx, func() (*pb.Change, error) { return j.config.Client.Submit(ctx, request.Dataset, request.Add, options) })
+}
+
+// submitRevert starts the revert's clock once the reverted change is visible.
+func (j *job) submitRevert(ctx context.Context) error {
+	if err := j.waitForPredecessors(ctx); err != nil {
+		return err
+	}
+	stored, _ := j.changeIDs.Load(j.change.Reverted.IdempotencyKey)
+	revertedID := stored.(uint64)
+	hasEnded := ctxtime.Poll(ctx, visibilityPollInterval, func() bool {
+		reverted, err := j.config.Client.GetChange(ctx, revertedID)
+		return err == nil && reverted.State != pb.ChangeState_CHANGE_STATE_PENDING
+	})
+	if !hasEnded {
+		return ctx.Err()
+	}
+	j.config.OnSubmit(j.change, time.Now(), 0)
+	options := client.RevertOptions{ChangeOptions: client.ChangeOptions{IdempotencyKey: j.change.IdempotencyKey}, SkipChanged: true}
+	return j.submit(ctx, func() (*pb.Change, error) { return j.config.Client.Revert(ctx, revertedID, options) })
+}
+
+func (j *job) runPutCommand(ctx context.Context) error {
+	if err := j.waitForPredecessors(ctx); err != nil {
+		return err
+	}
+	accepted, started, uploaded, err := j.config.PutCommand.run(ctx, j.change, j.config.Store.Get(j.change.Add[0].Object))
+	if err != nil {
+		return err
+	}
+	j.config.OnSubmit(j.change, uploaded, uploaded.Sub(started))
+	j.recordAck(accepted)
+	j.finish(accepted)
+	return nil
+}
+
+// submit makes call until the change is acknowledged, and repeats it later if the job is repeated.
+func (j *job) submit(ctx context.Context, call func() (*pb.Change, error)) error {
+	accepted, err := j.retryCall(ctx, call)
+	if err != nil {
+		return err
+	}
+	j.finish(accepted)
+	if j.isRepeated && ctxtime.Sleep(ctx, j.config.Scenario.Settings.GraceWindow) {
+		_, err = j.retryCall(ctx, call)
+	}
+	return err
+}
+
+// retryCall treats a refusal as an error, because every change of a scenario is valid.
+func (j *job) retryCall(ctx context.Context, call func() (*pb.Change, error)) (*pb.Change, error) {
+	j.callSlots <- struct{}{}
+	defer func() { <-j.callSlots }()
 	for ctx.Err() == nil {
-		change, err := p.config.Client.Submit(ctx, request.Dataset, request.Add, options)
+		accepted, err := call()
 		if err == nil {
-			p.config.Log.Record(checker.Event{Ack: &checker.Ack{Key: request.IdempotencyKey, Change: change.Id, FirstVersion: change.FirstVersion}})
-			return change, nil
+			j.recordAck(accepted)
+			return accepted, nil
 		}
 		if !errors.Is(err, client.ErrUnavailable) {
-			return nil, fmt.Errorf("submit change %s: %w", request.IdempotencyKey, err)
+			return nil, fmt.Errorf("submit change %s: %w", j.change.IdempotencyKey, err)
 		}
 	}
 	return nil, ctx.Err()
 }
 
-func (p *Publisher) repeat(ctx context.Context, request *pb.ChangeRequest) (err error) {
-	select {
-	case <-time.After(p.config.Scenario.Settings.GraceWindow):
-		_, err = p.submit(ctx, request)
-	case <-ctx.Done():
+func (j *job) recordAck(accepted *pb.Change) {
+	j.config.Log.Record(checker.Event{Ack: &checker.Ack{Key: j.change.IdempotencyKey, Change: accepted.Id, FirstVersion: accepted.FirstVersion}})
+}
+
+func (j *job) finish(accepted *pb.Change) {
+	for index, chunk := range j.change.Add {
+		j.config.Store.SetVersion(chunk.Object, accepted.FirstVersion+uint64(index))
 	}
-	return err
+	j.changeIDs.Store(j.change.IdempotencyKey, accepted.Id)
+	j.config.OnAck(j.change, accepted.FirstVersion)
+	close(j.done)
 }
 
 // RecordOutcomes records what the API says of those changes that were acknowledged.

@@ -1,0 +1,89 @@
+package bench_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/bench"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/intercept"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+)
+
+const shortSettings = "config: {cycle: 200ms, grace_window: 8s, heartbeat_interval: 500ms, repair_delay: 3s, max_query_duration: 12s}"
+
+func runFlawlessly(t *testing.T, options bench.Options, text string) *bench.Result {
+	s, err := scenario.Parse([]byte(shortSettings + text))
+	require.NoError(t, err)
+	result, err := bench.Run(t.Context(), s, options)
+	require.NoError(t, err)
+	require.NoError(t, result.Report.WriteText(t.Output()))
+	require.NoError(t, result.CheckFlawless())
+	return result
+}
+
+func TestEditsAndRevertsMoveOnlyPatches(t *testing.T) {
+	options := newOptions(t)
+	options.UsesPutCommand, options.BreaksDown = true, true
+	result := runFlawlessly(t, options, `
+duration: 5s
+settle: 4s
+origin_first_byte: 20ms
+sites: [{name: east, share: 1}, {name: west, share: 1}]
+gateways: 2
+workers: [{name: w, count: 3, capacity: 100MB, download_budget: 4MB/s}]
+datasets: [{name: d, chunks: 3, chunk_size: 4MB}]
+queries: {rate: 100/s}
+events:
+  - {at: 0s, action: correct_chunks, count: 3, atomic: true, changed_fraction: 0.02}
+  - {at: 2s, action: correct_chunks, count: 1, changed_fraction: 0.01}
+  - {at: 4s, action: revert_change}`)
+	assert.Positive(t, result.Report.OriginBytes)
+	assert.Less(t, result.Report.BytesMoved, int64(4e6), "a whole chunk was downloaded")
+	kinds := result.Breakdown.Kinds
+	assert.Equal(t, 2, kinds["edit"].FromSubmission.Count)
+	assert.Equal(t, 1, kinds["edit"].FromCommand.Count)
+	assert.Equal(t, 1, kinds["revert_change"].BySite["west"].Count)
+}
+
+func TestReadsAtASiteWithoutWorkersAreRemote(t *testing.T) {
+	options := newOptions(t)
+	options.BreaksDown = true
+	result := runFlawlessly(t, options, `
+duration: 1s
+settle: 1s
+sites: [{name: east, share: 1}, {name: west, share: 1}]
+gateways: 2
+workers: [{name: w, count: 1, capacity: 1MB, download_budget: 1MB/s}]
+datasets: [{name: d, chunks: 1, chunk_size: 50kB, replicas: 1}]
+queries: {rate: 200/s}`)
+	east, west := result.Breakdown.Sites["east"], result.Breakdown.Sites["west"]
+	assert.Zero(t, east.RemoteReads)
+	assert.EqualValues(t, west.QueryLatency.Count, west.RemoteReads)
+	assert.InDelta(t, 0.5, result.Report.RemoteReadFraction, 0.15)
+}
+
+func TestForgersAndDeniedWorkersCauseNoWrongOrFailedAnswer(t *testing.T) {
+	// Each chunk has at most one replica on a forger, because they share an operator.
+	result := runFlawlessly(t, newOptions(t), `
+warmup: 1s
+duration: 6s
+settle: 5s
+gateways: 1
+workers:
+  - {name: forging, count: 9, capacity: 10MB, download_budget: 2MB/s, operators: 1}
+  - {name: honest, count: 4, capacity: 20MB, download_budget: 2MB/s}
+datasets: [{name: d, chunks: 60, chunk_size: 50kB}]
+queries: {rate: 300/s, zipf: 0, long_fraction: 0.01, long_chunks: 10, long_duration: 1s}
+events:
+  - {at: 0s, action: deny_origin, count: 13, duration: 1m}
+  - {at: 0s, action: forge_answers, class: forging, count: 9, duration: 5s}
+  - {at: 1s, action: drain_workers, class: honest, count: 1}`)
+	assert.NotNil(t, result.Report.Violations["P10"])
+	for _, forgery := range intercept.Forgeries {
+		assert.Positive(t, result.ForgedAnswers[forgery], forgery)
+	}
+	assert.Positive(t, result.Report.BytesMoved)
+	assert.Zero(t, result.Report.OriginBytes)
+}

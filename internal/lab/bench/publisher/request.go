@@ -1,0 +1,82 @@
+package publisher
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/patch"
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/chunkdata"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/httporigin"
+	"github.com/fathom-archive/chunksched/internal/lab/checker"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// addObjects puts a change's objects into the store and into the history.
+func (p *Publisher) addObjects(change *scenario.Change) error {
+	store := p.config.Store
+	submission := &checker.Submission{Key: change.IdempotencyKey, Dataset: change.Dataset}
+	for index, chunk := range change.Add {
+		object := chunkdata.Object{Chunk: chunk, Seed: p.config.Scenario.Seed}
+		if err := object.Validate(); err != nil {
+			return fmt.Errorf("dataset %q: %w", change.Dataset, err)
+		}
+		recorded := checker.Object{ID: int64(chunk.Object), Start: chunk.Start, End: chunk.End, Size: chunk.Size, MaxKeyGap: object.GetMaxKeyGap()}
+		switch {
+		case change.Reverted != nil:
+			object.Base = store.Get(chunk.Content)
+		case change.IsEdit():
+			object.DrawEdit(store.Get(change.Remove[index].Content), change.ChangedFraction)
+		}
+		if object.Base != nil {
+			recorded.Base, recorded.EditedKeys = int64(object.Base.Object), object.ListEditedKeys()
+		}
+		store.Add(object)
+		submission.Objects = append(submission.Objects, recorded)
+	}
+	p.config.Log.Record(checker.Event{Submission: submission})
+	return nil
+}
+
+// buildRequest hashes a change's objects, and stores the patches of an edit in the origin.
+func (p *Publisher) buildRequest(ctx context.Context, change *scenario.Change) (*pb.ChangeRequest, error) {
+	var group errgroup.Group
+	request := change.BuildRequest(func(chunk scenario.Chunk, spec *pb.ChunkSpec) {
+		p.hashSlots <- struct{}{}
+		group.Go(func() error {
+			defer func() { <-p.hashSlots }()
+			return p.describeObject(ctx, p.config.Store.Get(chunk.Object), spec)
+		})
+	})
+	return request, group.Wait()
+}
+
+func (p *Publisher) describeObject(ctx context.Context, object *chunkdata.Object, spec *pb.ChunkSpec) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var tree proof.Builder
+	_, _ = io.Copy(&tree, object.NewReader()) // Neither side can fail.
+	root, _ := tree.Finish()
+	originURL := strings.TrimRight(p.config.OriginURL, "/")
+	spec.Url, spec.Format = originURL+httporigin.GetObjectPath(*object), pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
+	spec.Sha256, spec.Root = object.ComputeSHA256(), root.String()
+	if object.Base == nil {
+		return nil
+	}
+	var encoded bytes.Buffer
+	if err := patch.Encode(ctx, &encoded, object.NewReader(), []patch.File{object.Base.NewReader()}); err != nil {
+		return fmt.Errorf("encode the patch of object %d: %w", object.Object, err)
+	}
+	spec.Patch = &pb.Patch{
+		BaseSha256: []string{object.Base.ComputeSHA256()},
+		Url:        originURL + p.config.Origin.AddPatch(*object, encoded.Bytes()), Size: int64(encoded.Len()),
+	}
+	return nil
+}
