@@ -54,6 +54,7 @@ events: [{at: 0s, action: correct_chunks, count: 2}]`
 	// An earlier run leaves a dataset whose versions belong to no change of this one.
 	earlier, err := scenario.Parse([]byte(strings.Replace(text, "name: d,", "name: earlier,", 1)))
 	require.NoError(t, err)
+	earlier.Seed++ // Workers would link equal bytes, and not download them.
 	options.External = external
 	require.NoError(t, os.WriteFile(external.FaultsPath, nil, 0o600))
 	require.NoError(t, reservation.Close())

@@ -14,6 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -133,9 +134,10 @@ func (s *subscription) Received(update *pb.GatewayUpdate) {
 	if delta == nil {
 		return
 	}
-	delta.Chunks = slices.DeleteFunc(delta.Chunks, s.observer.isHidden)
+	chunks, err := snapshot.ListChunks(delta)
+	delta.Chunks, delta.ChunkColumns = slices.DeleteFunc(chunks, s.observer.isHidden), nil
 	switch {
-	case !s.table.applyDelta(delta):
+	case err != nil || !s.table.applyDelta(delta):
 		s.stream.Reconnect()
 	case !s.table.isPaging:
 		s.observer.offerSnapshot(&s.table, delta)
