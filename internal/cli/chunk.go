@@ -16,7 +16,7 @@ import (
 
 func newChunkCommand() *cobra.Command {
 	return newParentCommand("chunk", "Publish, correct, delete and inspect chunks",
-		newChunkPutCommand(), newChunkImportCommand(), newChunkDeleteCommand(), newChunkListCommand(), newChunkBelowFloorCommand(), newChunkExplainCommand())
+		newChunkPutCommand(), newChunkImportCommand(), newChunkDiffCommand(), newChunkDeleteCommand(), newChunkListCommand(), newChunkBelowFloorCommand(), newChunkExplainCommand())
 }
 
 func newChunkListCommand() *cobra.Command {
