@@ -45,6 +45,8 @@ func TestInvalidObjectsFail(t *testing.T) {
 		{func(chunk *pb.ChunkSpec) { chunk.Url += "-missing" }, "404"},
 		{func(chunk *pb.ChunkSpec) { chunk.Size-- }, "declared size"},
 		{func(chunk *pb.ChunkSpec) { chunk.Sha256 = strings.Repeat("0", 64) }, "SHA-256"},
+		{func(chunk *pb.ChunkSpec) { chunk.Root = strings.Repeat("0", 64) }, "root"},
+		{func(chunk *pb.ChunkSpec) { chunk.Format = pb.ChunkFormat_CHUNK_FORMAT_PARQUET }, "Parquet"},
 		{func(chunk *pb.ChunkSpec) { chunk.Format = pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES }, "line 1"},
 	}
 	for index, test := range cases {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"lukechampine.com/blake3"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -30,7 +31,7 @@ const waitTimeout = 30 * time.Second
 
 // fixture is a scripted scheduler and an HTTP origin that serves a directory.
 type fixture struct {
-	t               *testing.T
+	t               testing.TB
 	cluster         *pkitest.Cluster
 	scheduler       *scriptedScheduler
 	gateway         *http.Client
@@ -43,23 +44,27 @@ type fixture struct {
 	intercept func(writer http.ResponseWriter, request *http.Request) bool
 }
 
-func newFixture(t *testing.T) *fixture {
-	t.Parallel()
+func newFixture(t testing.TB) *fixture {
+	if test, ok := t.(*testing.T); ok {
+		test.Parallel()
+	}
 	f := &fixture{t: t, cluster: pkitest.New(t), originDirectory: t.TempDir()}
 	f.scheduler = startScheduler(t, f.cluster)
 	f.gateway = pkitest.NewHTTPClient(t, f.cluster.Issue(pki.RoleGateway, "gateway"), pki.RoleWorker, "")
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		f.mutex.Lock()
-		f.requests = append(f.requests, request)
-		intercept := f.intercept
-		f.mutex.Unlock()
-		if intercept == nil || !intercept(writer, request) {
-			http.FileServer(http.Dir(f.originDirectory)).ServeHTTP(writer, request)
-		}
-	}))
+	server := httptest.NewServer(http.HandlerFunc(f.serveOrigin))
 	t.Cleanup(server.Close)
 	f.originURL = server.URL
 	return f
+}
+
+func (f *fixture) serveOrigin(writer http.ResponseWriter, request *http.Request) {
+	f.mutex.Lock()
+	f.requests = append(f.requests, request)
+	intercept := f.intercept
+	f.mutex.Unlock()
+	if intercept == nil || !intercept(writer, request) {
+		http.FileServer(http.Dir(f.originDirectory)).ServeHTTP(writer, request)
+	}
 }
 
 func (f *fixture) interceptOrigin(intercept func(http.ResponseWriter, *http.Request) bool) {
@@ -82,16 +87,23 @@ func (f *fixture) takeRequests() []*http.Request {
 func (f *fixture) addObject(version uint64, size int, edits ...func(*pb.ChunkSpec)) []byte {
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{byte(version)}).Read(data)
+	f.addData(version, data, edits...)
+	return data
+}
+
+func formatSHA256(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+func (f *fixture) addData(version uint64, data []byte, edits ...func(*pb.ChunkSpec)) {
 	name := strconv.FormatUint(version, 10)
 	require.NoError(f.t, os.WriteFile(filepath.Join(f.originDirectory, name), data, 0o644))
 	chunk := &pb.ChunkSpec{
-		End: 1, Url: f.originURL + "/" + name, Size: int64(size), Sha256: fmt.Sprintf("%x", sha256.Sum256(data)), Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE,
+		End: 1, Url: f.originURL + "/" + name, Size: int64(size), Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE,
+		Sha256: formatSHA256(data), Root: fmt.Sprintf("%x", blake3.Sum256(data)),
 	}
 	for _, edit := range edits {
 		edit(chunk)
 	}
 	f.scheduler.commitChange(func() { f.scheduler.orders[version] = &pb.DownloadOrder{Chunk: chunk, KeyField: "key"} })
-	return data
 }
 
 type testWorker struct {

@@ -50,10 +50,11 @@ type workerRecord struct {
 	session, incarnation uint64
 	spec                 *pb.WorkerSpec
 	entries              map[uint64]*pb.AssignmentEntry
+	assignedAt           time.Time
 	report               *pb.WorkerReport
 }
 
-func startScheduler(t *testing.T, cluster *pkitest.Cluster) *scriptedScheduler {
+func startScheduler(t testing.TB, cluster *pkitest.Cluster) *scriptedScheduler {
 	s := &scriptedScheduler{clusterID: "first", settings: settings.Default(), workers: map[string]*workerRecord{}, orders: map[uint64]*pb.DownloadOrder{}}
 	s.settings.Cycle, s.settings.HeartbeatInterval = 50*time.Millisecond, 100*time.Millisecond
 	server, procedures, mux := connect.NewServer(), http.NewServeMux(), http.NewServeMux()
@@ -139,7 +140,7 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 	if *sentNumber == s.number {
 		return []*pb.WorkerUpdate{heartbeat}
 	}
-	*sentNumber = s.number
+	*sentNumber, record.assignedAt = s.number, time.Now()
 	full := &pb.Assignment{
 		Number: s.number, Session: record.session, Incarnation: record.incarnation, Full: true,
 		Entries: slices.Collect(maps.Values(record.entries)), Settings: s.settings.ToProto(), RevokedNodes: s.revoked,

@@ -1,0 +1,84 @@
+package worker
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+)
+
+const (
+	distantOriginPort = 443
+	distantChunkSize  = 500_000_000
+	distantBudget     = 50e9 / 3600
+)
+
+// BenchmarkDistantDownload downloads 500 MB at 50 GB/h over an emulated link: by a worker, and
+// by the alternative of one stream that is read at the budget's rate.
+//
+//	go test -exec 'unshare -rn' -run '^$' -bench DistantDownload ./internal/worker
+func BenchmarkDistantDownload(b *testing.B) {
+	for _, path := range []struct {
+		roundTrip, firstByte time.Duration
+		budgetMultiple       float64
+	}{{2, 50, 9}, {90, 50, 9}, {180, 50, 9}, {2, 50, 1.5}, {90, 50, 1.5}, {180, 50, 1.5}, {2, 200, 9}, {180, 200, 9}} {
+		for name, download := range map[string]func(*fixture) time.Duration{"worker": downloadByWorker, "stream": downloadByPacedStream} {
+			b.Run(fmt.Sprintf("%s/rtt=%d,first=%d,link=%g", name, path.roundTrip, path.firstByte, path.budgetMultiple), func(b *testing.B) {
+				link := startLink(b, path.roundTrip*time.Millisecond, path.budgetMultiple*distantBudget)
+				f := newFixture(b)
+				f.startDistantOrigin(path.firstByte * time.Millisecond)
+				f.addObject(1, distantChunkSize)
+				b.ReportMetric(download(f).Seconds(), "download-s")
+				b.ReportMetric(float64(link.findPeakBytes(time.Second))/distantBudget, "peak/budget")
+				b.ReportMetric(float64(len(f.takeRequests())), "requests")
+			})
+		}
+	}
+}
+
+func (f *fixture) startDistantOrigin(firstByte time.Duration) {
+	config := f.cluster.Issue(pki.RoleOrigin, "origin").ServerTLS(pki.RoleWorker)
+	listener, err := tls.Listen("tcp", fmt.Sprintf("%s:%d", localAddress, distantOriginPort), config)
+	require.NoError(f.t, err)
+	server := &http.Server{Handler: http.HandlerFunc(f.serveOrigin)}
+	go func() { _ = server.Serve(listener) }()
+	f.t.Cleanup(func() { server.Close() })
+	f.originURL = fmt.Sprintf("https://%s:%d", remoteAddress, distantOriginPort)
+	f.interceptOrigin(func(http.ResponseWriter, *http.Request) bool {
+		time.Sleep(firstByte)
+		return false
+	})
+}
+
+func downloadByWorker(f *fixture) time.Duration {
+	f.scheduler.commitChange(func() { f.scheduler.settings = settings.Default() })
+	w := f.createWorker("alpha")
+	w.config.Capacity, w.config.DownloadBudget = distantChunkSize, distantBudget
+	w.startProcess()
+	time.Sleep(2 * settings.Default().Cycle)
+	return w.measureAssignment(1)
+}
+
+func downloadByPacedStream(f *fixture) time.Duration {
+	const stepSize = 100_000
+	client, limiter := origin.NewClient(f.cluster.Issue(pki.RoleWorker, "alpha"), "stream"), rate.NewLimiter(distantBudget, 10*stepSize)
+	startedAt := time.Now()
+	body, err := client.OpenBody(f.t.Context(), f.originURL+"/1", distantChunkSize)
+	require.NoError(f.t, err)
+	defer body.Close()
+	for range distantChunkSize / stepSize {
+		require.NoError(f.t, limiter.WaitN(f.t.Context(), stepSize))
+		_, err := io.CopyN(io.Discard, body, stepSize)
+		require.NoError(f.t, err)
+	}
+	return time.Since(startedAt)
+}
