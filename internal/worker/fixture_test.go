@@ -97,7 +97,7 @@ func (f *fixture) addData(version uint64, data []byte, edits ...func(*pb.ChunkSp
 	name := strconv.FormatUint(version, 10)
 	require.NoError(f.t, os.WriteFile(filepath.Join(f.originDirectory, name), data, 0o644))
 	chunk := &pb.ChunkSpec{
-		End: 1, Url: f.originURL + "/" + name, Size: int64(size), Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE,
+		End: 1, Url: f.originURL + "/" + name, Size: int64(len(data)), Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE,
 		Sha256: formatSHA256(data), Root: fmt.Sprintf("%x", blake3.Sum256(data)),
 	}
 	for _, edit := range edits {

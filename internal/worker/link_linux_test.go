@@ -50,7 +50,7 @@ func startLink(b *testing.B, roundTrip time.Duration, bytesPerSecond float64) *e
 	require.NoError(b, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
 	link := &emulatedLink{device: os.NewFile(uintptr(descriptor), "link0"), roundTrip: roundTrip, bytesPerSecond: bytesPerSecond}
 	b.Cleanup(func() { link.device.Close() })
-	script := "ip link set lo up && ip address add " + localAddress + "/24 dev link0 && ip link set link0 txqueuelen 50000 up"
+	script := "ip link set lo up && ip address add " + localAddress + "/24 dev link0 && ip link set link0 txqueuelen 10000 up"
 	output, err := exec.Command("sh", "-c", script).CombinedOutput()
 	require.NoError(b, err, "%s", output)
 	go link.receivePackets()

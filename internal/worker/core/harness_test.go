@@ -119,7 +119,7 @@ func (h *harness) startProcess() {
 	h.config.Seed++
 	h.config.Spec, h.config.Copies, h.config.Partials = h.spec, nil, nil
 	for version, file := range h.files {
-		file.deleting = false
+		file.deleting, file.patchSize, file.patchLength = false, 0, 0
 		if file.complete {
 			h.config.Copies = append(h.config.Copies, Copy{version, file.size, formatHash(version)})
 		} else {

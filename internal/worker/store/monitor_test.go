@@ -35,9 +35,10 @@ func TestMonitorReportsOneHungOperationAmongOthers(t *testing.T) {
 			startOperation(hangTimeout / 2)
 			require.NoError(t, getErrorAfter(monitorInterval), "overlapping slow operations are no hang")
 		}
-		startOperation(2 * hangTimeout)
-		assert.ErrorContains(t, getErrorAfter(hangTimeout+2*monitorInterval), "has not returned")
-		assert.NoError(t, getErrorAfter(hangTimeout))
+		// The slow operations that are still running delay the start of the timeout.
+		startOperation(3 * hangTimeout)
+		assert.ErrorContains(t, getErrorAfter(2*hangTimeout), "has not returned")
+		assert.NoError(t, getErrorAfter(hangTimeout+monitorInterval))
 	})
 }
 

@@ -81,11 +81,6 @@ func (s *Store) readResumeRecord(version uint64) resumeRecord {
 	return record
 }
 
-// OpenPartial is OpenDownload for a chunk and its key field.
-func (s *Store) OpenPartial(version uint64, chunk *pb.ChunkSpec, keyField string) (*Partial, error) {
-	return s.OpenDownload(version, &pb.DownloadOrder{Chunk: chunk, KeyField: keyField, Published: true})
-}
-
 // OpenDownload starts or resumes the download of a version; Offset tells where.
 // Resuming rereads the bytes so far, which takes seconds for a large file.
 func (s *Store) OpenDownload(version uint64, order *pb.DownloadOrder) (*Partial, error) {
