@@ -6,6 +6,7 @@ import (
 	"html/template"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
@@ -17,24 +18,44 @@ var pageSource string
 // The plot area within each SVG image, which page.html sizes.
 const (
 	plotLeft, plotWidth = 70.0, 450.0
-	plotTop, plotHeight = 10.0, 170.0
+	plotTop, plotHeight = 20.0, 170.0
 	tickCount           = 4
 )
 
 type plot struct {
-	Title          string
-	Lines          []plotLine
-	XTicks, YTicks []tick
+	Title  string
+	Lines  []plotLine
+	YTicks []tick
 }
 
-type plotLine struct{ Name, Points string }
+type plotLine struct {
+	Name, Path string
+	ColorIndex int
+	IsScatter  bool
+}
+
+// timeAxis spans the plot area with this many seconds.
+type timeAxis float64
+
+func (a timeAxis) getPosition(seconds float64) float64 {
+	return plotLeft + plotWidth*min(1, seconds/float64(a))
+}
+
+func (a timeAxis) listTicks() (ticks []tick) {
+	for index := range tickCount + 1 {
+		seconds := float64(a) * float64(index) / tickCount
+		ticks = append(ticks, tick{a.getPosition(seconds), formatSeconds(seconds)})
+	}
+	return ticks
+}
 
 type tick struct {
 	Position float64
 	Label    string
 }
 
-// metric extracts one line of a plot. NaN omits the sample.
+// metric extracts one line of a plot. NaN omits the sample, and a line with
+// omissions is drawn as points.
 type metric struct {
 	name     string
 	getValue func(Sample) float64
@@ -50,8 +71,13 @@ func (r *Report) WriteHTML(w io.Writer) error {
 	formatShare := func(value float64) string { return fmt.Sprintf("%.3g%%", 100*value) }
 	formatCount := func(value float64) string { return fmt.Sprintf("%.6g", value) }
 	plots := []plot{
-		r.buildPlot("Correction time", formatSeconds, getPercentileMetrics(func(s Sample) Distribution { return s.Corrections })...),
-		r.buildPlot("Query latency", formatSeconds, getPercentileMetrics(func(s Sample) Distribution { return s.QueryLatency })...),
+		r.buildPlot("Change time", formatSeconds,
+			metric{"correction p50", func(s Sample) float64 { return s.Corrections.omitIfEmpty().P50 }},
+			metric{"correction max", func(s Sample) float64 { return s.Corrections.omitIfEmpty().Max }},
+			metric{"event max", func(s Sample) float64 { return s.Bursts.omitIfEmpty().Max }}),
+		r.buildPlot("Query latency", formatSeconds,
+			metric{"p50", func(s Sample) float64 { return s.QueryLatency.omitIfEmpty().P50 }},
+			metric{"p99", func(s Sample) float64 { return s.QueryLatency.omitIfEmpty().P99 }}),
 		r.buildPlot("Worker fill", formatShare,
 			metric{"mean", func(s Sample) float64 { return s.MeanFill }},
 			metric{"max", func(s Sample) float64 { return s.MaxFill }},
@@ -63,28 +89,34 @@ func (r *Report) WriteHTML(w io.Writer) error {
 		r.buildPlot("Chunks below floor", formatCount, metric{"chunks", func(s Sample) float64 { return float64(s.ChunksBelowFloor) }}),
 		r.buildPlot("Watermark lag", formatCount, metric{"commits", func(s Sample) float64 { return float64(s.WatermarkLag) }}),
 	}
-	return page.Execute(w, map[string]any{"Scenario": r.Scenario, "Rows": r.formatRows(), "Plots": plots})
+	plots = slices.DeleteFunc(plots, func(p plot) bool { return len(p.Lines) == 0 })
+	events, markers := r.buildEvents(r.getTimeAxis())
+	return page.Execute(w, map[string]any{
+		"Scenario": r.Scenario, "Rows": r.formatRows(), "Plots": plots,
+		"XTicks": r.getTimeAxis().listTicks(), "Events": events, "Markers": markers,
+	})
 }
 
-func getPercentileMetrics(getDistribution func(Sample) Distribution) []metric {
-	newMetric := func(name string, getPercentile func(Distribution) float64) metric {
-		return metric{name, func(sample Sample) float64 {
-			if distribution := getDistribution(sample); distribution.Count > 0 {
-				return getPercentile(distribution)
-			}
-			return math.NaN()
-		}}
+// omitIfEmpty returns NaN percentiles for a distribution without samples.
+func (d Distribution) omitIfEmpty() Distribution {
+	if d.Count == 0 {
+		return Distribution{P50: math.NaN(), P99: math.NaN(), P999: math.NaN(), Max: math.NaN()}
 	}
-	return []metric{
-		newMetric("p50", func(d Distribution) float64 { return d.P50 }),
-		newMetric("p99", func(d Distribution) float64 { return d.P99 }),
-	}
+	return d
 }
 
-func (r *Report) buildPlot(title string, formatValue func(float64) string, metrics ...metric) plot {
-	maxSeconds, maxValue := 1.0, 0.0
+func (r *Report) getTimeAxis() timeAxis {
+	seconds := r.duration.Seconds()
 	for _, sample := range r.Series {
-		maxSeconds = max(maxSeconds, sample.Seconds)
+		seconds = max(seconds, sample.Seconds)
+	}
+	return timeAxis(seconds)
+}
+
+// buildPlot omits each metric without a value.
+func (r *Report) buildPlot(title string, formatValue func(float64) string, metrics ...metric) plot {
+	maxValue := 0.0
+	for _, sample := range r.Series {
 		for _, metric := range metrics {
 			if value := metric.getValue(sample); value > maxValue {
 				maxValue = value
@@ -93,21 +125,38 @@ func (r *Report) buildPlot(title string, formatValue func(float64) string, metri
 	}
 	maxValue = tickCount * roundUpStep(maxValue/tickCount)
 	result := plot{Title: title}
-	for _, metric := range metrics {
-		var points strings.Builder
-		for _, sample := range r.Series {
-			if value := metric.getValue(sample); !math.IsNaN(value) {
-				fmt.Fprintf(&points, "%.1f,%.1f ", plotLeft+plotWidth*sample.Seconds/maxSeconds, plotTop+plotHeight*(1-value/maxValue))
-			}
+	for index, metric := range metrics {
+		line := r.buildLine(metric, maxValue)
+		line.ColorIndex = index
+		if line.Path != "" {
+			result.Lines = append(result.Lines, line)
 		}
-		result.Lines = append(result.Lines, plotLine{metric.name, points.String()})
 	}
 	for index := range tickCount + 1 {
 		share := float64(index) / tickCount
-		result.XTicks = append(result.XTicks, tick{plotLeft + plotWidth*share, formatSeconds(maxSeconds * share)})
 		result.YTicks = append(result.YTicks, tick{plotTop + plotHeight*(1-share), formatValue(maxValue * share)})
 	}
 	return result
+}
+
+func (r *Report) buildLine(source metric, maxValue float64) plotLine {
+	var points []string
+	axis := r.getTimeAxis()
+	for _, sample := range r.Series {
+		if value := source.getValue(sample); !math.IsNaN(value) {
+			points = append(points, fmt.Sprintf("%.1f,%.1f", axis.getPosition(sample.Seconds), plotTop+plotHeight*(1-value/maxValue)))
+		}
+	}
+	line := plotLine{Name: source.name, IsScatter: len(points) < max(2, len(r.Series))}
+	switch {
+	case len(points) == 0:
+	case line.IsScatter:
+		// A segment without length is drawn as its round cap.
+		line.Path = "M" + strings.Join(points, "h0M") + "h0"
+	default:
+		line.Path = "M" + strings.Join(points, " ")
+	}
+	return line
 }
 
 // roundUpStep returns the least of 1, 2, 2.5 or 5 times a power of ten that is

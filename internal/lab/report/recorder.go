@@ -31,8 +31,8 @@ type Recorder struct {
 	cycles                       []float64
 	// The counts cover the short queries that a worker answered.
 	readCount, remoteReadCount int64
-	// sampledCorrectionCount is the length of corrections at the last Sample.
-	sampledCorrectionCount int
+	// The counts are the lengths of corrections and of bursts at the last Sample.
+	sampledCorrectionCount, sampledBurstCount int
 	// latencies are those since the last Sample. Growing one slice to the millions
 	// of a run would stall every query that ends during a copy.
 	latencies        []float64
@@ -42,7 +42,10 @@ type Recorder struct {
 // NewRecorder returns a recorder for a driver that checks the given promises.
 func NewRecorder(s *scenario.Scenario, checkedPromises []string) *Recorder {
 	r := &Recorder{
-		report:    Report{Scenario: s.Name, Seed: s.Seed, Violations: map[string]*int{}, BytesMovedByReason: map[string]int64{}},
+		report: Report{
+			Scenario: s.Name, Seed: s.Seed, events: s.Events, duration: s.Duration,
+			Violations: map[string]*int{}, BytesMovedByReason: map[string]int64{},
+		},
 		placement: newPlacement(s),
 		submitted: map[*scenario.Change]time.Duration{},
 	}

@@ -10,8 +10,10 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
@@ -59,6 +61,9 @@ type Report struct {
 	TimeOverBoundSamples []float64 `json:"-"`
 	// Series is the input of WriteHTML.
 	Series []Sample `json:"-"`
+	// events and duration are the scenario's.
+	events   []scenario.Event
+	duration time.Duration
 }
 
 // Queries counts query outcomes. Failed includes FailedAvoidable and FailedOverload.

@@ -140,7 +140,40 @@ func TestChangeTimesCountFromTheFirstAttempt(t *testing.T) {
 	report := recorder.Finish(0, 10*second)
 	assert.Equal(t, Distribution{1, 4, 4, 4, 4}, report.CorrectionSeconds)
 	assert.Equal(t, Distribution{1, 9, 9, 9, 9}, report.BurstSeconds)
+	assert.Equal(t, Distribution{1, 9, 9, 9, 9}, report.AppendSeconds)
 	assert.Equal(t, 2, report.UnfinishedChanges)
+}
+
+func TestEditsAndRewritesAreAlsoReportedApart(t *testing.T) {
+	recorder, _ := newTestRecorder(t)
+	for fraction, duration := range map[float64]time.Duration{0.01: 3 * second, 1: 40 * second} {
+		change := &scenario.Change{Action: scenario.CorrectChunks, Background: true, ChangedFraction: fraction}
+		recorder.SubmitChange(change, 0)
+		recorder.FinishChange(change, duration)
+	}
+	report := recorder.Finish(0, time.Minute)
+	assert.Equal(t, Distribution{2, 3, 40, 40, 40}, report.CorrectionSeconds)
+	assert.Equal(t, Distribution{1, 3, 3, 3, 3}, report.EditSeconds)
+	assert.Equal(t, Distribution{1, 40, 40, 40, 40}, report.RewriteSeconds)
+}
+
+func TestPageMarksEventsAndPlotsTheirChanges(t *testing.T) {
+	spec, err := scenario.Parse([]byte(`
+duration: 100s
+workers: [{count: 3, capacity: 1MB, download_budget: 1MB/s}]
+datasets: [{name: history, chunks: 1, chunk_size: 1kB}]
+events: [{at: 20s, action: correct_chunks, count: 1}, {at: 10s, action: origin_outage, duration: 20s}]`))
+	require.NoError(t, err)
+	recorder, change := NewRecorder(spec, nil), &scenario.Change{Action: scenario.CorrectChunks}
+	recorder.StartMeasurement(0)
+	recorder.SubmitChange(change, 20*second)
+	recorder.FinishChange(change, 40*second)
+	recorder.AddSample(Gauges{}, 40*second)
+	var page bytes.Buffer
+	require.NoError(t, recorder.Finish(0, 100*second).WriteHTML(&page))
+	assert.Contains(t, page.String(), `<title>origin_outage, duration: 20s</title><rect x="115" y="20" width="90"`)
+	assert.Contains(t, page.String(), `<path class="line2 points" d="M250.0,20.0h0"/>`)
+	assert.NotContains(t, page.String(), "Query latency")
 }
 
 func TestOutputFormats(t *testing.T) {
@@ -167,7 +200,8 @@ func TestOutputFormats(t *testing.T) {
 	require.NoError(t, report.WriteText(&text))
 	assert.Contains(t, text.String(), "P1: version 7 is missing")
 	require.NoError(t, report.WriteHTML(&page))
-	assert.Equal(t, 6, strings.Count(page.String(), "<svg"))
+	assert.Equal(t, 5, strings.Count(page.String(), "<svg"))
+	assert.NotContains(t, page.String(), "Change time", "the run has no change")
 	for _, forbidden := range []string{"<script", "NaN", "Inf", "http"} {
 		assert.NotContains(t, page.String(), forbidden)
 	}

@@ -18,11 +18,11 @@ type Sample struct {
 	Gauges
 	// Seconds counts from the start of the measured period.
 	Seconds float64
-	// Corrections and QueryLatency cover what ended since the previous sample.
-	Corrections, QueryLatency  Distribution
-	MinFill, MeanFill, MaxFill float64
-	BytesMoved, BytesRequired  int64
-	ChunksBelowFloor           int
+	// Corrections, Bursts and QueryLatency cover what ended since the previous sample.
+	Corrections, Bursts, QueryLatency Distribution
+	MinFill, MeanFill, MaxFill        float64
+	BytesMoved, BytesRequired         int64
+	ChunksBelowFloor                  int
 }
 
 // ObserveRetiredBytes records a value of Gauges.RetiredBytes between samples.
@@ -54,12 +54,13 @@ func (r *Recorder) AddSample(gauges Gauges, now time.Duration) {
 	sample := Sample{
 		Gauges: gauges, Seconds: (now - r.start).Seconds(),
 		Corrections:  Summarize(r.corrections[r.sampledCorrectionCount:]),
+		Bursts:       Summarize(r.bursts[r.sampledBurstCount:]),
 		QueryLatency: queryLatency,
 		BytesMoved:   r.report.BytesMoved, BytesRequired: r.placement.bytesRequired,
 		ChunksBelowFloor: r.placement.belowFloorCount,
 	}
 	sample.MinFill, sample.MeanFill, sample.MaxFill = r.placement.measureFill()
-	r.sampledCorrectionCount = len(r.corrections)
+	r.sampledCorrectionCount, r.sampledBurstCount = len(r.corrections), len(r.bursts)
 	r.report.Series = append(r.report.Series, sample)
 	r.placement.checkJoiners(now)
 }

@@ -120,7 +120,17 @@ func (s *Scenario) decodeEvent(node *yaml.Node) error {
 	case event.Disk != DiskIntact && event.Duration == 0:
 		return newLineError(node.Line, "disk: %s needs the key duration, without which the worker never returns", event.Disk)
 	}
-	event.Times = max(event.Times, 1)
+	event.Times, event.Description = max(event.Times, 1), describeEvent(action, node)
 	s.Events = append(s.Events, event)
 	return nil
+}
+
+func describeEvent(action Action, node *yaml.Node) string {
+	parts := []string{string(action)}
+	for pair := range slices.Chunk(node.Content, 2) {
+		if !slices.Contains([]string{"at", "action", "every", "times"}, pair[0].Value) {
+			parts = append(parts, pair[0].Value+": "+resolveAlias(pair[1]).Value)
+		}
+	}
+	return strings.Join(parts, ", ")
 }

@@ -56,7 +56,13 @@ events:
 	assert.Equal(t, []Event{{
 		At: 90 * time.Second, Action: CrashWorkers, Operators: 1, Duration: time.Minute, Disk: DiskOld, DiskAge: 5 * time.Second,
 		Every: 10 * time.Minute, Times: 2, Select: SelectRandom, ChangedFraction: 1, Line: 9,
+		Description: "crash_workers, operators: 1, duration: 1m, disk: old, disk_age: 5s",
 	}}, s.Events)
+}
+
+func TestParseAcceptsALastOccurrenceAtTheDuration(t *testing.T) {
+	s := mustParse(t, strings.Replace(minimalText, "1h", "3m", 1)+"events: [{at: 1.8s, every: 1.8s, times: 100, action: shift_popularity}]")
+	assert.Equal(t, s.Duration, s.BuildTimeline()[99].At)
 }
 
 func TestParseIgnoresEncodingDetails(t *testing.T) {
@@ -94,6 +100,16 @@ func TestParseNamesTheKeyAndLine(t *testing.T) {
 		"events: [{at: 1s, action: crash_workers, count: 1, disk: old}]":     `disk_age must be given together`,
 		"events: [{at: 1s, action: join_workers, count: 1, class: large}]":   `line 4: class: no worker class is named "large"`,
 		"events: [{at: 1s, action: append_chunks, count: 1, dataset: logs}]": `line 4: dataset: no dataset is named "logs"`,
+
+		"events: [{at: 1s, action: revert_change}]":                         `line 4: revert_change needs an earlier correct_chunks event`,
+		"events: [{at: 1s, action: partition_site, site: a, duration: 1s}]": `line 4: site: no site is named "a"`,
+		"events: [{at: 1s, action: break_disks, count: 1, duration: 1s}]":   `line 4: missing key "mode"`,
+		"corrections: {changed_fraction: 2}":                                `line 4: changed_fraction: value "2" is out of range`,
+		"sites: [{name: a, share: 0}]":                                      `line 4: sites must list at least one site with a share`,
+		"sites: [{name: a, share: 1}, {name: a, share: 1}]":                 `line 4: name: name "a" is already in use`,
+		"sites: [{name: a, share: 1, round_trip: {b: 1ms}}]":                `line 4: unknown key "b" in round_trip`,
+
+		"sites:\n- {name: a, share: 1, round_trip: {b: 1ms}}\n- {name: b, share: 1, round_trip: {a: 2ms}}": `line 6: a: the round trip between "b" and "a" is given twice`,
 	} {
 		_, err := Parse([]byte(minimalText + addition))
 		assert.ErrorContains(t, err, expected, addition)

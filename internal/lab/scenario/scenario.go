@@ -179,6 +179,8 @@ type Event struct {
 	Mode, Site      string
 	ChangedFraction float64
 
+	// Description has the action and its keys as the file gives them, without the times.
+	Description string
 	// Line is the event's line in the file. It is zero for a background event.
 	Line int
 	// Background marks an arrival of churn, corrections or appends.

@@ -34,9 +34,12 @@ func (s *Scenario) BuildTimeline() []Event {
 		s.drawArrivals("drains", s.Churn.Drains, DrainWorkers),
 		s.drawArrivals("corrections", s.Corrections.Rate, CorrectChunks),
 		s.drawArrivals("appends", s.AppendRate, AppendChunks))
-	slices.SortStableFunc(timeline, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(timeline, CompareEventTimes)
 	return timeline
 }
+
+// CompareEventTimes orders events by At.
+func CompareEventTimes(a, b Event) int { return cmp.Compare(a.At, b.At) }
 
 func (s *Scenario) drawArrivals(stream string, rate float64, action Action) []Event {
 	if rate == 0 {

@@ -197,3 +197,23 @@ func TestSelectReplicasTakesDistinctCopiesFromEachWorkerInTurn(t *testing.T) {
 		[]Replica{{Worker: 4, Version: 1}, {Worker: 7, Version: 1}, {Worker: 7, Version: 2}, {Worker: 7, Version: 3}},
 		SelectReplicas(Event{Count: 9}, []int{7, 2, 4}, listVersions))
 }
+
+func TestRevertRestoresOnlyUnchangedChunks(t *testing.T) {
+	catalog := mustParse(t, minimalText).NewCatalog()
+	original := catalog.ListChunks(0)
+	applyEvent := func(event Event) []*Change {
+		changes, err := catalog.ApplyEvent(event)
+		require.NoError(t, err)
+		return changes
+	}
+	atomic := applyEvent(Event{Action: CorrectChunks, Count: 20, Atomic: true})[0]
+	applyEvent(Event{Action: RepartitionChunks, Count: 2, Into: 1})
+	revert := applyEvent(Event{Action: RevertChange})[0]
+	assert.Same(t, atomic, revert.Reverted)
+	require.Len(t, revert.Add, 18)
+	for index, restored := range revert.Add {
+		assert.Equal(t, original[restored.Start/KeysPerChunk].Content, restored.Content)
+		assert.Greater(t, restored.Object, revert.Remove[index].Object)
+	}
+	assert.Empty(t, applyEvent(Event{Action: RevertChange}))
+}
