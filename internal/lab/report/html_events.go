@@ -14,7 +14,7 @@ const (
 	// with more occurrences gets one marker that spans them all.
 	maxMarkersPerEvent = 12
 	// minLabelDistance is the width of a marker's number, in the units of the plot area.
-	minLabelDistance = 13
+	minLabelDistance = 18
 )
 
 // eventRow describes one event of the scenario file.

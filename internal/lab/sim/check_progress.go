@@ -123,8 +123,11 @@ func (c *checker) sampleWorker(sample *progressSample, host *workerHost, isHealt
 	if isDraining {
 		sample.isPossible[workKey{workDrain, uint64(host.Index + 1)}] = isHealthy
 	}
+	if !isHealthy || c.s.now < host.audit.rediscoveredAt+c.s.settings.Retention() {
+		return
+	}
 	for version, retainedUntil := range host.audit.retainedUntil {
-		if isHealthy && retainedUntil < c.s.now && host.disk.files[version].state == fileComplete {
+		if retainedUntil < c.s.now && host.disk.files[version].state == fileComplete {
 			sample.isPossible[workKey{workDeletion, version}] = true
 		}
 	}
@@ -192,7 +195,8 @@ func (c *checker) computeLimits(sample *progressSample) map[workKind]time.Durati
 		limits[workRepair] = reactionTime + transferTime + repairWait
 	}
 	if !current.AreDeletionsPaused() {
-		limits[workDeletion] = reactionTime + repairWait
+		// Time without a leader does not count toward a retention.
+		limits[workDeletion] = reactionTime + max(repairWait, current.Retention())
 	}
 	if canDownload && !current.AreDeletionsPaused() {
 		// A drain yields to every repair and change, and then waits for a retention.

@@ -23,6 +23,10 @@ type workerAudit struct {
 	// lostCopies holds the complete copies that an injected fault destroyed.
 	lostCopies map[uint64]lostCopy
 
+	// rediscoveredAt is when a commit last retired a copy that the state had forgotten,
+	// which starts that copy's retention again.
+	rediscoveredAt time.Duration
+
 	// wire holds the transfers of the last cycle, oldest first, and wireBytes their sum.
 	wire                         []wireRecord
 	wireBytes                    int64
@@ -104,6 +108,9 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 			audit.records[entry.Version] = struct{}{}
 			audit.recordedBytes += c.getVersion(entry.Version).size
 			hasNewDownload = hasNewDownload || entry.State == state.Assigned
+			if entry.State == state.Retired {
+				audit.rediscoveredAt = c.s.now
+			}
 		case entry.State == state.Gone && isRecorded:
 			delete(audit.records, entry.Version)
 			audit.recordedBytes -= c.getVersion(entry.Version).size

@@ -40,7 +40,7 @@ func parseScenario(t *testing.T, text string) *scenario.Scenario {
 // that the former keeps every promise.
 func runMutation(t *testing.T, spec *scenario.Scenario, mutation Options) (unmutated, mutated *report.Report) {
 	t.Helper()
-	unmutated, mutated = runScenario(t, spec, Options{Scale: mutation.Scale}), runScenario(t, spec, mutation)
+	unmutated, mutated = runScenario(t, spec, Options{Scale: mutation.Scale, OmitsRoots: mutation.OmitsRoots}), runScenario(t, spec, mutation)
 	assertPromisesKept(t, unmutated)
 	assert.Zero(t, unmutated.Queries.FailedAvoidable)
 	return unmutated, mutated
@@ -275,4 +275,44 @@ func TestGatewayOnALowerNumberViolatesP2(t *testing.T) {
 	refused := runScenario(t, spec, replayFirstSnapshot(false))
 	assert.Empty(t, refused.ViolationExamples)
 	assert.Greater(t, refused.Queries.Failed, refused.Queries.Total/5)
+}
+
+func TestStalledWorkViolatesP11(t *testing.T) {
+	for kind, test := range map[workKind]struct {
+		event string
+		// skipped is the operation that the planner never proposes.
+		skipped pb.OperationKind
+	}{
+		workChange:   {"correct_chunks, count: 1", state.OpPublishChange},
+		workRepair:   {"crash_workers, count: 1", state.OpList},
+		workDrain:    {"drain_workers, count: 1", state.OpRetire},
+		workDeletion: {"correct_chunks, count: 1", state.OpDrop},
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			spec := buildScenario(t, test.event)
+			spec.Corrections.Rate, spec.Queries.Rate, spec.Settle = 0, 1, 3*time.Minute
+			skipOperations := editSteps(func(_ *state.State, step *planner.Step) {
+				step.Operations = slices.DeleteFunc(step.Operations, func(operation *pb.Operation) bool { return operation.Kind == test.skipped })
+			})
+			_, mutated := runMutation(t, spec, Options{Scale: ScaleLarge, NewPlanner: skipOperations})
+			require.Positive(t, *mutated.Violations["P11"])
+			assert.Contains(t, mutated.ViolationExamples[0], "the "+string(kind))
+		})
+	}
+}
+
+func TestFalseRootViolatesP10(t *testing.T) {
+	t.Parallel()
+	collude := editMessages(func(_ string, message *pb.WorkerReport) {
+		for _, root := range message.Roots {
+			root.Root = encodeRoot(forgedObject)
+		}
+	})
+	spec := buildScenario(t, "correct_chunks, count: 48")
+	spec.Events = append(spec.Events, buildScenario(t, "forge_answers, count: 2, select: hottest, duration: 10s").Events...)
+	spec.Events[1].At = 25 * time.Second
+	_, mutated := runMutation(t, spec, Options{Scale: ScaleLarge, OmitsRoots: true, InterceptMessage: collude})
+	assert.Positive(t, *mutated.Violations["P10"])
+	assert.Positive(t, mutated.Queries.Wrong)
 }
