@@ -12,21 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ReadCached reads from the page cache alone, and reports whether that has filled data.
-func ReadCached(file *os.File, data []byte, offset int64) (isComplete bool) {
-	descriptor, err := file.SyscallConn()
-	if err != nil || len(data) > maxSize {
-		return false
-	}
-	vector := unix.Iovec{Base: unsafe.SliceData(data), Len: uint64(len(data))}
-	_ = descriptor.Control(func(fd uintptr) { // A closed file leaves isComplete false.
-		count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
-		isComplete = errno == 0 && int(count) == len(data)
-		annotateReceive(fd, data)
-	})
-	return isComplete
-}
-
 // WrapConn returns a connection with the same behavior as a *net.TCPConn's Read
 // and Write, neither of which may be called concurrently with itself. It returns
 // other connections unchanged.

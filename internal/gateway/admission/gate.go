@@ -10,8 +10,11 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
@@ -50,6 +53,7 @@ var ErrOverloaded = errors.New("the gateway lacks the CPU time to start the quer
 // Gate is safe for concurrent use.
 type Gate struct {
 	processorCount int
+	sheddingBudget *rate.Limiter
 	queueSlots     *httpserver.ClientLimit
 	// queued wakes Run.
 	queued chan struct{}
@@ -60,7 +64,10 @@ type Gate struct {
 
 // NewGate returns a gate for a process that may use processorCount cores.
 func NewGate(processorCount int) *Gate {
-	g := &Gate{processorCount: processorCount, queueSlots: httpserver.NewClientLimit(maxQueueLength), queued: make(chan struct{}, 1)}
+	g := &Gate{
+		processorCount: processorCount, sheddingBudget: newSheddingBudget(processorCount),
+		queueSlots: httpserver.NewClientLimit(maxQueueLength), queued: make(chan struct{}, 1),
+	}
 	for class := range g.limiters {
 		g.limiters[class] = newLimiter(processorCount)
 	}
@@ -165,10 +172,13 @@ func (g *Gate) adjustLimiters(utilization float64) (needsAdjustment bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now := time.Now()
-	for _, current := range g.limiters {
+	refusalCount := 0
+	// The rarer classes come first, so that a flood of small queries does not delay their refusals.
+	for _, current := range slices.Backward(g.limiters[:]) {
 		current.adjustLimit(utilization, now)
-		current.refuseExpired(now)
+		refusalCount += current.refuseExpired(refusalsPerAdjustment*g.processorCount-refusalCount, now)
 		needsAdjustment = needsAdjustment || current.needsAdjustment()
 	}
+	g.sheddingBudget.ReserveN(now, refusalCount)
 	return needsAdjustment
 }

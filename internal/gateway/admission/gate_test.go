@@ -71,7 +71,7 @@ func TestConnectionsAreThrottledOnlyWhileTheQueueIsLong(t *testing.T) {
 		listener := gate.ThrottleListener(readyListener{})
 		measureAccepts := func() time.Duration {
 			startedAt := time.Now()
-			for range acceptBurstPerProcessor + acceptRatePerProcessor {
+			for range (sheddingBurstPerProcessor + sheddingRatePerProcessor) / connectionCost {
 				_, _ = listener.Accept()
 			}
 			return time.Since(startedAt).Round(time.Millisecond)

@@ -13,9 +13,6 @@ const (
 	maxIncreasePerProcessor = 128
 	// decreaseFactor halves the limit in about a second.
 	decreaseFactor = 0.965
-	// refusalsPerProcessor, 3,000 a second, take under a tenth of its time. Further expired
-	// queries keep waiting, and so their connections send no other request.
-	refusalsPerProcessor = 150
 )
 
 // limiter is the concurrency limit and the queue of one Class. It has no clock or lock.
@@ -70,8 +67,10 @@ func (l *limiter) adjustLimit(utilization float64, now time.Time) {
 	}
 }
 
-func (l *limiter) refuseExpired(now time.Time) {
-	for _, expired := range l.queue.popExpired(refusalsPerProcessor*l.processorCount, now) {
-		expired.result <- ErrOverloaded
+func (l *limiter) refuseExpired(maxCount int, now time.Time) (refusalCount int) {
+	expired := l.queue.popExpired(maxCount, now)
+	for _, refused := range expired {
+		refused.result <- ErrOverloaded
 	}
+	return len(expired)
 }

@@ -48,7 +48,7 @@ func (s *simulation) runPhase(duration, period time.Duration, arrivals ...httpse
 		}
 		if elapsed%adjustInterval == 0 {
 			s.adjustLimit(utilization, s.now)
-			s.refuseExpired(s.now)
+			s.refuseExpired(refusalsPerAdjustment, s.now)
 			s.queued = slices.DeleteFunc(s.queued, s.collectResult)
 		}
 	}
@@ -99,7 +99,7 @@ func TestRefusalsAreRateLimited(t *testing.T) {
 	s := newSimulation()
 	s.runPhase(burstInterval+time.Second, time.Millisecond, repeatHeavyClient(10)...)
 	s.runPhase(time.Second, time.Millisecond, repeatHeavyClient(10)...)
-	assert.Equal(t, refusalsPerProcessor*int(time.Second/adjustInterval), s.refusalCount)
+	assert.Equal(t, refusalRatePerProcessor, s.refusalCount)
 }
 
 func TestBurstIsNotRefused(t *testing.T) {

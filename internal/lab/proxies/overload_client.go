@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// maxOverloadConnections keeps both processes below 20,000 open files.
-const maxOverloadConnections = 16000
+// maxOverloadConnections is below half of Linux's ephemeral ports, from where on each connect searches long.
+const maxOverloadConnections = 12000
 
 var errRefused = errors.New("the gateway refused the query")
 
