@@ -43,6 +43,8 @@ type cluster struct {
 	members         []*member
 	originURL       string
 	objectDirectory string
+	// forbiddenPaths has the paths that the origin answers with 403.
+	forbiddenPaths sync.Map
 }
 
 // member is a scheduler whose port stays bound while it is stopped.
@@ -100,7 +102,13 @@ func newLogger(t testing.TB) *slog.Logger {
 // newCluster returns stopped schedulers.
 func newCluster(t testing.TB, heartbeatInterval string) *cluster {
 	c := &cluster{t: t, objectDirectory: t.TempDir()}
-	origin := httptest.NewServer(http.FileServer(http.Dir(c.objectDirectory)))
+	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, isForbidden := c.forbiddenPaths.Load(request.URL.Path); isForbidden {
+			writer.WriteHeader(http.StatusForbidden)
+			return
+		}
+		http.FileServer(http.Dir(c.objectDirectory)).ServeHTTP(writer, request)
+	}))
 	t.Cleanup(origin.Close)
 	c.originURL = origin.URL
 	var addresses []string

@@ -52,10 +52,21 @@ func (s *server) checkObject(check schedulercore.ObjectCheck) *pb.ObjectReport {
 		return report
 	}
 	report.State, report.Error = state.ObjectUnchecked, err.Error()
-	if origin.GetKind(err) == origin.KindObject || format.IsInvalid(err) || errors.Is(err, errOtherContents) {
+	if s.isObjectAtFault(check, err) {
 		report.State = state.ObjectWrong
 	}
 	return report
+}
+
+func (s *server) isObjectAtFault(check schedulercore.ObjectCheck, err error) bool {
+	if origin.GetKind(err) != origin.KindAccess {
+		return origin.GetKind(err) == origin.KindObject || format.IsInvalid(err) || errors.Is(err, errOtherContents)
+	}
+	if check.Reference == nil {
+		return true
+	}
+	err = s.readObject(schedulercore.ObjectCheck{StoredChunk: schedulercore.StoredChunk{Spec: check.Reference}}, &pb.ObjectReport{})
+	return err == nil || origin.GetKind(err) == origin.KindObject
 }
 
 // readObject fills in report, unless it fails.

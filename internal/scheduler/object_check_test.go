@@ -57,3 +57,48 @@ func TestSchedulerHashesTheObjectOfASingleHolder(t *testing.T) {
 	assert.Equal(t, fmt.Sprintf("%x", blake3.Sum256([]byte(buildRow(1)))), response.Chunks[0].Chunk.Root)
 	assert.Equal(t, pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES, response.Chunks[0].Chunk.Format)
 }
+
+func TestRefusalFailsAChangeOnlyIfItConcernsTheObject(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	m := c.members[0]
+	c.createDatasets(m, "blocks")
+	c.startWorker(m.address, "worker")
+	c.waitForEnd(m, c.writeRowObject(1))
+	c.forbiddenPaths.Store("/1", true)
+	c.forbiddenPaths.Store("/2", true)
+	id := c.submitChange(m, c.writeRowObject(2)).Id
+	getChange := func() *pb.Change {
+		response, err := m.admin.GetChange(t.Context(), &pb.GetChangeRequest{Id: id})
+		require.NoError(t, err)
+		return response.Change
+	}
+	c.waitUntil("the scheduler is refused too", func() bool { return strings.Contains(getChange().WaitingReason, "a scheduler's check") })
+	c.forbiddenPaths.Delete("/1")
+	c.waitUntil("the change fails", func() bool { return strings.Contains(getChange().Error, "403") })
+}
+
+func TestObjectThatNoWorkerReadsIsHashedInTheBackground(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	m := c.members[0]
+	c.createDatasets(m, "blocks")
+	c.startWorker(m.address, "worker")
+	request := c.writeRowObject(1)
+	c.waitForEnd(m, request)
+	c.waitForEnd(m, &pb.ChangeRequest{Dataset: "blocks", Replace: []*pb.KeyRange{{Start: 1, End: 2}}})
+
+	// The worker links its retired copy.
+	chunk := addPatch(request).Add[0]
+	chunk.Url, chunk.Root, request.Force = c.originURL+"/copy.jsonl", fmt.Sprintf("%x", blake3.Sum256([]byte(buildRow(1)))), true
+	c.writeObject("copy.jsonl", buildRow(2))
+	require.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, c.waitForEnd(m, request).State)
+	countWrongObjects := func() int {
+		status, err := m.admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
+		require.NoError(t, err)
+		return len(status.WrongObjects)
+	}
+	c.waitUntil("the object is reported", func() bool { return countWrongObjects() == 1 })
+	c.writeObject("copy.jsonl", buildRow(1))
+	c.waitUntil("the report ends", func() bool { return countWrongObjects() == 0 })
+}

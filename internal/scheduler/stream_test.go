@@ -2,8 +2,6 @@ package scheduler_test
 
 import (
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"net/http"
 	"sync"
 	"testing"
@@ -48,10 +46,7 @@ func TestChangeIsServedOnceGatewayAppliesIt(t *testing.T) {
 	c.waitUntil("the gateway is in contact", func() bool { return len(c.listNodes(leader).Gateways) == 1 })
 	assert.Equal(t, "gateway", c.listNodes(leader).Gateways[0].Name)
 
-	const object = "{\"key\":0}\n"
-	c.writeObject("0", object)
-	request := c.buildChange("blocks", 0, 1)
-	request.Add[0].Size, request.Add[0].Sha256 = int64(len(object)), fmt.Sprintf("%x", sha256.Sum256([]byte(object)))
+	request := c.writeRowObject(0)
 	change := c.submitChange(follower, request)
 	served := make(chan *pb.Change, 1)
 	go func() {

@@ -32,6 +32,9 @@ type ObjectCheck struct {
 	ReadsContents bool
 	// IsBackground means that the version is visible, so that no change waits for the check.
 	IsBackground bool
+	// Reference is another object on the same host that has been readable, or nil. If the
+	// origin refuses that too, its refusal says nothing about this object.
+	Reference *pb.ChunkSpec
 }
 
 // Audit requests a proven read of each of a worker's Copies. All have a root.

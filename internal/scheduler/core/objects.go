@@ -2,19 +2,22 @@ package core
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file schedules the leader's own reads of the origin: for an object that no worker
-// may ever read because its version has a patch, and for a root on which the holders do
-// not agree. A new leader finds the unchecked objects in the state. A check outlives the
-// term that started it, and its result goes to the current leader, so that frequent
-// failovers cannot starve a long one.
+// may ever read because its version has a patch, for one that workers are refused, and for
+// a root on which the holders do not agree. A new leader finds the unchecked objects in
+// the state. A check outlives the term that started it, and its result goes to the
+// current leader, so that frequent failovers cannot starve a long one.
 
 // checkKind selects the queue of an object check.
 type checkKind int
@@ -52,6 +55,8 @@ type objectTask struct {
 	isDirty, isQueued bool
 	// isRootRequested means that the holders cannot supply the root.
 	isRootRequested bool
+	// refusedOperators have had a worker that the origin refused, since the last successful check.
+	refusedOperators []string
 	// report is the last result, until a cycle has taken it.
 	report       *pb.ObjectReport
 	lastError    string
@@ -77,8 +82,8 @@ func (t *objectTable) markDirty(task *objectTask) {
 
 // observeObject follows every change of a version.
 func (l *leader) observeObject(version *state.Version) {
-	if version.IsLive() && version.Object != state.ObjectVerified {
-		l.objects.getTask(version)
+	if l.objects.tasks[version] != nil || version.IsLive() && version.Object != state.ObjectVerified {
+		l.objects.markDirty(l.objects.getTask(version))
 	}
 }
 
@@ -88,13 +93,32 @@ func (l *leader) requestRoot(version *state.Version) {
 	}
 }
 
+// receiveRefusals checks an object that workers cannot get, which would otherwise keep its change pending.
+func (l *leader) receiveRefusals(worker *state.Worker, failures []*pb.DownloadFailure) {
+	for _, failure := range failures {
+		if failure.GetKind() != pb.FailureKind_FAILURE_KIND_ACCESS || l.findDownload(worker, failure.GetVersion()) == nil {
+			continue
+		}
+		task := l.objects.getTask(l.state.Version(failure.GetVersion()))
+		if !slices.Contains(task.refusedOperators, worker.Operator) {
+			task.refusedOperators = append(task.refusedOperators, worker.Operator)
+			l.objects.markDirty(task)
+		}
+	}
+}
+
+func (t *objectTask) isWidelyRefused() bool {
+	operatorCount := t.version.CountOperators(func(*state.Replica) bool { return true })
+	return len(t.refusedOperators) >= min(max(operatorCount, 1), minAgreeingOperators) && t.version.CountEligible(state.Confirmed) == 0
+}
+
 func (l *leader) getNeededCheck(task *objectTask) checkKind {
 	version := task.version
 	needsRoot := task.isRootRequested && l.state.NeedsRoot(version)
 	switch {
 	case version.Phase == state.Pending && needsRoot:
 		return checkPendingContents
-	case version.Phase == state.Pending && version.Object == state.ObjectUnchecked:
+	case version.Phase == state.Pending && (version.Object == state.ObjectUnchecked || task.isWidelyRefused()):
 		return checkSize
 	case version.Phase == state.Visible && (needsRoot || version.Object != state.ObjectVerified):
 		return checkVisibleContents
@@ -115,7 +139,9 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 			task.report = nil
 			t.markDirty(task)
 		case task.report == nil && kind == checkNothing:
-			delete(t.tasks, task.version)
+			if task.version.Phase != state.Pending {
+				delete(t.tasks, task.version)
+			}
 		case task.report != nil || step.Now < task.retryAt:
 			t.markDirty(task)
 		case !task.isQueued:
@@ -155,9 +181,39 @@ func (l *leader) startObjectChecks() {
 			}
 			running.byVersion[task.version.ID] = kind
 			running.counts[kind]++
-			l.core.output.CheckObject(ObjectCheck{describeStoredChunk(task.version), kind != checkSize, kind == checkVisibleContents})
+			l.core.output.CheckObject(ObjectCheck{
+				StoredChunk: describeStoredChunk(task.version), Reference: l.findReference(task.version),
+				ReadsContents: kind != checkSize, IsBackground: kind == checkVisibleContents,
+			})
 		}
 	}
+}
+
+// findReference tries the version that this one replaces, and the last one of each dataset.
+func (l *leader) findReference(version *state.Version) *pb.ChunkSpec {
+	routing := l.core.machine.routing
+	candidates := []*snapshot.Chunk{routing.Lookup(version.Dataset.Name, version.Start)}
+	for dataset := range routing.Datasets() {
+		_, end, _ := dataset.Bounds()
+		candidates = append(candidates, dataset.Lookup(end-1))
+	}
+	for _, chunk := range candidates {
+		if chunk == nil || chunk.Version == version.ID {
+			continue
+		}
+		reference := l.state.Version(chunk.Version)
+		if getHost(reference.URL) == getHost(version.URL) {
+			return reference.ToSpec()
+		}
+	}
+	return nil
+}
+
+// getHost returns the bucket of an s3:// URL.
+func getHost(objectURL string) string {
+	_, location, _ := strings.Cut(objectURL, "://")
+	host, _, _ := strings.Cut(location, "/")
+	return host
 }
 
 // ObjectChecked answers Inspector.CheckObject, and takes ownership of the report.
@@ -185,6 +241,8 @@ func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration)
 		}
 		task.retryAt = now + computeBackoff(l.settings.Cycle, limit, task.failureCount)
 		task.failureCount++
+	} else {
+		task.refusedOperators = nil
 	}
 	if isWrong && isPending || l.isAwaitingPublication(version) {
 		l.requestCycle(now)

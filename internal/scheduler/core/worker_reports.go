@@ -54,6 +54,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		t.markChanged(tracker)
 	}
 	l.receiveRoots(worker, report.GetRoots())
+	l.receiveRefusals(worker, report.GetFailures())
 	l.receiveWorkerFaults(tracker, report)
 	if l.extraCycleAt == timeline.Never && l.isUrgentReport(worker, report) {
 		l.requestCycle(now)

@@ -1,0 +1,70 @@
+package scheduler
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
+	const row = "{\"key\":0}\n"
+	object := []byte(strings.Repeat(row, 5000))
+	size := int64(len(object))
+	var builder proof.Builder
+	_, _ = builder.Write(object)
+	root, tree := builder.Finish()
+	chunk := schedulercore.StoredChunk{Version: 7, Spec: &pb.ChunkSpec{End: 1, Size: size, Root: root.String(), Format: format.JSONLines}}
+	s, authority := newUnstartedServer(t), pkitest.New(t)
+	s.credentials = authority.Issue(pki.RoleScheduler, "scheduler")
+
+	for name, worker := range map[string]struct {
+		status   int
+		object   []byte
+		rowsEnd  int64
+		expected schedulercore.AuditOutcome
+	}{
+		"honest":         {http.StatusOK, object, size, schedulercore.AuditPassed},
+		"alters bytes":   {http.StatusOK, bytes.ToUpper(object), size, schedulercore.AuditFailed},
+		"omits last row": {http.StatusOK, object, size - int64(len(row)), schedulercore.AuditFailed},
+		"refuses":        {workerapi.StatusNotHeld, object, size, schedulercore.AuditFailed},
+		"overloaded":     {workerapi.StatusOverloaded, object, size, schedulercore.AuditInconclusive},
+	} {
+		address := pkitest.Serve(t, authority.Issue(pki.RoleWorker, "worker").ServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.WriteHeader(worker.status)
+			// A write fails once the scheduler has seen enough.
+			if strings.HasSuffix(request.URL.Path, workerapi.RowsProofSuffix) {
+				_ = proof.EncodeWithRange(writer, bytes.NewReader(worker.object), bytes.NewReader(tree), size, 0, worker.rowsEnd)
+				return
+			}
+			start, _ := strconv.ParseInt(request.FormValue(workerapi.StartParameter), 10, 64)
+			end, _ := strconv.ParseInt(request.FormValue(workerapi.EndParameter), 10, 64)
+			_ = proof.Encode(writer, bytes.NewReader(worker.object), bytes.NewReader(tree), size, start, end)
+		}))
+		result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []schedulercore.StoredChunk{chunk}})
+		assert.Equal(t, worker.expected, result.Outcome, "%s: %v", name, result.Err)
+	}
+}
+
+func TestSampledPartIsInsideAnyRange(t *testing.T) {
+	for _, keys := range [][2]int64{{0, 1}, {-3, 4}, {math.MinInt64, math.MaxInt64}} {
+		for partCount := range uint64(20) {
+			start, end := samplePart(keys[0], keys[1], partCount+1)
+			require.True(t, keys[0] <= start && start < end && end <= keys[1], fmt.Sprint(keys, start, end))
+		}
+	}
+}
