@@ -39,6 +39,8 @@ type Validator struct {
 	lineCount int64
 	index     Index
 	err       error
+
+	prescanner prescanner
 }
 
 // Validate reads an object to its end through a Validator.
@@ -75,7 +77,8 @@ func (v *Validator) Write(data []byte) (int, error) {
 		}
 		v.resolveFormat()
 	}
-	if v.consumeBytes(remaining); v.err != nil {
+	v.consumeInParallel(remaining)
+	if v.err != nil {
 		return 0, v.err
 	}
 	return len(data), nil
@@ -152,7 +155,7 @@ func (v *Validator) consumeLine(line []byte) {
 
 func (v *Validator) addRow(row []byte) error {
 	index := &v.index
-	key, err := validateRow(row, index.KeyField)
+	key, err := v.prescanner.takeKey(row, index.KeyField)
 	switch {
 	case err != nil:
 		return err
