@@ -28,15 +28,18 @@ type gatewayProcess struct {
 	host    *gatewayHost
 	gateway *gatewaycore.Core
 	served  *snapshot.Snapshot
-	// readsCountedAt is the end of the modelled reads that the core has been told of.
-	readsCountedAt time.Duration
+	// These are the ends of the modelled reads that the core has been told of.
+	readsCountedAt, tailCountedAt time.Duration
 	// waitingQueries have a read with no replica left to try.
 	waitingQueries []*query
 }
 
 func (h *gatewayHost) start() {
 	s := h.s
-	p := &gatewayProcess{streamClient: streamClient{process: s.newProcess(h.name, h.site), faults: &h.link}, host: h, readsCountedAt: s.now}
+	p := &gatewayProcess{
+		streamClient: streamClient{process: s.newProcess(h.name, h.site), faults: &h.link},
+		host:         h, readsCountedAt: s.now, tailCountedAt: s.now,
+	}
 	config := gatewaycore.Config{Seed: s.random.Uint64(), Site: s.scenario.Sites[h.site].Name}
 	if s.isLarge() {
 		config.Apply = s.checker.applyDelta
@@ -64,7 +67,11 @@ func (p *gatewayProcess) Tick(now time.Duration) {
 // countReads precedes the events that send a report.
 func (p *gatewayProcess) countReads() {
 	if p.served != nil {
-		p.s.load.countReads(p.gateway, p.s.now-p.readsCountedAt)
+		p.s.load.countHeadReads(p.gateway, p.s.now-p.readsCountedAt)
+	}
+	if window := p.s.now - p.tailCountedAt; window >= 2*p.s.settings.HeartbeatInterval && p.served != nil {
+		p.s.load.countTailReads(p.gateway, window)
+		p.tailCountedAt = p.s.now
 	}
 	p.readsCountedAt = p.s.now
 }

@@ -44,7 +44,11 @@ type loadModel struct {
 	countSamplers [headRankCount]poissonSampler
 	// versionsByRank is zero for a chunk that is not visible. It is empty with one site.
 	versionsByRank []uint64
-	refreshedRank  int
+	// countsByRank and drawnRanks are the working memory of countTailReads.
+	countsByRank []uint32
+	drawnRanks   []int
+	// refreshedRank is the last that refreshVersions has looked up.
+	refreshedRank int
 }
 
 type hotChunk struct {

@@ -280,7 +280,7 @@ func TestGatewayOnALowerNumberViolatesP2(t *testing.T) {
 func TestStalledWorkViolatesP11(t *testing.T) {
 	for kind, test := range map[workKind]struct {
 		event string
-		// skipped is the operation that the planner never proposes.
+		// skipped is the operation that never reaches the log.
 		skipped pb.OperationKind
 	}{
 		workChange:   {"correct_chunks, count: 1", state.OpPublishChange},
@@ -292,10 +292,13 @@ func TestStalledWorkViolatesP11(t *testing.T) {
 			t.Parallel()
 			spec := buildScenario(t, test.event)
 			spec.Corrections.Rate, spec.Queries.Rate, spec.Settle = 0, 1, 3*time.Minute
-			skipOperations := editSteps(func(_ *state.State, step *planner.Step) {
-				step.Operations = slices.DeleteFunc(step.Operations, func(operation *pb.Operation) bool { return operation.Kind == test.skipped })
+			skipOperations := editCommands(func(command *pb.Command) {
+				if cycle := command.GetCycle(); cycle != nil {
+					cycle.Operations = slices.DeleteFunc(cycle.Operations, func(operation *pb.Operation) bool { return operation.Kind == test.skipped })
+				}
 			})
-			_, mutated := runMutation(t, spec, Options{Scale: ScaleLarge, NewPlanner: skipOperations})
+			skipOperations.Scale = ScaleLarge
+			_, mutated := runMutation(t, spec, skipOperations)
 			require.Positive(t, *mutated.Violations["P11"])
 			assert.Contains(t, mutated.ViolationExamples[0], "the "+string(kind))
 		})

@@ -15,29 +15,54 @@ const (
 	// all that hot replicas depend on. Only the placement by site depends on the
 	// other ranks, so their reads are drawn, one by one, only with several sites.
 	headRankCount = 24
+	// maxSingleReads is the length of a gateway's report. The gateway fills it with a
+	// random sample of the versions that were read once, so more of those change nothing.
+	maxSingleReads = 64
 	// tailRefreshSteps is the number of updates of the rates in which every rank's
 	// version is looked up once.
 	tailRefreshSteps = 128
 )
 
-// countReads tells a gateway core of its share of the reads during elapsed.
-func (m *loadModel) countReads(gateway *gatewaycore.Core, elapsed time.Duration) {
-	seconds, tailRate := elapsed.Seconds()/float64(len(m.s.gateways)), m.rate
+// countHeadReads tells a gateway core of its share of the first ranks' reads during elapsed.
+func (m *loadModel) countHeadReads(gateway *gatewaycore.Core, elapsed time.Duration) {
+	seconds := elapsed.Seconds() / float64(len(m.s.gateways))
 	for index, chunk := range m.hotChunks[:min(len(m.hotChunks), headRankCount)] {
-		tailRate -= chunk.readRate
 		if count := m.countSamplers[index].drawCount(m.random, chunk.readRate*seconds); count > 0 {
 			gateway.CountReads(chunk.version, count)
 		}
 	}
+}
+
+// countTailReads is countHeadReads for the other ranks. elapsed is a whole counting window.
+func (m *loadModel) countTailReads(gateway *gatewaycore.Core, elapsed time.Duration) {
 	if len(m.versionsByRank) <= headRankCount {
 		return
 	}
-	tail := newZipfTail(m.s.scenario.Queries.Zipf, headRankCount, len(m.versionsByRank))
-	for range new(poissonSampler).drawCount(m.random, tailRate*seconds) {
-		if version := m.versionsByRank[tail.drawRank(m.random)]; version != 0 {
-			gateway.CountReads(version, 1)
+	tailRate := m.rate
+	for _, chunk := range m.hotChunks[:min(len(m.hotChunks), headRankCount)] {
+		tailRate -= chunk.readRate
+	}
+	tail, ranks := newZipfTail(m.s.scenario.Queries.Zipf, headRankCount, len(m.versionsByRank)), m.drawnRanks[:0]
+	for range new(poissonSampler).drawCount(m.random, tailRate*elapsed.Seconds()/float64(len(m.s.gateways))) {
+		rank := tail.drawRank(m.random)
+		if m.countsByRank[rank] == 0 {
+			ranks = append(ranks, rank)
+		}
+		m.countsByRank[rank]++
+	}
+	singleCount := 0
+	for _, rank := range ranks {
+		count := m.countsByRank[rank]
+		m.countsByRank[rank] = 0
+		if count == 1 {
+			singleCount++
+		}
+		canBeReported := count > 1 || singleCount <= maxSingleReads
+		if canBeReported && m.versionsByRank[rank] != 0 {
+			gateway.CountReads(m.versionsByRank[rank], count)
 		}
 	}
+	m.drawnRanks = ranks
 }
 
 // refreshVersions looks up the visible versions of the next rankCount ranks.
@@ -47,6 +72,7 @@ func (m *loadModel) refreshVersions(rankCount int) {
 	}
 	chunkCount := m.s.catalog.CountChunks()
 	m.versionsByRank = extendSlice(m.versionsByRank, chunkCount)[:chunkCount]
+	m.countsByRank = extendSlice(m.countsByRank, chunkCount)
 	for range min(rankCount, chunkCount) {
 		m.refreshedRank = (m.refreshedRank + 1) % chunkCount
 		chunk, _, _ := m.s.catalog.GetChunkByRank(m.refreshedRank)
