@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,12 +15,7 @@ import (
 // hasSchedulerSample reports whether a scheduler exports the sample, which lacks the prefix chunksched_.
 func (d *devCluster) hasSchedulerSample(t *testing.T, sample string) bool {
 	return slices.ContainsFunc(d.listNodes("scheduler"), func(scheduler node) bool {
-		response, err := httpClient.Get(scheduler.MetricsURL)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		text, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		return strings.Contains(string(text), "\nchunksched_"+sample+"\n")
+		return strings.Contains(scrapeNode(t, scheduler), "\nchunksched_"+sample+"\n")
 	})
 }
 
@@ -50,6 +44,8 @@ func TestWorkerWithABrokenDiskIsQuarantinedUntilItProvesItsCopies(t *testing.T) 
 	directory := filepath.Join(broken.DataDirectory, "partial")
 	require.NoError(t, os.Rename(directory, directory+".moved"))
 	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	w.writeFile("rows.jsonl", buildRows(0, 10, 2))
+	w.runCommand("chunk put events rows.jsonl --range 0:10")
 	waitUntil(t, "the worker is quarantined", func() bool { return dev.hasSchedulerSample(t, "quarantined_workers 1") })
 	assert.True(t, dev.hasSchedulerSample(t, `faulty_worker{worker="`+broken.Name+`"} 1`))
 

@@ -89,11 +89,13 @@ func (c *cluster) watchChanges(scheduler *member, name string, visible chan<- st
 // BenchmarkThreeSites measures the time from a submission until a gateway at each site has the
 // change, at the default settings. The transfer takes no time, as in an undo. Use -benchtime 15x.
 func BenchmarkThreeSites(b *testing.B) {
-	b.Run("nearest_scheduler", func(b *testing.B) { benchmarkThreeSites(b, [3]int{0, 1, 2}) })
-	b.Run("farthest_scheduler", func(b *testing.B) { benchmarkThreeSites(b, [3]int{2, 2, 1}) })
+	for _, leaderSite := range []int{0, 2} {
+		b.Run(fmt.Sprintf("leader_%d/nearest_scheduler", leaderSite), func(b *testing.B) { benchmarkThreeSites(b, leaderSite, [3]int{0, 1, 2}) })
+		b.Run(fmt.Sprintf("leader_%d/farthest_scheduler", leaderSite), func(b *testing.B) { benchmarkThreeSites(b, leaderSite, [3]int{2, 2, 1}) })
+	}
 }
 
-func benchmarkThreeSites(b *testing.B, schedulerSites [3]int) {
+func benchmarkThreeSites(b *testing.B, leaderSite int, schedulerSites [3]int) {
 	c := newCluster(b, "")
 	for site, m := range c.members {
 		m.config.InitialSettings = nil
@@ -102,8 +104,8 @@ func benchmarkThreeSites(b *testing.B, schedulerSites [3]int) {
 		}
 	}
 	c.startMembers(c.members...)
-	leader := c.members[0]
-	c.waitUntil("the first site has the leader", func() bool {
+	leader := c.members[leaderSite]
+	c.waitUntil("leaderSite has the leader", func() bool {
 		response, _ := leader.admin.TransferLeader(b.Context(), &pb.TransferLeaderRequest{Name: leader.name})
 		return response.GetLeader() == leader.name
 	})
