@@ -3,11 +3,12 @@ package core
 import "sync/atomic"
 
 // A token costs tokenCost and a read earns readCredit, which limits the tokens to 9%
-// of the reads, after a burst of tokenBurst.
+// of the reads, after a burst. Hedges leave half of that to the reads that would fail without.
 const (
 	tokenCost  = 100
 	readCredit = 9
-	tokenBurst = 32
+	hedgeBurst = 32
+	retryBurst = 2 * hedgeBurst
 )
 
 // retryBudget is a token bucket that reads refill. It limits the requests that a read
@@ -23,8 +24,8 @@ func (b *retryBudget) creditRead() {
 	}
 }
 
-func (b *retryBudget) takeToken() bool {
-	if b.debt.Load() >= tokenBurst*tokenCost {
+func (b *retryBudget) takeToken(burst int64) bool {
+	if b.debt.Load() >= burst*tokenCost {
 		return false
 	}
 	b.debt.Add(tokenCost)

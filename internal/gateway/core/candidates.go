@@ -31,7 +31,9 @@ type candidate struct {
 	attempt   int
 	// throughput is the latest sample of this read, in bytes per second, or zero.
 	throughput float64
-	state      candidateState
+	// stalledTime is the duration of its transfers since the last one that made progress.
+	stalledTime time.Duration
+	state       candidateState
 	// failure is the outcome of the last failed attempt.
 	failure Outcome
 }

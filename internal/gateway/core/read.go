@@ -16,8 +16,6 @@ const (
 	retryHeartbeats = 3
 	// The wait before a round doubles maxBackoffDoublings times, up to half a heartbeat interval.
 	maxBackoffDoublings = 7
-	// maxStallDoublings limits the growth of the stall timeout.
-	maxStallDoublings = 3
 	// bypassHedgeDelays makes the bypass delay grow with the fleet's latency, so that
 	// general overload does not multiply the reads.
 	bypassHedgeDelays = 4
@@ -55,7 +53,7 @@ type Read struct {
 	// failingSince is the first transient failure since the last progress, or Never.
 	failingSince time.Duration
 	roundCount   int
-	// discountedUntil is the time of the last discountPause or winning attempt.
+	// discountedUntil is the end of the time that discountPause and discountTransfer have considered.
 	discountedUntil time.Duration
 }
 
@@ -116,7 +114,7 @@ func (r *Read) scheduleRound(now time.Duration) {
 		return
 	}
 	backoff := r.selector.getHeartbeatInterval() / 2
-	isEarly := r.roundCount < maxBackoffDoublings && r.selector.budget.takeToken()
+	isEarly := r.roundCount < maxBackoffDoublings && r.selector.budget.takeToken(retryBurst)
 	if isEarly {
 		backoff >>= maxBackoffDoublings - r.roundCount
 	}
@@ -217,33 +215,6 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 	r.failingSince = min(r.failingSince, now)
 }
 
-// StartTransfer records that the driver starts to read the winner's answer. The time for which
-// the answer has waited, such as behind a query's earlier chunks, is not part of the retry period.
-func (r *Read) StartTransfer(now time.Duration) {
-	if r.failingSince != timeline.Never {
-		r.failingSince += now - r.discountedUntil
-	}
-	r.discountedUntil = now
-}
-
-// FailTransfer continues on another replica after the winner's answer has failed
-// with outcome. progressed says whether that answer delivered any bytes; without
-// progress the retry period keeps running, so a read cannot loop forever.
-func (r *Read) FailTransfer(outcome Outcome, progressed bool, now time.Duration) {
-	r.active = true
-	if progressed {
-		r.failingSince, r.roundCount = timeline.Never, 0
-	}
-	r.recordFailure(&r.candidates[r.winner], outcome, 0, now)
-	r.continueRead(RetryAttempt, now)
-}
-
-// StallTimeout returns how long the driver waits for more bytes of the winner's
-// answer before it calls FailTransfer. It doubles with each round without progress.
-func (r *Read) StallTimeout() time.Duration {
-	return r.selector.getHeartbeatInterval() << min(r.roundCount, maxStallDoublings)
-}
-
 // Cancel abandons all pending attempts and stops the timers.
 func (r *Read) Cancel() {
 	r.active, r.hedgeAt, r.bypassAt, r.retryAt = false, timeline.Never, timeline.Never, timeline.Never
@@ -335,7 +306,7 @@ func (r *Read) startHedge(now time.Duration) {
 	case next == nil || nextTier > tierHealthyRemote:
 	case nextTier == tierHealthyRemote && now < r.remoteHedgeAt:
 		r.hedgeAt = r.remoteHedgeAt
-	case r.selector.budget.takeToken():
+	case r.selector.budget.takeToken(hedgeBurst):
 		r.startAttempt(next, HedgeAttempt, now)
 	}
 }

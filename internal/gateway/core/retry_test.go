@@ -70,3 +70,26 @@ func TestReadAheadDoesNotShortenTheRetryPeriod(t *testing.T) {
 	read.FailTransfer(gatewaycore.Broken, false, read.now)
 	assert.Equal(t, 3, read.runToEnd(func(recordedAttempt) reply { return reply{} }))
 }
+
+func TestStallingWorkerDoesNotShortenTheRetryPeriod(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	read, overloadCount := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 0, 0), 0
+	// Workers 1 and 2 send a header and stall. Worker 3 is overloaded ten times.
+	chooseReply := func(attempt recordedAttempt) reply {
+		if attempt.worker.ID == 3 && overloadCount < 10 {
+			overloadCount++
+			return reply{outcome: gatewaycore.Overloaded}
+		}
+		return reply{}
+	}
+	for {
+		winner := read.runToEnd(chooseReply)
+		require.NoError(t, read.err)
+		if read.attempts[winner].worker.ID == 3 {
+			break
+		}
+		read.now += read.StallTimeout()
+		read.FailTransfer(gatewaycore.Broken, false, read.now)
+	}
+	assert.Less(t, read.now, 9*heartbeatInterval)
+}

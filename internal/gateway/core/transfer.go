@@ -1,0 +1,47 @@
+package core
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+)
+
+// maxStallDoublings limits the growth of the stall timeout.
+const maxStallDoublings = 3
+
+// StartTransfer records that the driver starts to read the winner's answer, which may
+// have waited behind a query's earlier chunks. A driver without read-ahead need not call it.
+func (r *Read) StartTransfer(now time.Duration) { r.discountTransfer(now) }
+
+// discountTransfer excludes the time for which the read has had a winner from the retry
+// period: a worker that stalls must not use up the retries of the others.
+func (r *Read) discountTransfer(now time.Duration) (elapsed time.Duration) {
+	elapsed, r.discountedUntil = now-r.discountedUntil, now
+	if r.failingSince != timeline.Never {
+		r.failingSince += elapsed
+	}
+	return elapsed
+}
+
+// FailTransfer continues on another replica after the winner's answer has failed
+// with outcome. progressed says whether that answer delivered any bytes. A replica is
+// excluded once it has stalled for a retry period, so a read cannot loop forever.
+func (r *Read) FailTransfer(outcome Outcome, progressed bool, now time.Duration) {
+	r.active = true
+	winner := &r.candidates[r.winner]
+	winner.stalledTime += r.discountTransfer(now)
+	if progressed {
+		r.failingSince, r.roundCount, winner.stalledTime = timeline.Never, 0, 0
+	}
+	r.recordFailure(winner, outcome, 0, now)
+	if winner.stalledTime >= retryHeartbeats*r.selector.getHeartbeatInterval() {
+		winner.state = candidateExcluded
+	}
+	r.continueRead(RetryAttempt, now)
+}
+
+// StallTimeout returns how long the driver waits for more bytes of the winner's
+// answer before it calls FailTransfer. It doubles with each round without progress.
+func (r *Read) StallTimeout() time.Duration {
+	return r.selector.getHeartbeatInterval() << min(r.roundCount, maxStallDoublings)
+}
