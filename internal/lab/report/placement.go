@@ -155,7 +155,8 @@ func (p *placement) removeChunk(version uint64, deficient []*visibleChunk) {
 		return
 	}
 	for _, successor := range deficient {
-		if len(p.losses[chunk]) > 0 && successor.dataset == chunk.dataset && successor.start < chunk.end && chunk.start < successor.end {
+		overlaps := successor.dataset == chunk.dataset && successor.start < chunk.end && chunk.start < successor.end
+		if overlaps && len(p.losses[chunk]) > 0 {
 			p.losses[successor] = append(p.losses[successor], p.losses[chunk]...)
 			delete(p.losses, chunk)
 		}

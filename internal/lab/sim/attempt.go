@@ -81,7 +81,8 @@ func (a *attempt) receive(any) {
 	}
 	// A read that the replicas have capacity for is refused only in its first round.
 	isFirstRound := a.number < len(q.chunks[q.chunkIndex].Replicas)
-	if acceptance := load.getLoad(a.host).acceptance; acceptance < 1 && (q.isOverloaded || isFirstRound && load.random.Float64() > acceptance) {
+	acceptance := load.getLoad(a.host).acceptance
+	if acceptance < 1 && (q.isOverloaded || isFirstRound && load.random.Float64() > acceptance) {
 		a.answer(gatewaycore.Overloaded, 0)
 		return
 	}

@@ -171,14 +171,17 @@ func (c *checker) resolveObject(object uint64, touched []*trackedChange) []*trac
 
 // finishServedChanges must follow each new snapshot and each new fault of a gateway.
 func (c *checker) finishServedChanges() {
-	for ; len(c.unserved) > 0; c.unserved, c.servingCount = c.unserved[1:], 0 {
-		for ; c.servingCount < len(c.s.gateways); c.servingCount++ {
-			if gateway := c.s.gateways[c.servingCount]; gateway.servedNumber < c.unserved[0].number && !gateway.hasFault() {
+	for len(c.unserved) > 0 {
+		change := c.unserved[0]
+		for _, gateway := range c.s.gateways[c.servingCount:] {
+			if gateway.servedNumber < change.number && !gateway.hasFault() {
 				return
 			}
+			c.servingCount++
 		}
-		c.s.recorder.FinishChange(c.unserved[0].Change, c.s.now)
-		c.unserved[0].batch.finishChange(c.s)
+		c.s.recorder.FinishChange(change.Change, c.s.now)
+		change.batch.finishChange(c.s)
+		c.unserved, c.servingCount = c.unserved[1:], 0
 	}
 }
 
@@ -199,7 +202,8 @@ func (c *checker) checkFinalState() {
 	for index, dataset := range c.s.scenario.Datasets {
 		for _, expected := range c.s.catalog.ListChunks(index) {
 			shown := c.newest.Lookup(dataset.Name, expected.Start)
-			if shown == nil || shown.Start != expected.Start || shown.End != expected.End || uint64(c.getVersion(shown.Version).object) != expected.Object {
+			hasSameRange := shown != nil && shown.Start == expected.Start && shown.End == expected.End
+			if !hasSameRange || uint64(c.getVersion(shown.Version).object) != expected.Object {
 				c.addViolation("P8", "the last snapshot does not show the newest version of keys %d:%d of dataset %q", expected.Start, expected.End, dataset.Name)
 			}
 		}

@@ -49,11 +49,6 @@ func newWorkerAudit() workerAudit {
 	return workerAudit{records: map[uint64]struct{}{}, retainedUntil: map[uint64]time.Duration{}, lostCopies: map[uint64]lostCopy{}}
 }
 
-// isHeld reports whether a record stands for a complete copy that is still served.
-func isHeld(replicaState pb.ReplicaState) bool {
-	return replicaState == state.Confirmed || replicaState == state.Listed || replicaState == state.Retired
-}
-
 func (c *checker) recordLostCopy(host *workerHost, version uint64, isDiskReplaced bool) {
 	lost := lostCopy{diskReplacedAfter: math.MaxUint64}
 	if isDiskReplaced {
@@ -71,8 +66,9 @@ func (c *checker) reportLostCopies(host *workerHost) {
 func (c *checker) checkWireBytes(host *workerHost, byteCount int64) {
 	audit, cycle := &host.audit, c.s.settings.Cycle
 	expiredCount := 0
-	for ; expiredCount < len(audit.wire) && audit.wire[expiredCount].at <= c.s.now-cycle; expiredCount++ {
+	for expiredCount < len(audit.wire) && audit.wire[expiredCount].at <= c.s.now-cycle {
 		audit.wireBytes -= audit.wire[expiredCount].byteCount
+		expiredCount++
 	}
 	audit.wire = append(slices.Delete(audit.wire, 0, expiredCount), wireRecord{c.s.now, byteCount})
 	audit.wireBytes += byteCount
@@ -129,7 +125,8 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 			audit.lostCopies[version] = lostCopy{isKnown: true}
 		}
 	}
-	if assignment.Status.GetDraining() && assignment.Status.GetReconciled() && len(audit.records) == 0 && !host.hasLeft {
+	isDrained := assignment.Status.GetDraining() && assignment.Status.GetReconciled() && len(audit.records) == 0
+	if isDrained && !host.hasLeft {
 		host.leave()
 	}
 }

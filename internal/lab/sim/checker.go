@@ -106,8 +106,9 @@ func (c *checker) addPublication(published *snapshot.Snapshot) {
 	}
 	added := &publication{coveredUntil: timeline.Never, checksum: published.Checksum(), isRestoring: c.newestState.IsRestoring(), snapshot: published}
 	c.publications[published.Number()], c.retained, c.newest = added, append(c.retained, added), published
-	for ; c.retained[0].coveredUntil < c.s.now; c.retained = c.retained[1:] {
+	for c.retained[0].coveredUntil < c.s.now {
 		c.retained[0].snapshot = nil
+		c.retained = c.retained[1:]
 	}
 }
 

@@ -89,7 +89,8 @@ func (p *gatewayProcess) receiveUpdate(message any) {
 	if p.served != nil && p.served == p.gateway.Snapshot() {
 		return
 	}
-	if p.served = p.gateway.View().Snapshot; p.served != nil {
+	p.served = p.gateway.View().Snapshot
+	if p.served != nil {
 		p.s.checker.checkServedSnapshot(p.host, p.served)
 		p.host.servedNumber, p.host.isRestarting = max(p.host.servedNumber, p.served.Number()), false
 		p.s.checker.finishServedChanges()

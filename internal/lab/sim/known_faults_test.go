@@ -288,7 +288,8 @@ func TestPausedLeaderCannotPublishItsPlan(t *testing.T) {
 	fencedCount := 0
 	c.commitChecks = append(c.commitChecks, func(commit *schedulercore.Commit) error {
 		if cycle := commit.Command.GetCycle(); cycle != nil && cycle.Term < c.log.term {
-			if fencedCount++; commit.Err == nil || commit.Delta != nil || len(commit.Assignments) > 0 {
+			fencedCount++
+			if commit.Err == nil || commit.Delta != nil || len(commit.Assignments) > 0 {
 				return fmt.Errorf("a cycle of term %d was published in term %d", cycle.Term, c.log.term)
 			}
 		}

@@ -49,7 +49,8 @@ func (c *testCluster) waitForConvergence() error {
 		if unfinished == nil && c.getState().Number() != number {
 			unfinished = errors.New("commits continue")
 		}
-		if number = c.getState().Number(); unfinished != nil {
+		number = c.getState().Number()
+		if unfinished != nil {
 			quietSince = c.now
 		}
 		switch {

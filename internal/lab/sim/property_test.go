@@ -58,7 +58,11 @@ func runSeeds(t *testing.T, count uint64, runSeed func(seed uint64) error) {
 	var runners sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		runners.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < *maxFailures; offset = startedCount.Add(1) - 1 {
+			for failureCount.Load() < *maxFailures {
+				offset := startedCount.Add(1) - 1
+				if offset >= count {
+					return
+				}
 				seed := *firstSeed + offset
 				if err := convertPanic(runSeed, seed); err != nil {
 					failureCount.Add(1)

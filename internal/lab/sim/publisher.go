@@ -148,7 +148,8 @@ func (p *publisher) sendCall(call *apiCall) {
 	}
 	s.runAfter(s.settings.HeartbeatInterval+2*s.getMaxRoundTrip()+4*s.drawJitter()+fsyncTime, func() { p.sendCall(call) })
 	leader := s.log.leader
-	if leader == nil || leader.state.ClusterID() == "" || leader.state.IsRestoring() || s.areSitesPartitioned(scenario.OriginSite, leader.site) {
+	acceptsChanges := leader != nil && leader.state.ClusterID() != "" && !leader.state.IsRestoring()
+	if !acceptsChanges || s.areSitesPartitioned(scenario.OriginSite, leader.site) {
 		return
 	}
 	var commits []*schedulercore.Commit

@@ -237,11 +237,7 @@ func (q *query) FailRead(cause error) {
 	outcome := report.QueryFailedUnavoidable
 	for _, id := range chunk.Replicas {
 		host := s.workersByName[q.snapshot.Worker(id).Name]
-		_, isLost := host.audit.lostCopies[chunk.Version]
-		// The worker may have downloaded the copy again since it answered.
-		isLost = isLost || slices.ContainsFunc(q.attempts, func(made *attempt) bool { return made.host == host && made.foundInjectedLoss })
-		reachableFrom := max(host.unreachableUntil, host.getReadFaultEnd(), s.getPartitionEnd(q.gateway.site, host.Site))
-		if !q.isCovered || isLost || host.process == nil || reachableFrom > q.readStartedAt {
+		if !q.isCovered || q.hasInjectedFault(host) {
 			continue
 		}
 		// A paced query notices its deadline only at its next read.
@@ -261,6 +257,16 @@ func (q *query) FailRead(cause error) {
 		}
 	}
 	q.finish(outcome)
+}
+
+// hasInjectedFault reports whether a fault has affected the worker's copy, or the
+// path to it, during the current read.
+func (q *query) hasInjectedFault(host *workerHost) bool {
+	_, isLost := host.audit.lostCopies[q.chunks[q.chunkIndex].Version]
+	// The worker may have downloaded the copy again since it answered.
+	wasLost := slices.ContainsFunc(q.attempts, func(made *attempt) bool { return made.host == host && made.foundInjectedLoss })
+	faultEnd := max(host.unreachableUntil, host.getReadFaultEnd(), q.s.getPartitionEnd(q.gateway.site, host.Site))
+	return isLost || wasLost || host.process == nil || faultEnd > q.readStartedAt
 }
 
 func (q *query) finish(outcome report.QueryOutcome) {

@@ -86,7 +86,8 @@ func (r *eventRing) push(e *event) {
 
 func (r *eventRing) pop(e *event) {
 	e.moveFrom(r.getEvent(0))
-	if r.head++; r.head == r.tail {
+	r.head++
+	if r.head == r.tail {
 		// The start of the buffer is more likely to be in the cache.
 		r.head, r.tail = 0, 0
 	}

@@ -125,9 +125,11 @@ func (p *poissonSampler) drawCount(random *rand.Rand, mean float64) (count uint3
 	if mean != p.mean {
 		p.mean, p.zeroProbability = mean, math.Exp(-mean)
 	}
-	for probability := p.zeroProbability; remainder > probability && probability > 0; probability *= mean / float64(count) {
+	probability := p.zeroProbability
+	for remainder > probability && probability > 0 {
 		remainder -= probability
 		count++
+		probability *= mean / float64(count)
 	}
 	return count
 }

@@ -19,7 +19,8 @@ queries: {rate: 20/s, long_fraction: 1, long_chunks: 3, long_duration: 1s}
 func (c *testCluster) interceptScan(inject func(scan *query, first *workerHost)) {
 	c.isSatisfiable = true
 	c.observeScan = func(scan *query) {
-		if c.measureOutage(scan); len(scan.chunks) > 1 && scan.chunks[0].Replicas[0] != scan.chunks[1].Replicas[0] {
+		c.measureOutage(scan)
+		if len(scan.chunks) > 1 && scan.chunks[0].Replicas[0] != scan.chunks[1].Replicas[0] {
 			c.observeScan = c.measureOutage
 			inject(scan, scan.attempts[0].host)
 		}

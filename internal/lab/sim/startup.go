@@ -99,14 +99,14 @@ func (s *simulation) estimateLoadTimeout() time.Duration {
 
 // waitForInitialLoad starts the warmup once every node is ready.
 func (s *simulation) waitForInitialLoad(deadline time.Duration) {
-	isReady := len(s.checker.unresolved) == 0 && len(s.checker.unserved) == 0 && s.publisher.call == nil &&
-		!slices.ContainsFunc(s.gateways, func(host *gatewayHost) bool { return host.process.served == nil }) &&
-		!slices.ContainsFunc(s.workers, func(host *workerHost) bool {
-			record := s.checker.newestState.WorkerByName(host.Name)
-			return record == nil || !record.IsEligible()
-		})
+	isPublished := len(s.checker.unresolved) == 0 && len(s.checker.unserved) == 0 && s.publisher.call == nil
+	hasStartingGateway := slices.ContainsFunc(s.gateways, func(host *gatewayHost) bool { return host.process.served == nil })
+	hasStartingWorker := slices.ContainsFunc(s.workers, func(host *workerHost) bool {
+		record := s.checker.newestState.WorkerByName(host.Name)
+		return record == nil || !record.IsEligible()
+	})
 	switch {
-	case isReady:
+	case isPublished && !hasStartingGateway && !hasStartingWorker:
 		s.startWarmup()
 	case s.now > deadline:
 		s.abort(fmt.Errorf("the cluster is not ready, and %d of the %d initial chunks are not visible: check that the workers have the capacity and the operators for every replica",

@@ -220,13 +220,14 @@ func (st *stream) releaseLagged() {
 	if st.client.stream != st {
 		return
 	}
-	for ; len(st.lagged) > 0; st.lagged = st.lagged[1:] {
+	for len(st.lagged) > 0 {
 		if wait := st.lagged[0].releaseAt - s.now; wait > 0 {
 			s.runAfter(wait, st.releaseLagged)
 			return
 		}
 		st.sendToNode(st.lagged[0].message)
 		st.lagged[0].message = nil
+		st.lagged = st.lagged[1:]
 	}
 }
 
