@@ -12,16 +12,19 @@ import (
 // because a gateway stops asking a worker after the first that it detects.
 func (i *Injector) forgeAnswers(event scenario.Event, target *member) {
 	forgery := intercept.Forgeries[int(i.forgeryCount.Add(1)-1)%len(intercept.Forgeries)]
-	forger := i.Network.getForger(target.Name)
+	i.changeFaults(target, func() { target.forgery = forgery })
 	endFault := i.startFault(event, target, checker.EffectForgery)
-	forger.SetForgery(forgery)
-	i.scheduleEnd(event, func(context.Context) error {
-		// The history must cover every forged answer, so its record ends last.
-		defer i.recordFault(event, target.Name, checker.EffectForgery, 0)()
-		endFault()
-		if !i.HasFault(target.Name, scenario.ForgeAnswers) {
-			forger.SetForgery("")
-		}
-		return nil
-	})
+	i.scheduleEnd(event, func(context.Context) error { endFault(); return nil })
+}
+
+// updateForger makes a node's forger, if it has one, follow its active faults.
+func (i *Injector) updateForger(target *member) {
+	forger := i.Network.getForger(target.Name)
+	switch {
+	case forger == nil:
+	case target.hasFault(scenario.ForgeAnswers):
+		forger.SetForgery(target.forgery)
+	default:
+		forger.SetForgery("")
+	}
 }

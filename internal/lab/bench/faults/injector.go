@@ -19,6 +19,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/bench/disk"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/eventlog"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/httporigin"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/intercept"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/observer"
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
 	"github.com/fathom-archive/chunksched/internal/lab/report"
@@ -50,6 +51,8 @@ type member struct {
 	workerIndex int
 	// faults holds the active faults by ID.
 	faults map[int]scenario.Event
+	// forgery applies while a forge_answers fault is active.
+	forgery intercept.Forgery
 	// isReserved keeps other events from a worker that waits for its old disk.
 	isReserved bool
 	// isRestarting is set from the start of a crashed node until it is ready. The injector's mutex guards it.
@@ -229,6 +232,7 @@ func (i *Injector) changeFaults(target *member, change func()) {
 		}
 		return nil
 	})
+	i.updateForger(target)
 	var conditions httporigin.Conditions
 	for _, event := range target.faults {
 		conditions.Partitioned = conditions.Partitioned || cutsOff(event, scenario.FromOrigin)
