@@ -89,7 +89,9 @@ func (l *leader) observeObject(version *state.Version) {
 
 func (l *leader) requestRoot(version *state.Version) {
 	if version.IsLive() {
-		l.objects.getTask(version).isRootRequested = true
+		task := l.objects.getTask(version)
+		task.isRootRequested = true
+		l.objects.markDirty(task)
 	}
 }
 

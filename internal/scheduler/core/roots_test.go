@@ -98,9 +98,11 @@ func TestCopyWithAFalseRootDoesNotCountForPublication(t *testing.T) {
 	assert.Equal(t, state.Pending, h.getVersion().Phase)
 }
 
+var testPatch = &pb.Patch{BaseSha256: []string{strings.Repeat("b", 64)}, Url: "http://origin.test/patch", Size: 1}
+
 func newPatchedHarness(t *testing.T) *harness {
 	h := newHarness(t, 2)
-	h.submitChunk(2, &pb.Patch{BaseSha256: []string{strings.Repeat("b", 64)}, Url: "http://origin.test/patch", Size: 1})
+	h.submitChunk(2, testPatch)
 	require.Len(t, h.checks, 1, "the check must overlap with the build")
 	h.completeChunk(trueRoot, trueRoot)
 	return h
@@ -137,4 +139,14 @@ func TestMissingObjectFailsAPatchedChange(t *testing.T) {
 	h.answerCheck(state.ObjectWrong, "status 404")
 	assert.Equal(t, pb.ChangeState_CHANGE_STATE_FAILED, h.getChange().GetState())
 	assert.Contains(t, h.getChange().GetError(), "status 404")
+}
+
+func TestRootIsHashedAfterTheSizeCheckHasFinished(t *testing.T) {
+	h := newHarness(t, 1)
+	h.submitChunk(1, testPatch)
+	h.answerCheck(state.ObjectPresent, "")
+	h.runFor(3 * time.Second)
+	h.completeChunk(trueRoot)
+	h.answerCheck(state.ObjectVerified, "")
+	assert.Equal(t, state.Visible, h.getVersion().Phase)
 }
