@@ -87,7 +87,8 @@ func (c *cluster) watchChanges(scheduler *member, name string, visible chan<- st
 }
 
 // BenchmarkThreeSites measures the time from a submission until a gateway at each site has the
-// change, at the default settings. The transfer takes no time, as in an undo. Use -benchtime 15x.
+// change, at the default settings. The transfer takes no time, as in an undo. Use -benchtime 20x:
+// the streams of the gateways end after testTimeout.
 func BenchmarkThreeSites(b *testing.B) {
 	for _, leaderSite := range []int{0, 2} {
 		b.Run(fmt.Sprintf("leader_%d/nearest_scheduler", leaderSite), func(b *testing.B) { benchmarkThreeSites(b, leaderSite, [3]int{0, 1, 2}) })
