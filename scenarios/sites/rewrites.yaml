@@ -13,7 +13,7 @@ sites:
   - {name: asia, share: 1}
 gateways: 3
 workers:
-  - {name: standard, count: 36, capacity: 25GB, download_budget: 50GB/h}
+  - {name: standard, count: 36, capacity: 20GB, download_budget: 50GB/h}
 datasets:
   - {name: rewrites, chunks: 24, chunk_size: 500MB, replicas: 3}
 queries: {rate: 400/s, zipf: 1.0}
