@@ -115,15 +115,15 @@ func (m *costModel) getRampPrice(fill, pivot float64) float64 {
 	return min(max(typicalFillPrice*(1+(fill-pivot)/m.fillStep), 0), maxFillPrice)
 }
 
-// getFillPrice returns the seconds that a download waits to avoid a worker of this fill.
-func (m *costModel) getFillPrice(reason pb.Reason, fill float64) float64 {
+// getFillPrice returns the seconds that a download of this age waits to avoid a worker of this fill.
+func (m *costModel) getFillPrice(reason pb.Reason, fill, age float64) float64 {
 	weights := &policies[reason]
-	price := tieWeight*fill + weights.fillWeight*m.getRampPrice(fill, m.typicalFill)
+	price := weights.fillWeight*m.getRampPrice(fill, m.typicalFill)
 	if weights.freeShare < 1 {
 		fullFill := m.finalFill + weights.freeShare*(1-m.finalFill)
 		price += fullWeight * m.getRampPrice(fill, fullFill+m.fillStep)
 	}
-	return price * m.transferSeconds
+	return max(price*m.transferSeconds-age, 0) + tieWeight*fill*m.transferSeconds
 }
 
 // getDuration returns the seconds in which size bytes arrive at rate.
@@ -142,15 +142,31 @@ type offer struct {
 
 func (o *offer) getFinishTime() float64 { return o.wait + o.duration }
 
-// getCost is the cost function, but for the site's price.
-func (m *costModel) getCost(reason pb.Reason, candidate *node, wait, duration float64) float64 {
-	return wait + duration + candidate.loads[reason].delayWeight*duration + m.getFillPrice(reason, candidate.entry.fill)
+// getCost is the cost function.
+func (p *Planner) getCost(r *request, quoted *offer) float64 {
+	duration := max(quoted.duration-r.freeSeconds, 0)
+	return quoted.wait + duration + quoted.node.getPreemptionCost(r.reason, duration) + p.getPlacementPrice(r, quoted.node)
+}
+
+// getIndexCost is getCost for a new request of the mean size, at any site.
+func (m *costModel) getIndexCost(reason pb.Reason, candidate *node) float64 {
+	quoted := m.quoteDownload(reason, candidate, m.meanSize)
+	return quoted.getFinishTime() + candidate.getPreemptionCost(reason, quoted.duration) + m.getFillPrice(reason, candidate.entry.fill, 0)
+}
+
+func (n *node) getPreemptionCost(reason pb.Reason, duration float64) float64 {
+	return n.loads[reason].delayWeight * duration
+}
+
+// getPlacementPrice returns the price of the move that may follow a placement on the candidate.
+func (p *Planner) getPlacementPrice(r *request, candidate *node) float64 {
+	return p.fleet.model.getFillPrice(r.reason, candidate.entry.fill, r.age) + p.getSitePrice(r, candidate.entry.site)
 }
 
 // quoteDownload returns the offer for a whole object.
 func (m *costModel) quoteDownload(reason pb.Reason, candidate *node, size float64) offer {
 	wait, duration := candidate.getWait(reason), m.getDuration(size, candidate.getRate())
-	return offer{node: candidate, wait: wait, duration: duration, cost: m.getCost(reason, candidate, wait, duration), transferSize: int64(size)}
+	return offer{node: candidate, wait: wait, duration: duration, transferSize: int64(size)}
 }
 
 // quoteLocalBuild returns the offer for a patch or for a copy with the same bytes.
@@ -159,7 +175,7 @@ func (m *costModel) quoteLocalBuild(reason pb.Reason, candidate *node, size, tra
 	if isExpedited(size, transferSize) {
 		wait = candidate.getExpeditedWait()
 	}
-	return offer{node: candidate, wait: wait, duration: duration, cost: m.getCost(reason, candidate, wait, duration), isLocal: true, transferSize: transferSize}
+	return offer{node: candidate, wait: wait, duration: duration, isLocal: true, transferSize: transferSize}
 }
 
 // getBuildDuration estimates a local build until its worker reports progress.

@@ -84,7 +84,7 @@ func (f *fleet) updateCosts(current *node) {
 	}
 	for _, reason := range servingOrder {
 		byCost, index := &current.pool.byCost[reason], int(current.heapIndexes[reason])
-		cost := f.model.quoteDownload(reason, current, f.model.meanSize).cost
+		cost := f.model.getIndexCost(reason, current)
 		if cost != byCost.items[index].key {
 			byCost.items[index].key = cost
 			heap.Fix(byCost, index)

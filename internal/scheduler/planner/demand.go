@@ -190,6 +190,7 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		task.waitingReason = p.describeBusyWorkers()
 		return demandBlocked
 	}
+	task.offeredAt = cmp.Or(task.offeredAt, p.now)
 	source, mustWait := p.findSource(task, r.reason, &selected)
 	if mustWait {
 		p.postponeTask(task, "waiting for the budget of a worker that holds it", convertSeconds(p.fleet.getTolerance()/2))
@@ -212,7 +213,7 @@ func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *
 		operation.SourceWorker = source.worker.ID
 		p.fleet.reindex(source)
 	}
-	task.planned, task.waitingReason, task.retryCount, task.peerWaitSince = append(task.planned, destination.worker), "", 0, 0
+	task.planned, task.waitingReason, task.retryCount = append(task.planned, destination.worker), "", 0
 	destination.plannedBytes, destination.hasProposals = destination.plannedBytes+version.Size, true
 	if p.isHot(task) && !accepted.isLocal {
 		destination.hotLoad += p.getReplicaLoad()

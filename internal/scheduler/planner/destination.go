@@ -27,13 +27,15 @@ type request struct {
 	// freeSeconds of a transfer cost nothing, because the rest of its queue takes longer.
 	// So slow workers take part in a large job, but not in its end.
 	freeSeconds float64
+	// age is deducted from the price of a worker's fill; see getAge.
+	age float64
 }
 
 func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) request {
 	version := task.version
 	r := request{
 		version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn, isHot: p.isHot(task),
-		spread: p.getSiteSpread(version, c.holders, c.incoming),
+		spread: p.getSiteSpread(version, c.holders, c.incoming), age: p.getAge(task),
 	}
 	operators := listOperators(c.holders, c.incoming)
 	r.isExtra = len(operators) >= version.Floor() && !isEmergency(reason)
@@ -45,6 +47,15 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 		r.requiredOperator = p.findRequiredOperator(&r)
 	}
 	return r
+}
+
+// getAge returns the seconds that the version has waited since it could have been
+// placed: for a peer, in the queue of an emptier worker, or on a straggler.
+func (p *Planner) getAge(task *task) float64 {
+	if task.offeredAt == 0 || task.version.Phase != state.Visible {
+		return 0
+	}
+	return (p.now - task.offeredAt).Seconds()
 }
 
 // allows checks the rules of placement.
@@ -102,7 +113,7 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 	model := &p.fleet.model
 	cheapest := offer{cost: math.Inf(1)}
 	considerOffer := func(candidate offer) {
-		candidate.cost += p.getSitePrice(r, candidate.node.entry.site)
+		candidate.cost = p.getCost(r, &candidate)
 		if candidate.cost < cheapest.cost {
 			cheapest = candidate
 		}
@@ -114,19 +125,23 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 			considerOffer(model.quoteLocalBuild(r.reason, holder, r.version.Size, source.TransferSize))
 		}
 	}
-	freeSeconds := r.freeSeconds
 	if cheapest.node != nil {
-		freeSeconds = 0
+		r.freeSeconds = 0
 	}
 	// An urgent download does not wait for origin_budget. It preempts one that has a share.
 	matches := func(candidate *node) bool {
 		return p.canHold(r, candidate) && p.fleet.canPreempt(candidate, r.reason) && (!isUrgent(r.reason) || p.isWithinOriginBudget(candidate))
 	}
+	orders := []pb.Reason{r.reason}
+	if r.age > 0 {
+		// The order of large changes ignores the band, as an old request does.
+		orders = append(orders, largeChange)
+	}
 	for _, current := range p.fleet.pools {
-		if candidate := current.byCost[r.reason].findFirst(matches); candidate != nil {
-			quoted := model.quoteDownload(r.reason, candidate, float64(r.version.Size))
-			quoted.cost = model.getCost(r.reason, candidate, quoted.wait, max(quoted.duration-freeSeconds, 0))
-			considerOffer(quoted)
+		for _, order := range orders {
+			if candidate := current.byCost[order].findFirst(matches); candidate != nil {
+				considerOffer(model.quoteDownload(r.reason, candidate, float64(r.version.Size)))
+			}
 		}
 	}
 	return cheapest

@@ -133,6 +133,13 @@ func (f *fleet) isAboutToIdle(backlog float64) bool { return backlog <= f.getTol
 // getTolerance returns the seconds by which an expected finish time can be wrong.
 func (f *fleet) getTolerance() float64 { return f.model.slackSeconds + f.model.transferSeconds/8 }
 
+// updateBacklog reindexes a node while its data is in the CPU's cache, unless the next step will anyway.
+func (f *fleet) updateBacklog(current *node) {
+	if !current.isStale {
+		f.reindex(current)
+	}
+}
+
 func (f *fleet) reindex(current *node) {
 	current.updateLoads(&f.model)
 	before, after := current.entry, f.buildEntry(current)

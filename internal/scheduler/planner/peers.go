@@ -82,13 +82,7 @@ func (p *Planner) findSource(task *task, reason pb.Reason, accepted *offer) (sou
 		return nil, false
 	}
 	source, isWorthWaiting := p.selectSource(task.version, reason, accepted)
-	if !isWorthWaiting {
-		return source, false
-	}
-	if task.peerWaitSince == 0 {
-		task.peerWaitSince = p.now
-	}
-	return nil, (p.now - task.peerWaitSince).Seconds() < policies[reason].peerTimeout*p.fleet.model.transferSeconds
+	return source, isWorthWaiting && p.getAge(task) < policies[reason].peerTimeout*p.fleet.model.transferSeconds
 }
 
 // canUseSource applies origin_budget to a download that needs the origin.

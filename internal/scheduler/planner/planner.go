@@ -89,8 +89,8 @@ type task struct {
 	retryCount    int
 	waitingReason string
 
-	// peerWaitSince is when it began to wait for a peer's budget, or zero.
-	peerWaitSince time.Duration
+	// offeredAt is when a destination was first free for it, or zero.
+	offeredAt time.Duration
 
 	// failedOn holds the workers whose download failed. objectFailures holds those that
 	// found the object at fault, one for each attempt.

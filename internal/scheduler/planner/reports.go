@@ -78,8 +78,10 @@ func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, l
 	}
 	p.sampleThroughput(current, report)
 	if len(current.downloads) > 0 {
-		p.fleet.markStale(current)
 		p.updateFinishTimes(current)
+	}
+	if len(current.downloads)+len(current.uploads) > 0 {
+		p.fleet.updateBacklog(current)
 	}
 }
 

@@ -119,11 +119,10 @@ func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *dow
 		return false
 	}
 	remainingSeconds := entry.finishAt - p.now.Seconds()
-	placementPrice := model.getFillPrice(entry.reason, current.entry.fill) + p.getSitePrice(&r, current.entry.site)
 	// The bytes that it has received would be moved twice, like those of a later move.
 	wastePrice := policies[entry.reason].fillWeight * model.transferSeconds * (1 - entry.getRemainingShare())
 	isSooner := minReplacementGain*replacement.getFinishTime()+model.slackSeconds < remainingSeconds
-	return isSooner && replacement.cost+wastePrice < remainingSeconds+placementPrice
+	return isSooner && replacement.cost+wastePrice < remainingSeconds+p.getPlacementPrice(&r, current)
 }
 
 // cancelStragglers is called once their replacements are assigned. It keeps those that
