@@ -118,7 +118,7 @@ func (m *costModel) getRampPrice(fill, pivot float64) float64 {
 // getFillPrice returns the seconds that a download of this age waits to avoid a worker of this fill.
 func (m *costModel) getFillPrice(reason pb.Reason, fill, age float64) float64 {
 	weights := &policies[reason]
-	price := weights.fillWeight*m.getRampPrice(fill, m.typicalFill)
+	price := weights.fillWeight * m.getRampPrice(fill, m.typicalFill)
 	if weights.freeShare < 1 {
 		fullFill := m.finalFill + weights.freeShare*(1-m.finalFill)
 		price += fullWeight * m.getRampPrice(fill, fullFill+m.fillStep)

@@ -23,6 +23,8 @@ type throughput struct {
 	session       uint64
 	receivedBytes int64
 	busyTime      time.Duration
+	// isDistorted means that the sample says nothing about the worker's link.
+	isDistorted bool
 
 	// rate is that of the last sample, in bytes per second.
 	rate float64
@@ -159,7 +161,7 @@ func truncate(message string) string {
 
 func (p *Planner) sampleThroughput(current *node, report *pb.WorkerReport) {
 	estimate := &current.throughput
-	if estimate.isSlow && p.now >= estimate.slowUntil && len(current.downloads) == 0 {
+	if estimate.isSlow && p.now >= estimate.slowUntil && !current.hasOriginDownload() {
 		estimate.isSlow = false
 		p.fleet.markStale(current)
 	}
@@ -168,23 +170,23 @@ func (p *Planner) sampleThroughput(current *node, report *pb.WorkerReport) {
 	busyTime := time.Duration(report.GetBusyNanoseconds())
 	elapsed, received := busyTime-estimate.busyTime, report.GetReceivedBytes()-estimate.receivedBytes
 	isSameSession := estimate.session == report.GetSession()
-	// A local build keeps the worker busy with few bytes.
-	isBuilding := slices.ContainsFunc(current.downloads, func(entry *download) bool { return entry.isLocal })
-	if isSameSession && !isBuilding && elapsed < window {
+	estimate.isDistorted = estimate.isDistorted || !current.isLimitedByOwnLink()
+	if isSameSession && elapsed < window {
 		return
 	}
 	estimate.session, estimate.busyTime, estimate.receivedBytes = report.GetSession(), busyTime, report.GetReceivedBytes()
-	if !isSameSession || isBuilding {
+	isDistorted := estimate.isDistorted
+	estimate.isDistorted = false
+	if !isSameSession {
 		return
 	}
-	expectedRate := current.worker.Spec.GetDownloadBudget()
-	if len(current.downloads) > 0 && current.downloads[0].source != nil {
-		expectedRate = min(expectedRate, current.downloads[0].source.getUploadRate())
-	}
 	estimate.rate = max(float64(received)/elapsed.Seconds(), 0)
+	if isDistorted {
+		return
+	}
 	// Small chunks are bound by latency. A low rate means nothing unless some
 	// download has outlasted the sample.
-	isSlow := estimate.rate < expectedRate*slowShare && len(current.downloads) > 0 && p.now-current.downloads[0].assignedAt >= window
+	isSlow := estimate.rate < current.worker.Spec.GetDownloadBudget()*slowShare && len(current.downloads) > 0 && p.now-current.downloads[0].assignedAt >= window
 	if isSlow {
 		if !estimate.isSlow {
 			estimate.slowCount++
@@ -197,6 +199,14 @@ func (p *Planner) sampleThroughput(current *node, report *pb.WorkerReport) {
 		estimate.isSlow = isSlow
 		p.fleet.markStale(current)
 	}
+}
+
+// isLimitedByOwnLink is false while a low rate can have another cause: a local build, a busy peer, or an upload.
+func (n *node) isLimitedByOwnLink() bool {
+	if len(n.uploads) > 0 {
+		return false
+	}
+	return len(n.downloads) == 0 || (!n.downloads[0].isLocal && n.downloads[0].source == nil)
 }
 
 // isStalled reports whether the worker's last sample showed next to no progress.

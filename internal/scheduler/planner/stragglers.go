@@ -119,8 +119,11 @@ func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *dow
 		return false
 	}
 	remainingSeconds := entry.finishAt - p.now.Seconds()
-	// The bytes that it has received would be moved twice, like those of a later move.
-	wastePrice := policies[entry.reason].fillWeight * model.transferSeconds * (1 - entry.getRemainingShare())
+	var wastePrice float64
+	if entry.written > 0 {
+		// Both would run, so the bytes would be moved twice, as by a later move.
+		wastePrice = policies[entry.reason].fillWeight * typicalFillPrice * model.transferSeconds
+	}
 	isSooner := minReplacementGain*replacement.getFinishTime()+model.slackSeconds < remainingSeconds
 	return isSooner && replacement.cost+wastePrice < remainingSeconds+p.getPlacementPrice(&r, current)
 }
