@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// retryHeartbeats is the number of heartbeat intervals for which a read starts new
-	// rounds after transient failures.
+	// retryHeartbeats is the number of heartbeat intervals that a read spends between
+	// rounds of transient failures: its retry period. Slow attempts do not shorten it.
 	retryHeartbeats = 3
 	// The wait before a round doubles maxBackoffDoublings times, up to half a heartbeat interval.
 	maxBackoffDoublings = 7
@@ -53,6 +53,8 @@ type Read struct {
 	// failingSince is the first transient failure since the last progress, or Never.
 	failingSince time.Duration
 	roundCount   int
+	// backoffTime is the sum of the waits before those rounds.
+	backoffTime time.Duration
 	// discountedUntil is the end of the time that discountPause and discountTransfer have considered.
 	discountedUntil time.Duration
 }
@@ -90,14 +92,11 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		r.failRead(ErrRestart)
 		return
 	}
-	// While an attempt is pending the read waits anyway, so the others keep being
-	// retried: a hung replica must not use up their retry period.
-	isWaiting, retryPeriod := r.hasCandidate(candidatePending), retryHeartbeats*r.selector.getHeartbeatInterval()
-	if isWaiting {
-		retryPeriod = r.selector.Snapshot().Settings().AttemptTimeout()
-	}
+	isWaiting := r.hasCandidate(candidatePending)
+	hasTimedOut := now-r.failingSince >= r.selector.Snapshot().Settings().AttemptTimeout()
+	mayRetry := !hasTimedOut && r.backoffTime < retryHeartbeats*r.selector.getHeartbeatInterval()
 	switch {
-	case r.hasCandidate(candidateFailed) && now-r.failingSince < retryPeriod:
+	case r.hasCandidate(candidateFailed) && mayRetry:
 		r.scheduleRound(now)
 	case isWaiting:
 	case slices.ContainsFunc(r.candidates, func(entry candidate) bool { return entry.failure == Rejected }):
@@ -119,9 +118,17 @@ func (r *Read) scheduleRound(now time.Duration) {
 		backoff >>= maxBackoffDoublings - r.roundCount
 	}
 	r.retryAt = now + backoff/2 + time.Duration(r.drawFraction()*float64(backoff))
+	// While an attempt is pending the read waits anyway: a hung replica must not use up the others' retries.
+	if !r.hasCandidate(candidatePending) {
+		r.backoffTime += r.retryAt - now
+	}
 }
 
-// discountPause extends the retry period by the time for which a timer has been overdue.
+func (r *Read) restartRetryPeriod() {
+	r.failingSince, r.roundCount, r.backoffTime = timeline.Never, 0, 0
+}
+
+// discountPause extends the timeout of the retries by the time for which a timer has been overdue.
 // The process did not run then, so it could neither retry nor receive a snapshot.
 func (r *Read) discountPause(now time.Duration) {
 	if r.failingSince != timeline.Never {

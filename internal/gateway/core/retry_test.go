@@ -93,3 +93,11 @@ func TestStallingWorkerDoesNotShortenTheRetryPeriod(t *testing.T) {
 	}
 	assert.Less(t, read.now, 9*heartbeatInterval)
 }
+
+func TestSlowFailuresDoNotShortenTheRetryPeriod(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	read := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 0, 0)
+	read.runToEnd(func(recordedAttempt) reply { return reply{gatewaycore.Overloaded, 90 * time.Millisecond} })
+	require.ErrorIs(t, read.err, gatewaycore.ErrNoReplica)
+	assert.GreaterOrEqual(t, read.now-time.Duration(len(read.attempts))*90*time.Millisecond, 3*heartbeatInterval)
+}

@@ -93,7 +93,8 @@ func (r *Read) findFasterCandidate(now time.Duration) (best *candidate) {
 // the read returns to it if the others fail or hang. A replacement ends one transfer for
 // each that it starts, so it needs no token: an empty budget must not bind a read to a trickle.
 func (r *Read) ReplaceSlowWinner(now time.Duration) {
-	r.active, r.failingSince, r.roundCount = true, timeline.Never, 0
+	r.active = true
+	r.restartRetryPeriod()
 	r.replaceableAt = now + r.selector.getHeartbeatInterval()/2<<min(r.replacementCount, maxReplacementDoublings)
 	r.replacementCount++
 	r.selector.recordOverload(r.candidates[r.winner].worker.ID, now)

@@ -13,8 +13,8 @@ const maxStallDoublings = 3
 // have waited behind a query's earlier chunks. A driver without read-ahead need not call it.
 func (r *Read) StartTransfer(now time.Duration) { r.discountTransfer(now) }
 
-// discountTransfer excludes the time for which the read has had a winner from the retry
-// period: a worker that stalls must not use up the retries of the others.
+// discountTransfer excludes the time for which the read has had a winner from the timeout of
+// the retries: a worker that stalls must not use up the retries of the others.
 func (r *Read) discountTransfer(now time.Duration) (elapsed time.Duration) {
 	elapsed, r.discountedUntil = now-r.discountedUntil, now
 	if r.failingSince != timeline.Never {
@@ -31,7 +31,8 @@ func (r *Read) FailTransfer(outcome Outcome, progressed bool, now time.Duration)
 	winner := &r.candidates[r.winner]
 	winner.stalledTime += r.discountTransfer(now)
 	if progressed {
-		r.failingSince, r.roundCount, winner.stalledTime = timeline.Never, 0, 0
+		r.restartRetryPeriod()
+		winner.stalledTime = 0
 	}
 	r.recordFailure(winner, outcome, 0, now)
 	if winner.stalledTime >= retryHeartbeats*r.selector.getHeartbeatInterval() {
