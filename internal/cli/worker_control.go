@@ -112,6 +112,9 @@ func writeWorkerStatus(output table, status *worker.Status) {
 		uploadLimit = units.FormatSize(int64(status.UploadLimit)) + "/s"
 	}
 	output.addRow("worker", fmt.Sprintf("%s of operator %s, at %s", status.Name, status.Operator, status.Address))
+	if status.Site != "" {
+		output.addRow("site", status.Site)
+	}
 	output.addRow("state", describeWorkerCondition(status))
 	output.addRow("disk", fmt.Sprintf("%s of %s used", units.FormatSize(status.UsedBytes), units.FormatSize(status.Capacity)))
 	output.addRow("replicas", fmt.Sprintf("%d; %d downloading, %d failed", status.EntryCount, status.DownloadCount, status.FailureCount))

@@ -16,6 +16,9 @@ const (
 	// until its whole length is free, so in each cycle the budget idles for as long as the
 	// link takes to deliver one.
 	rangesPerCycle = 16
+	// TCP spreads a range over about half a round trip. So the ranges are half as long
+	// for a source whose delay exceeds cycle/distantDelayDivisor.
+	distantDelayDivisor = 6
 	// A range is short enough to arrive within cycle/windowsPerCycle at one
 	// Config.ConnectionWindow per round trip.
 	windowsPerCycle = 32
@@ -39,10 +42,13 @@ func (c *Core) isProven(d *download) bool {
 // getChargeLimits returns the least and the most budget that one range of d takes.
 func (c *Core) getChargeLimits(d *download) (minCharge, maxCharge int64) {
 	minCharge = max(1, min(c.getCycleBudget(), maxOutstandingBytes)/rangesPerCycle)
+	delay := c.getDelays(d).getLowest()
+	if delay > c.settings.Cycle/distantDelayDivisor {
+		minCharge = max(1, minCharge/2)
+	}
 	if c.isProven(d) {
 		minCharge = max(minCharge, min(minProvenCharge, c.getCycleBudget()/2))
 	}
-	delay := c.getDelays(d).getLowest()
 	switch {
 	case d.source.needsProbe, c.needsDelaySamples(d):
 	case c.connectionWindow == 0:
