@@ -20,8 +20,8 @@ import (
 const (
 	// fetchBufferSize is two TLS records. A read of an HTTPS body returns one at most.
 	fetchBufferSize = 32 << 10
-	// connectionWindow is what TCP's slow start reaches in six round trips.
-	connectionWindow = 512 << 10
+	// connectionWindow is what TCP's slow start reaches in five round trips.
+	connectionWindow = 256 << 10
 
 	sourcePeer  = pb.TransferSource_TRANSFER_SOURCE_PEER
 	sourcePatch = pb.TransferSource_TRANSFER_SOURCE_PATCH

@@ -11,7 +11,7 @@ import (
 
 // bucketsPerCycle is the time resolution of a ledger. The budget idles for up to one
 // bucket in each cycle.
-const bucketsPerCycle = 128
+const bucketsPerCycle = 256
 
 // ledger counts the bytes of one direction that are outstanding, or were
 // transferred in the last cycle.

@@ -16,6 +16,8 @@ const (
 	spreadFactor     = 4
 	// A source without jitter may still become faster by 1/delayMarginDivisor.
 	delayMarginDivisor = 16
+	// A delay below cycle/negligibleDelayDivisor costs under 1% of the budget without a lead.
+	negligibleDelayDivisor = 100
 )
 
 // delaySamples holds the lowest response delays of a source, in ascending order.
@@ -58,7 +60,7 @@ func (c *Core) getLead(d *download) time.Duration {
 // needsDelaySamples reports whether d's source is far enough for a lead to matter, and has none yet.
 func (c *Core) needsDelaySamples(d *download) bool {
 	delays := c.getDelays(d)
-	return len(delays) < delaySampleCount && delays.getLowest() > c.settings.Cycle/bucketsPerCycle
+	return len(delays) < delaySampleCount && delays.getLowest() > c.settings.Cycle/negligibleDelayDivisor
 }
 
 // recordDelay ignores unplanned peers, because the driver may select another for each range.

@@ -17,7 +17,8 @@ const (
 	// link takes to deliver one.
 	rangesPerCycle = 16
 	// TCP spreads a range over about half a round trip. So the ranges are half as long
-	// for a source whose delay exceeds cycle/distantDelayDivisor.
+	// for a source whose delay exceeds cycle/distantDelayDivisor. An unknown source counts
+	// as distant, so that all of its connections go through slow start at the same time.
 	distantDelayDivisor = 6
 	// A range is short enough to arrive within cycle/windowsPerCycle at one
 	// Config.ConnectionWindow per round trip.
@@ -43,7 +44,7 @@ func (c *Core) isProven(d *download) bool {
 func (c *Core) getChargeLimits(d *download) (minCharge, maxCharge int64) {
 	minCharge = max(1, min(c.getCycleBudget(), maxOutstandingBytes)/rangesPerCycle)
 	delay := c.getDelays(d).getLowest()
-	if delay > c.settings.Cycle/distantDelayDivisor {
+	if delay == 0 || delay > c.settings.Cycle/distantDelayDivisor {
 		minCharge = max(1, minCharge/2)
 	}
 	if c.isProven(d) {
