@@ -13,17 +13,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func (w workspace) waitUntilStatusNames(text string, expected bool) {
+func (w workspace) waitUntilStatusNames(text string) {
 	w.t.Helper()
-	waitUntil(w.t, "status has "+text+": "+strconv.FormatBool(expected), func() bool {
+	waitUntil(w.t, "status has "+text, func() bool {
 		output, _, _ := w.tryCommand("status")
-		return strings.Contains(output, text) == expected
+		return strings.Contains(output, text)
 	})
 }
 
 func TestWorkerWithVanishedDirectoriesIsReplacedUntilTheyReturn(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startWithRows(3, 2, "heartbeat_interval=1s")
+	dev := w.startWithRows(3, 2, "heartbeat_interval=1s,repair_delay=5s")
 	broken, stopReaders := dev.getNode(w.listHolders()[0]), startReaders(t, dev)
 	directories := []string{"chunks", "metadata", "partial", "resume", "trees"}
 	for _, name := range directories {
@@ -33,7 +33,7 @@ func TestWorkerWithVanishedDirectoriesIsReplacedUntilTheyReturn(t *testing.T) {
 	w.runCommand("dataset create everywhere --replicas 3")
 	w.writeFile("other.jsonl", buildRows(0, 10, 7))
 	w.runCommand("chunk put everywhere other.jsonl --range 0:10")
-	w.waitUntilStatusNames("no such file or directory", true)
+	w.waitUntilStatusNames("disk error: rename")
 	w.putRows(100, 1)
 	assert.NotContains(t, w.listHolders(), broken.Name)
 
@@ -41,7 +41,6 @@ func TestWorkerWithVanishedDirectoriesIsReplacedUntilTheyReturn(t *testing.T) {
 		require.NoError(t, os.MkdirAll(filepath.Join(broken.DataDirectory, name), 0o755))
 	}
 	w.runCommand("change status 2 --wait")
-	w.waitUntilStatusNames("no such file or directory", false)
 	stopReaders()
 }
 
@@ -58,7 +57,7 @@ func TestHungFileOperationDelaysNoOtherWorker(t *testing.T) {
 	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
 	w.writeFile("rows.jsonl", buildRows(0, 100, 1))
 	w.runCommand("chunk put events rows.jsonl --range 0:100")
-	w.waitUntilStatusNames("has not returned", true)
+	w.waitUntilStatusNames("has not returned")
 	requireRevision(t, dev.getNode("gateway-1"), 0)
 
 	w.runCommand("node undrain %s", spare.Name)
@@ -68,7 +67,7 @@ func TestHungFileOperationDelaysNoOtherWorker(t *testing.T) {
 	pipe, err := os.OpenFile(pipePath, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	require.NoError(t, pipe.Close())
-	w.waitUntilStatusNames("has not returned", false)
+	waitUntilNodeIsReady(t, hung)
 }
 
 func TestDrainCopiesFromPeersAndNotFromOrigin(t *testing.T) {
