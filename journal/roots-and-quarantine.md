@@ -1,0 +1,21 @@
+# Roots, quarantine and mandatory proofs
+
+**Problem.** A gateway can verify a read only against a root that no worker chose alone. A worker that fails verification must stop counting toward floors, and each such verdict copies about 150 GB, so a false one must be hard to cause.
+
+**Roots.** Votes travel in the report that confirms the copy, and the root is committed in the cycle that publishes: no added commit. A pending version is decided only when its whole floor has reported, which costs nothing and lets a third holder contradict two that collude. Without a second operator there is nothing to wait for, so the leader hashes the object at once. Hashing every stored version at an upgrade would read 100 TB, or nine days at 125 MB/s; holders therefore get 30 repair delays first.
+
+**Who may convict.**
+
+| option | why not |
+| --- | --- |
+| One gateway's report | A gateway with bad memory would quarantine the fleet. |
+| A quorum of workers | One operator can run many. |
+| Only the leader's audit | A worker sees the caller's certificate, and can be honest to schedulers alone. |
+
+So any report starts an audit, and two gateways suffice without one, up to a third of the fleet. Under constant false accusation, an honest worker had about 8 audits in five minutes. A selective liar passes the audit that releases it; the fourfold backoff, which is in the state, bounds its share of time outside quarantine. An audit samples 32 copies instead of reading 150 GB: gateways verify every byte anyway, so it only has to predict whether the copies are useful. A worker without provable copies passes, or it could never return.
+
+**Mandatory proofs.** A deadline alone would fail every read of a fleet that has not upgraded. Waiting for all lets one worker block the switch. The rule counts listed bytes, which a worker cannot claim without storing them, and replaces the stragglers' copies before the switch.
+
+**Snapshot.** Adding the new fields to the checksum would make every old gateway resynchronize for ever. They have a second checksum, which old nodes ignore. A snapshot that came from an old scheduler fails it once, and the existing resynchronization then fetches all fields. A chunk grew by 72 bytes in memory, 65 in a full snapshot and 70 in a delta.
+
+**What failed.** Keeping a pending version's finished check, to remember refusals, left it unreviewed when its root was requested later. The seeded property test found the stalled change.
