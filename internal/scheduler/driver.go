@@ -123,7 +123,8 @@ func (d *driver) notifyProgress() {
 
 func (s *server) handleLeadership(leadership consensus.Leadership) {
 	s.runEvent(func(now time.Duration) {
-		if s.leadership = nil; leadership.IsLeader {
+		s.leadership = nil
+		if leadership.IsLeader {
 			s.leadership = &leadership
 			s.core.BecomeLeader(leadership.Term, now)
 		} else {

@@ -42,7 +42,8 @@ func (q *eventQueue) countPending() int {
 func (q *eventQueue) removeFirst() *queuedEvent {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.pending[0], q.pending = nil, q.pending[1:]; len(q.pending) == 0 {
+	q.pending[0], q.pending = nil, q.pending[1:]
+	if len(q.pending) == 0 {
 		return nil
 	}
 	return q.pending[0]

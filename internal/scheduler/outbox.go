@@ -91,7 +91,8 @@ func (o *outbox) addDelayedUpdate(update queuedUpdate, delay time.Duration) {
 		o.cancel(errSlowNode)
 		return
 	}
-	if o.updates = append(o.updates, update); delay > 0 && len(o.updates) == 1 {
+	o.updates = append(o.updates, update)
+	if delay > 0 && len(o.updates) == 1 {
 		o.delayTimer.Reset(delay)
 		return
 	}

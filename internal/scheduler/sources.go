@@ -99,7 +99,8 @@ func (s nodeService) FindVersions(ctx context.Context, request *pb.FindVersionsR
 		for _, id := range batch {
 			if version := s.machine.State().Version(id); version != nil && version.IsLive() && hashes[version.SHA256] {
 				found := &pb.FoundVersion{Version: id, Order: version.ToDownloadOrder(pb.Reason_REASON_UNSPECIFIED, 0)}
-				if size += proto.Size(found); size <= maxFoundBytes {
+				size += proto.Size(found)
+				if size <= maxFoundBytes {
 					response.Versions = append(response.Versions, found)
 				}
 			}

@@ -32,7 +32,8 @@ type throttle struct {
 func (t *throttle) wait(cost time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.admitted += cost; t.admitted >= throttleQuantum {
+	t.admitted += cost
+	if t.admitted >= throttleQuantum {
 		t.admitted = 0
 		runtime.Gosched()
 	}

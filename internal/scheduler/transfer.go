@@ -78,7 +78,8 @@ func (t *transferTable) releaseTransfer(key transferKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	shared := t.transfers[key]
-	if shared.streamCount--; shared.streamCount == 0 {
+	shared.streamCount--
+	if shared.streamCount == 0 {
 		shared.stop()
 		delete(t.transfers, key)
 	}

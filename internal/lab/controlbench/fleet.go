@@ -90,7 +90,8 @@ func (f *fleet) buildCommand(index int, action workerAction) workerCommand {
 
 // sendCommand applies an action to a worker.
 func (f *fleet) sendCommand(index int, action workerAction) error {
-	if delete(f.isLive, index); action == actionStart {
+	delete(f.isLive, index)
+	if action == actionStart {
 		f.isLive[index] = true
 	}
 	f.liveCount.Store(int64(len(f.isLive)))

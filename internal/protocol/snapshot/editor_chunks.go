@@ -208,8 +208,7 @@ func (e *editor) insertChunk(message *pb.RoutingChunk) error {
 		}
 		return nil
 	}
-	count := len(e.pending)
-	if count == 0 || count == maxBlockLength || dataset != e.pendingDataset || message.Start < e.pending[count-1].End || message.End > e.pendingLimit {
+	if !e.canExtendPending(dataset, message.Start, message.End) {
 		if err := e.startPending(dataset, message.Start, message.End); err != nil {
 			return err
 		}
@@ -219,12 +218,21 @@ func (e *editor) insertChunk(message *pb.RoutingChunk) error {
 	return nil
 }
 
+func (e *editor) canExtendPending(dataset *Dataset, start, end int64) bool {
+	count := len(e.pending)
+	if count == 0 || count == maxBlockLength || dataset != e.pendingDataset {
+		return false
+	}
+	return start >= e.pending[count-1].End && end <= e.pendingLimit
+}
+
 // startPending prepares e.pending for a first chunk [start, end). It fails if a visible chunk overlaps that.
 func (e *editor) startPending(dataset *Dataset, start, end int64) (err error) {
 	e.flushPending()
 	e.pendingDataset, e.pendingLimit = dataset, math.MaxInt64
 	dataset.visible.scanRange(start, math.MaxInt64, func(next *Chunk) bool {
-		if e.pendingLimit = next.Start; next.Start < end {
+		e.pendingLimit = next.Start
+		if next.Start < end {
 			err = fmt.Errorf("key range [%d, %d) overlaps [%d, %d) of version %d", start, end, next.Start, next.End, next.Version)
 		}
 		return false

@@ -221,7 +221,8 @@ func (n *treeNode[V]) insertKey(index int, key int64) (target *treeNode[V], targ
 
 // deleteKey removes a key that the tree has.
 func (t *tree[V]) deleteKey(key int64, owner *treeOwner) {
-	if t.length--; t.length == 0 {
+	t.length--
+	if t.length == 0 {
 		t.root = nil
 		return
 	}
@@ -240,7 +241,8 @@ func (n *treeNode[V]) deleteKey(key int64) {
 		n.keys[index] = child.keys[0]
 		if child.count > 0 {
 			// Merging stops short of a full node, so that the next insert does not split it again.
-			if index = max(index, 1); index == int(n.count) || n.children[index-1].count+n.children[index].count > fanout*3/4 {
+			index = max(index, 1)
+			if index == int(n.count) || n.children[index-1].count+n.children[index].count > fanout*3/4 {
 				return
 			}
 			left := n.editChild(index - 1)

@@ -69,3 +69,16 @@ func TestNoWorkerPreventsProofs(t *testing.T) {
 	h.runFor(time.Second)
 	assert.Zero(t, h.getStatus().GetVersionsWithoutRoot())
 }
+
+func TestOutdatedGatewayDelaysProofs(t *testing.T) {
+	h := newUpgradedHarness(t)
+	for index, worker := range h.workers {
+		h.workers[index] = &scriptedWorker{name: worker.name, session: 2}
+	}
+	for range 20 {
+		h.reportFaults(nil, h.machine.State().Number(), "outdated")
+	}
+	require.False(t, h.getStatus().GetProofsRequired())
+	h.runFor(20 * time.Second)
+	assert.True(t, h.getStatus().GetProofsRequired())
+}

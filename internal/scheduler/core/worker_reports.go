@@ -44,7 +44,8 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	tracker.isLagging = now < tracker.laggingUntil
 	l.planner.ObserveReport(worker, report, planner.Lag{IsLagging: tracker.isLagging, Delay: l.core.barrierTimes.GetAgeAbove(tracker.applied, now)}, now)
 
-	if tracker.offeredBelow = report.GetOfferedBelow(); len(report.GetUnknown()) > 0 {
+	tracker.offeredBelow = report.GetOfferedBelow()
+	if len(report.GetUnknown()) > 0 {
 		tracker.offeredBelow = 0
 	}
 	tracker.report = nil
@@ -140,7 +141,7 @@ func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker)
 	}
 	if result := tracker.reachability.probeResult; result != nil {
 		// Failures differ in details such as port numbers, which are not worth a commit.
-		if isSuccess := *result == ""; isSuccess && !worker.Reachable || !isSuccess && !worker.Reachable && worker.ProbeError == "" {
+		if !worker.Reachable && (*result == "" || worker.ProbeError == "") {
 			step.Add(&pb.Operation{Kind: state.OpRecordProbe, Worker: worker.ID, Incarnation: worker.Incarnation, Message: *result})
 		} else {
 			tracker.reachability.probeResult = nil
