@@ -40,6 +40,8 @@ const (
 type workKey struct {
 	kind workKind
 	id   uint64
+	// holder is the worker of a deletion.
+	holder string
 }
 
 type workProgress struct {
@@ -101,7 +103,7 @@ func (c *checker) sampleProgress(since time.Duration) *progressSample {
 		// The recorder knows only the scenario's floor, and no node knows of a copy that nothing has read.
 		hasScenarioFloor := c.newestState.Dataset(chunk.Dataset()).Replicas >= s.scenario.Datasets[s.scenario.FindDataset(chunk.Dataset())].Replicas
 		hasUndetectedLoss := slices.ContainsFunc(chunk.Replicas, func(id uint32) bool { return c.workersByID[id].disk.files[version].isCorrupt })
-		sample.isPossible[workKey{workRepair, version}] = hasScenarioFloor && !hasUndetectedLoss
+		sample.isPossible[workKey{kind: workRepair, id: version}] = hasScenarioFloor && !hasUndetectedLoss
 	}
 	for _, change := range c.unresolved {
 		c.sampleChange(sample, change)
@@ -121,20 +123,20 @@ func (c *checker) sampleWorker(sample *progressSample, host *workerHost, isHealt
 		}
 	}
 	if isDraining {
-		sample.isPossible[workKey{workDrain, uint64(host.Index + 1)}] = isHealthy
+		sample.isPossible[workKey{kind: workDrain, id: uint64(host.Index + 1)}] = isHealthy
 	}
 	if !isHealthy || c.s.now < host.audit.rediscoveredAt+c.s.settings.Retention() {
 		return
 	}
 	for version, retainedUntil := range host.audit.retainedUntil {
 		if retainedUntil < c.s.now && host.disk.files[version].state == fileComplete {
-			sample.isPossible[workKey{workDeletion, version}] = true
+			sample.isPossible[workKey{kind: workDeletion, id: version, holder: host.Name}] = true
 		}
 	}
 }
 
 func (c *checker) sampleChange(sample *progressSample, change *trackedChange) {
-	key := workKey{workChange, change.id}
+	key := workKey{kind: workChange, id: change.id}
 	if _, isSampled := sample.isPossible[key]; isSampled {
 		return
 	}
@@ -220,7 +222,9 @@ func (c *checker) checkProgress(sample *progressSample, interval time.Duration) 
 		unfinished[key] = progress
 	}
 	c.unfinishedWork = unfinished
-	slices.SortFunc(overdue, func(a, b workKey) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.id, b.id)) })
+	slices.SortFunc(overdue, func(a, b workKey) int {
+		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.id, b.id), cmp.Compare(a.holder, b.holder))
+	})
 	for _, key := range overdue {
 		c.addViolation("P11", "the %s %d has not ended in %s with a quorum and enough healthy workers; the limit is %s",
 			key.kind, key.id, unfinished[key].waited, unfinished[key].limit.Round(time.Millisecond))

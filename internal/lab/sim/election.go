@@ -15,6 +15,9 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
+// diskTimeout is that of the real consensus group.
+const diskTimeout = 3 * time.Second
+
 // schedulerHost is a scheduler's machine, which outlives its processes.
 type schedulerHost struct {
 	index, site int
@@ -50,11 +53,11 @@ func (l *replicatedLog) canStore(host *schedulerHost) bool {
 	return l.isVoting(host) && l.s.now >= host.diskHangsUntil
 }
 
-// hangDisk stalls the scheduler's log writes. Once one has been outstanding for the
-// silence timeout, the scheduler leaves the group until its disk works again.
+// hangDisk stalls the scheduler's log writes. Once one has been outstanding for
+// diskTimeout, the scheduler leaves the group until its disk works again.
 func (l *replicatedLog) hangDisk(host *schedulerHost, until time.Duration) {
 	host.diskHangsUntil = max(host.diskHangsUntil, until)
-	l.s.runAfter(l.s.settings.SilenceTimeout(), func() {
+	l.s.runAfter(diskTimeout, func() {
 		host.partitionedUntil = max(host.partitionedUntil, until)
 		l.updateMembership()
 	})

@@ -246,7 +246,7 @@ func (q *query) FailRead(cause error) {
 		}
 		if !q.isOverloaded && s.load.getLoad(host).acceptance == 1 {
 			outcome = report.QueryFailedAvoidable
-			if s.now < q.deadline && slices.ContainsFunc(q.attempts, func(made *attempt) bool { return made.isForged }) {
+			if q.isFailedByForgery(host) {
 				s.checker.addViolation("P10", "a read of version %d failed after a forged answer, and %s could serve it: %v", chunk.Version, host.Name, cause)
 			}
 			if s.checkAvoidableFailure != nil {
@@ -267,6 +267,14 @@ func (q *query) hasInjectedFault(host *workerHost) bool {
 	wasLost := slices.ContainsFunc(q.attempts, func(made *attempt) bool { return made.host == host && made.foundInjectedLoss })
 	faultEnd := max(host.unreachableUntil, host.getReadFaultEnd(), q.s.getPartitionEnd(q.gateway.site, host.Site))
 	return isLost || wasLost || host.process == nil || faultEnd > q.readStartedAt
+}
+
+// isFailedByForgery reports whether the read had a forged answer, and has ended before
+// its deadline without a refusal from the healthy worker.
+func (q *query) isFailedByForgery(healthy *workerHost) bool {
+	hasForgery := slices.ContainsFunc(q.attempts, func(made *attempt) bool { return made.isForged })
+	hasRefused := slices.ContainsFunc(q.attempts, func(made *attempt) bool { return made.host == healthy && made.outcome != gatewaycore.Succeeded })
+	return hasForgery && !hasRefused && q.s.now < q.deadline
 }
 
 func (q *query) finish(outcome report.QueryOutcome) {

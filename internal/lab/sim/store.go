@@ -14,31 +14,38 @@ var errWrongHash = errors.New("the file has another SHA-256 than the order")
 
 func (p *workerProcess) Verify(request workercore.VerifyRequest) {
 	if request.Method == workercore.VerifyPatch {
-		p.buildFromPatch(request, 0)
+		p.builds = append(p.builds, request)
+		if len(p.builds) == 1 {
+			p.continueBuild(0)
+		}
 		return
 	}
 	// A download is hashed as it arrives, and a link copies nothing.
 	p.runAfter(fsyncTime, func() { p.finishVerify(request) })
 }
 
-// buildFromPatch writes the file from offset on, at the disk's rate. Builds take
-// turns, one cycle's bytes at a time.
-func (p *workerProcess) buildFromPatch(request workercore.VerifyRequest, offset int64) {
-	host, s, size := p.host, p.s, request.Order.Chunk.Size
+// continueBuild writes one cycle's bytes of the running build, from offset on.
+func (p *workerProcess) continueBuild(offset int64) {
+	host, request := p.host, p.builds[0]
 	if host.isDiskHanging() {
-		p.waitForDisk(func() { p.buildFromPatch(request, offset) })
+		p.waitForDisk(func() { p.continueBuild(offset) })
 		return
 	}
 	rate := host.Class.DiskRate * host.getSpeed()
-	end := min(size, offset+max(1, int64(rate*s.settings.Cycle.Seconds())))
-	p.diskBusyUntil = max(p.diskBusyUntil, s.now) + convertSeconds(float64(end-offset)/rate)
-	p.runAfter(p.diskBusyUntil-s.now, func() {
-		if end == size || !host.isDiskHanging() && host.getWriteError() != nil {
-			p.finishVerify(request)
+	end := min(request.Order.Chunk.Size, offset+max(1, int64(rate*p.s.settings.Cycle.Seconds())))
+	isLastStep := end == request.Order.Chunk.Size
+	p.runAfter(convertSeconds(float64(end-offset)/rate), func() {
+		hasFailed := !host.isDiskHanging() && host.getWriteError() != nil
+		if !isLastStep && !hasFailed {
+			p.worker.VerifyProgressed(request.Version, end)
+			p.continueBuild(end)
 			return
 		}
-		p.worker.VerifyProgressed(request.Version, end)
-		p.buildFromPatch(request, end)
+		p.builds = p.builds[1:]
+		if len(p.builds) > 0 {
+			p.continueBuild(0)
+		}
+		p.finishVerify(request)
 	})
 }
 
@@ -57,7 +64,9 @@ func (p *workerProcess) finishVerify(request workercore.VerifyRequest) {
 		p.worker.VerifyFinished(version, fault, err.Error(), p.readClock())
 		return
 	}
-	p.reportRoot(version)
+	if request.NeedsRoot {
+		p.reportRoot(version)
+	}
 	p.worker.VerifyFinished(version, workercore.FaultNone, "", p.readClock())
 }
 

@@ -41,8 +41,8 @@ type workerProcess struct {
 	transfers []*transfer
 	// readCounts holds the number of long reads in flight, by version.
 	readCounts map[uint64]int
-	// diskBusyUntil is when the disk has written the scheduled steps of all builds.
-	diskBusyUntil time.Duration
+	// builds holds the requests to apply a patch. Only the first is running.
+	builds        []workercore.VerifyRequest
 	isProbingDisk bool
 	// heartbeatAt is the arrival of the latest heartbeat.
 	heartbeatAt time.Duration
