@@ -69,7 +69,7 @@ func serveChanges(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := e.admitQuery(admission.ClassifySize(fingerprintEntrySize * int64(dataset.ChunkCount()))); err != nil {
+	if err := e.admitQuery(admission.ClassSmall); err != nil {
 		return err
 	}
 	pinned := e.query.Snapshot()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
@@ -24,19 +25,20 @@ func serveEngineQuery(e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	// Admission comes first, so that it bounds the memory of the bodies.
-	if err := e.admitQuery(admission.ClassEngine); err != nil {
-		return err
-	}
-	request.Body, err = e.readBody()
-	if err != nil {
-		return err
-	}
 	// A worker chooses the Content-Type, so a browser must neither guess one nor run the answer as a page.
 	e.writer.Header().Set("X-Content-Type-Options", "nosniff")
 	e.writer.Header().Set("Content-Security-Policy", "sandbox")
 	e.setProvenHeader(false)
-	return e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) error {
+	readBody := sync.OnceValues(e.readBody)
+	return e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) (err error) {
+		// Admission comes first, so that it bounds the memory of the bodies.
+		if err := e.admitQuery(admission.ClassSmall); err != nil {
+			return err
+		}
+		request.Body, err = readBody()
+		if err != nil {
+			return err
+		}
 		return e.streamAnswers(dataset, keys, func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {
 			return e.query.OpenEngine(ctx, chunk, max(keys.Start, chunk.Start), min(keys.End, chunk.End), request)
 		})

@@ -32,10 +32,6 @@ var (
 // writeGracePeriod is how long an answer may be sent after its query's deadline.
 const writeGracePeriod = time.Second
 
-// reclassifySize is the length at which an answer that was estimated to be small leaves its slot
-// to others. Unevenly spread keys can make the estimate of a rows answer far too low.
-const reclassifySize = 16 * admission.MaxSmallSize
-
 // exchange is one API request and its answer. It withholds the status until the
 // first byte of the body, so that any earlier failure is a problem document.
 type exchange struct {
@@ -111,11 +107,6 @@ func (e *exchange) setQuery(query *router.Query) {
 	}
 }
 
-// isChunkProven reports whether every read of the chunk is verified, whichever worker answers.
-func isChunkProven(pinned *router.Snapshot, chunk *router.Chunk) bool {
-	return chunk.HasRoot() && pinned.AreProofsRequired()
-}
-
 func (e *exchange) setProvenHeader(isProven bool) {
 	value := falseValue
 	if isProven {
@@ -154,6 +145,9 @@ func (e *exchange) sendHeader() {
 		return
 	}
 	e.headerSent = true
+	if e.isAdmitted {
+		e.server.gate.RecordFirstByte(e.class)
+	}
 	// The deadline ends the query of a client that stops reading. Every writer of net/http supports it.
 	_ = http.NewResponseController(e.writer).SetWriteDeadline(getWriteDeadline(e.query.Deadline(), time.Now()))
 	e.writer.WriteHeader(e.status)
@@ -175,7 +169,8 @@ func (e *exchange) Write(data []byte) (int, error) {
 
 // sendBody sends a short prefix and data at once, and before the first bytes the header.
 func (e *exchange) sendBody(prefix, data []byte) error {
-	if e.isAdmitted && e.class == admission.ClassSmall && e.sentBytes > reclassifySize {
+	// The size of an engine's answer is unknown in advance, and that of rows is an estimate.
+	if e.isAdmitted && e.class == admission.ClassSmall && e.sentBytes > admission.MaxSmallSize {
 		e.server.gate.Reclassify(e.class, admission.ClassLarge)
 		e.class = admission.ClassLarge
 	}

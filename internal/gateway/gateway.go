@@ -177,7 +177,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	group.Go(func() error { return chunkRouter.Run(runCtx) })
 	group.Go(func() error { return privateMonitoring.ListenAndServe(runCtx, config.MetricsAddress) })
-	group.Go(func() error { gate.Run(runCtx); return nil })
+	group.Go(func() error { gate.Run(runCtx, chunkRouter.MaxQueryDuration); return nil })
 	group.Go(func() error {
 		defer stopRunning()
 		return httpserver.Serve(listenCtx, gate.ThrottleListener(listener), serverConfig)

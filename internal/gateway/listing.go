@@ -18,8 +18,6 @@ import (
 
 const (
 	maxPageChunks = 10000
-	// typicalEntrySize is the length of a chunkEntry in JSON.
-	typicalEntrySize = 350
 	// listingBufferSize is all the memory that a listing takes, whatever its length.
 	listingBufferSize = 32 << 10
 )
@@ -49,7 +47,7 @@ func serveChunks(e *exchange) error {
 	if !isRetained {
 		return newProblem(codeCursorExpired, "snapshot %d of the cursor is no longer retained; list again without a cursor", position.Snapshot)
 	}
-	if err := e.admitQuery(classifyListing(chunks, limit)); err != nil {
+	if err := e.admitQuery(admission.ClassSmall); err != nil {
 		return err
 	}
 	e.setSnapshotHeader(position.Snapshot)
@@ -89,17 +87,6 @@ func (e *exchange) pinCursor() (cursor, error) {
 	}
 	_, err = e.pinDataset(position.Snapshot)
 	return position, err
-}
-
-func classifyListing(chunks iter.Seq[*router.Chunk], limit int) admission.Class {
-	chunkCount := 0
-	for range chunks {
-		chunkCount++
-		if chunkCount == limit || chunkCount*typicalEntrySize > admission.MaxSmallSize {
-			break
-		}
-	}
-	return admission.ClassifySize(int64(chunkCount) * typicalEntrySize)
 }
 
 // writeListing streams one JSON object, so a truncated listing is never valid JSON.

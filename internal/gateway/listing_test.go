@@ -33,7 +33,8 @@ func TestListingWithoutLimitStreamsEveryChunk(t *testing.T) {
 	response, err := g.client.Get(g.url + datasetPath + "/chunks")
 	require.NoError(t, err)
 	defer response.Body.Close()
-	assert.Less(t, measureLiveHeap()-heapBefore, int64(maxHeapGrowth))
+	// Garbage counts as live until the gateway has filled the socket buffers.
+	g.waitUntil(func() bool { return measureLiveHeap()-heapBefore < maxHeapGrowth })
 
 	var page chunkPage
 	require.NoError(t, json.NewDecoder(response.Body).Decode(&page))

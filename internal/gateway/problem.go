@@ -82,7 +82,6 @@ var statusByCode = map[code]int{
 }
 
 var codeByError = map[error]code{
-	admission.ErrOverloaded:  codeGatewayOverloaded,
 	router.ErrNotReady:       codeNotReady,
 	router.ErrSnapshotBehind: codeSnapshotBehind,
 	router.ErrUnavailable:    codeChunkUnavailable,
@@ -114,7 +113,21 @@ func newProblem(kind code, format string, arguments ...any) *problem {
 	return &problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: kind, Detail: fmt.Sprintf(format, arguments...)}
 }
 
+// The refusal of an overloaded gateway is built once, because thousands are sent each second.
+var (
+	overloadProblem  = newProblem(codeGatewayOverloaded, "%v", admission.ErrOverloaded)
+	overloadDocument = overloadProblem.encode()
+)
+
+func (p *problem) encode() []byte {
+	document, _ := json.Marshal(p) // It has only strings and integers.
+	return append(document, '\n')
+}
+
 func convertError(err error) *problem {
+	if errors.Is(err, admission.ErrOverloaded) {
+		return overloadProblem
+	}
 	if known, ok := errors.AsType[*problem](err); ok {
 		return known
 	}
@@ -142,5 +155,9 @@ func (p *problem) write(writer http.ResponseWriter) {
 		header.Set("Retry-After", "1")
 	}
 	writer.WriteHeader(p.Status)
-	_ = json.NewEncoder(writer).Encode(p) // It fails only if the client has gone.
+	document := overloadDocument
+	if p != overloadProblem {
+		document = p.encode()
+	}
+	_, _ = writer.Write(document) // It fails only if the client has gone.
 }

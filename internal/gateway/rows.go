@@ -21,7 +21,7 @@ func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
 	estimatedSize, isProven := int64(0), true
 	for chunk := range e.listChunks(dataset, keys) {
 		estimatedSize += estimateRowsSize(chunk, keys)
-		isProven = isProven && isChunkProven(e.query.Snapshot(), chunk)
+		isProven = isProven && e.query.IsProven(chunk)
 	}
 	e.writer.Header()["Content-Type"] = rowsContentType
 	e.setProvenHeader(isProven)

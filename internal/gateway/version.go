@@ -122,7 +122,7 @@ func (e *exchange) describeVersion(chunk *router.Chunk) {
 	if chunk.HasSHA256() {
 		header.Set("Etag", `"`+hex.EncodeToString(chunk.SHA256[:])+`"`)
 	}
-	isProven := isChunkProven(e.query.Snapshot(), chunk)
+	isProven := e.query.IsProven(chunk)
 	e.setProvenHeader(isProven)
 	// A cache would keep forged bytes, or the stale mark, for as long as the rest.
 	if e.request.PathValue("sha256") != "" && isProven && !e.query.IsStale() {

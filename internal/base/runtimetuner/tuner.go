@@ -43,8 +43,9 @@ func AdaptParallelism(ctx context.Context) {
 	}
 	var policy parallelismPolicy
 	meter := NewLoadMeter()
+	defer meter.Close()
 	for range ctxtime.Tick(ctx, sampleInterval) {
-		isParallel := policy.observeLoad(meter.MeasureLoad())
+		isParallel := policy.observeLoad(meter.MeasureLoad().Demand())
 		// Setting the current value again costs nothing.
 		if isParallel {
 			runtime.GOMAXPROCS(maxProcessors)

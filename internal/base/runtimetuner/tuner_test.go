@@ -28,12 +28,25 @@ func TestParallelismRisesAtOnceAndFallsSlowly(t *testing.T) {
 
 func TestLoadMeterSeesBusyThread(t *testing.T) {
 	meter := NewLoadMeter()
+	defer meter.Close()
 	for startTime := readCPUTime(); readCPUTime()-startTime < 20*time.Millisecond; {
 		runtime.Gosched()
 	}
 	load := meter.MeasureLoad()
-	assert.Positive(t, load)
-	if _, err := os.Stat("/proc/self/schedstat"); err == nil {
-		assert.Positive(t, readQueueDelay())
+	assert.Positive(t, load.Running)
+	if _, err := os.Stat("/proc/self/schedstat"); err != nil {
+		return
 	}
+	meter.openNewThreads()
+	var queueDelay time.Duration
+	for _, current := range meter.threads {
+		queueDelay += current.queueDelay
+	}
+	assert.Positive(t, queueDelay)
+}
+
+func TestUtilizationCountsAContendedMachine(t *testing.T) {
+	assert.InDelta(t, 0.25, Load{Running: 1}.GetUtilization(4), 0.01)
+	assert.InDelta(t, 1, Load{Running: 0.3, Runnable: 0.7}.GetUtilization(1), 0.01)
+	assert.InDelta(t, 1, Load{Running: 0.5, Runnable: 1}.GetUtilization(4), 0.01)
 }

@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
@@ -24,16 +22,21 @@ import (
 // Class selects one of the independent limits, so that long answers cannot take the slots of short ones.
 type Class int
 
-// The classes. The size of an engine's answer is not known in advance.
+// The classes. An answer of unknown size starts as ClassSmall; see Gate.Reclassify.
 const (
 	ClassSmall Class = iota
 	ClassLarge
-	ClassEngine
 	classCount
 )
 
-// MaxSmallSize is the largest answer of ClassSmall, in bytes: about a millisecond of CPU time.
-const MaxSmallSize = 1 << 20
+// minLimits keep up to processorsPerMinLimit processors busy if the workers are near.
+// More would only need more connections to them.
+var minLimits = [classCount]int{ClassSmall: 32, ClassLarge: 16}
+
+const processorsPerMinLimit = 4
+
+// MaxSmallSize is the largest answer of ClassSmall, in bytes: about 25 ms of CPU time.
+const MaxSmallSize = 16 << 20
 
 // ClassifySize returns the class of an answer of about size bytes.
 func ClassifySize(size int64) Class {
@@ -47,13 +50,20 @@ func ClassifySize(size int64) Class {
 // remaining connections could take all CPU time with requests that are refused at once.
 const maxQueueLength = httpserver.DefaultMaxConnections
 
+// maxQueueDelay bounds the wait in a backlog. A query with a short timeout keeps a fifth of it.
+const maxQueueDelay = 15 * time.Second
+
+func getMaxWait(queryTimeout time.Duration) time.Duration {
+	return min(maxQueueDelay, queryTimeout*4/5)
+}
+
 // ErrOverloaded is the error of a refused query.
-var ErrOverloaded = errors.New("the gateway lacks the CPU time to start the query")
+var ErrOverloaded = errors.New("the gateway could not start the query in time, because too many others are running")
 
 // Gate is safe for concurrent use.
 type Gate struct {
 	processorCount int
-	sheddingBudget *rate.Limiter
+	budget         *sheddingBudget
 	queueSlots     *httpserver.ClientLimit
 	// queued wakes Run.
 	queued chan struct{}
@@ -65,11 +75,12 @@ type Gate struct {
 // NewGate returns a gate for a process that may use processorCount cores.
 func NewGate(processorCount int) *Gate {
 	g := &Gate{
-		processorCount: processorCount, sheddingBudget: newSheddingBudget(processorCount),
-		queueSlots: httpserver.NewClientLimit(maxQueueLength), queued: make(chan struct{}, 1),
+		processorCount: processorCount,
+		budget:         newSheddingBudget(processorCount),
+		queueSlots:     httpserver.NewClientLimit(maxQueueLength), queued: make(chan struct{}, 1),
 	}
 	for class := range g.limiters {
-		g.limiters[class] = newLimiter(processorCount)
+		g.limiters[class] = newLimiter(minLimits[class]*max(processorCount/processorsPerMinLimit, 1), processorCount)
 	}
 	return g
 }
@@ -106,7 +117,7 @@ func (g *Gate) acquireOrEnqueue(class Class, client httpserver.Client) (*waiter,
 		return nil, ErrOverloaded
 	}
 	queued := &waiter{client: client, queuedAt: time.Now(), result: make(chan error, 1)}
-	g.limiters[class].queue.pushWaiter(queued)
+	g.limiters[class].addWaiter(queued)
 	return queued, nil
 }
 
@@ -119,7 +130,7 @@ func (g *Gate) cancelWaiter(class Class, cancelled *waiter) {
 	}
 	wasAdmitted := <-cancelled.result == nil
 	if wasAdmitted {
-		g.limiters[class].releaseSlot(time.Now())
+		g.limiters[class].releaseSlot()
 	}
 }
 
@@ -127,7 +138,14 @@ func (g *Gate) cancelWaiter(class Class, cancelled *waiter) {
 func (g *Gate) Release(class Class) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.limiters[class].releaseSlot(time.Now())
+	g.limiters[class].releaseSlot()
+}
+
+// RecordFirstByte reports that an admitted query has started its answer.
+func (g *Gate) RecordFirstByte(class Class) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.limiters[class].progressCount++
 }
 
 // Reclassify moves a running query to another class, even above that class's limit.
@@ -135,7 +153,7 @@ func (g *Gate) Reclassify(from, to Class) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.limiters[to].runningCount++
-	g.limiters[from].releaseSlot(time.Now())
+	g.limiters[from].releaseSlot()
 }
 
 // QueueLength returns the number of queries that wait in Acquire.
@@ -150,35 +168,44 @@ func (g *Gate) QueueLength() (length int) {
 
 // Run adjusts the limits and refuses expired queries until ctx ends. It has no timer
 // while the limits are not reached.
-func (g *Gate) Run(ctx context.Context) {
+func (g *Gate) Run(ctx context.Context, getQueryTimeout func() time.Duration) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-g.queued:
-		}
-		meter := runtimetuner.NewLoadMeter()
-		for range ctxtime.Tick(ctx, adjustInterval) {
-			utilization := meter.MeasureLoad() / float64(runtime.GOMAXPROCS(0))
-			needsAdjustment := g.adjustLimiters(utilization)
-			if !needsAdjustment {
-				break
-			}
+			g.adjustUntilSettled(ctx, getQueryTimeout)
 		}
 	}
 }
 
-func (g *Gate) adjustLimiters(utilization float64) (needsAdjustment bool) {
+func (g *Gate) adjustUntilSettled(ctx context.Context, getQueryTimeout func() time.Duration) {
+	meter := runtimetuner.NewLoadMeter()
+	defer meter.Close()
+	// Idle time counts only in two consecutive samples, because a delay within one shifts time to another.
+	previous := 1.0
+	for ctxtime.Sleep(ctx, adjustInterval) {
+		utilization := meter.MeasureLoad().GetUtilization(runtime.GOMAXPROCS(0))
+		needsAdjustment := g.adjustLimiters(max(utilization, previous), getMaxWait(getQueryTimeout()), time.Now())
+		if !needsAdjustment {
+			return
+		}
+		previous = utilization
+	}
+}
+
+func (g *Gate) adjustLimiters(utilization float64, maxWait time.Duration, now time.Time) (needsAdjustment bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	now := time.Now()
-	refusalCount := 0
-	// The rarer classes come first, so that a flood of small queries does not delay their refusals.
+	admissionCount := 0
+	// The rarer class comes first, so that a flood of small queries does not delay its refusals.
 	for _, current := range slices.Backward(g.limiters[:]) {
-		current.adjustLimit(utilization, now)
-		refusalCount += current.refuseExpired(refusalsPerAdjustment*g.processorCount-refusalCount, now)
+		admissionCount += current.admissionCount
+		current.observeUtilization(utilization, now)
+		refusalCount := current.refuseExpired(maxWait, g.budget.getRefusalAllowance(now), now)
+		g.budget.chargeRefusals(refusalCount, now)
 		needsAdjustment = needsAdjustment || current.needsAdjustment()
 	}
-	g.sheddingBudget.ReserveN(now, refusalCount)
+	g.budget.observeAdmissions(admissionCount, now)
 	return needsAdjustment
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func fillClass(t *testing.T, gate *Gate, class Class) {
-	for range minLimitPerProcessor {
+	for range minLimits[class] {
 		require.NoError(t, gate.Acquire(t.Context(), class, heavyClient))
 	}
 }
@@ -22,7 +22,7 @@ func fillClass(t *testing.T, gate *Gate, class Class) {
 func TestCancellationsLeakNoSlot(t *testing.T) {
 	gate := NewGate(1)
 	var clients sync.WaitGroup
-	for range 4 * minLimitPerProcessor {
+	for range 4 * minLimits[ClassSmall] {
 		clients.Go(func() {
 			for range 50 {
 				ctx, cancel := context.WithTimeout(t.Context(), rand.N(2*time.Millisecond))
@@ -54,10 +54,9 @@ func TestLargeAnswersTakeNoSlotOfSmallOnes(t *testing.T) {
 
 func TestIdleProcessAdmitsBeyondTheLimit(t *testing.T) {
 	gate := NewGate(1)
-	go gate.Run(t.Context())
-	for range 4 {
-		fillClass(t, gate, ClassSmall)
-	}
+	go gate.Run(t.Context(), func() time.Duration { return time.Minute })
+	fillClass(t, gate, ClassLarge)
+	fillClass(t, gate, ClassLarge)
 }
 
 // readyListener always has a connection to accept.
@@ -71,7 +70,7 @@ func TestConnectionsAreThrottledOnlyWhileTheQueueIsLong(t *testing.T) {
 		listener := gate.ThrottleListener(readyListener{})
 		measureAccepts := func() time.Duration {
 			startedAt := time.Now()
-			for range (sheddingBurstPerProcessor + sheddingRatePerProcessor) / connectionCost {
+			for range (budgetBurstPerProcessor + responseRatePerProcessor) / connectionCost {
 				_, _ = listener.Accept()
 			}
 			return time.Since(startedAt).Round(time.Millisecond)

@@ -3,34 +3,38 @@ package admission
 import "time"
 
 const (
-	// adjustInterval is the period of limiter.adjustLimit and limiter.refuseExpired.
+	// adjustInterval is the period of limiter.observeUtilization and limiter.refuseExpired.
 	adjustInterval = 50 * time.Millisecond
-	// minLimitPerProcessor queries keep a processor busy if their workers are near.
-	minLimitPerProcessor = 32
 	// saturatedUtilization leaves a margin for CPU time that a hypervisor withholds.
 	saturatedUtilization = 0.8
-	// maxIncreasePerProcessor is the limit's step on an idle processor: 2,560 queries a second.
+	// maxIncreasePerProcessor is the limit's largest step on an idle processor: 2,560 queries a second.
 	maxIncreasePerProcessor = 128
-	// decreaseFactor halves the limit in about a second.
-	decreaseFactor = 0.965
+	// decreaseFactor halves the limit in a third of a second.
+	decreaseFactor = 0.9
 )
+
+// delayTarget is the wait after which an overloaded class refuses a query. It follows
+// from clients' timeouts, so it does not scale with the heartbeat interval.
+const delayTarget = 500 * time.Millisecond
 
 // limiter is the concurrency limit and the queue of one Class. It has no clock or lock.
 type limiter struct {
-	processorCount int
-	limit          int
+	processorCount  int
+	minLimit, limit int
 	// runningCount is at least limit while the queue is not empty.
 	runningCount int
-	queue        fairQueue
+	// progressCount counts the answers that have started or ended since observeUtilization,
+	// and admissionCount the queries that have left the queue to run.
+	progressCount, admissionCount int
+	queue                         fairQueue
+	detector                      overloadDetector
 }
 
-func newLimiter(processorCount int) *limiter {
-	return &limiter{processorCount: processorCount, limit: minLimitPerProcessor * processorCount}
+func newLimiter(minLimit, processorCount int) *limiter {
+	return &limiter{processorCount: processorCount, minLimit: minLimit, limit: minLimit}
 }
 
-func (l *limiter) getMinLimit() int { return minLimitPerProcessor * l.processorCount }
-
-func (l *limiter) needsAdjustment() bool { return l.queue.length > 0 || l.limit > l.getMinLimit() }
+func (l *limiter) needsAdjustment() bool { return l.queue.length > 0 || l.limit > l.minLimit }
 
 func (l *limiter) tryAcquire() bool {
 	if l.runningCount >= l.limit {
@@ -40,35 +44,62 @@ func (l *limiter) tryAcquire() bool {
 	return true
 }
 
-func (l *limiter) releaseSlot(now time.Time) {
-	l.runningCount--
-	l.admitWaiters(now)
+func (l *limiter) addWaiter(added *waiter) {
+	if l.queue.length == 0 {
+		l.detector.reset(added.queuedAt)
+	}
+	l.detector.windowExcess++
+	l.queue.pushWaiter(added)
 }
 
-func (l *limiter) admitWaiters(now time.Time) {
+func (l *limiter) releaseSlot() {
+	l.runningCount--
+	l.progressCount++
+	l.admitWaiters()
+}
+
+// admitWaiters takes the newest queries under overload. In arrival order,
+// each would start just as its client timed out.
+func (l *limiter) admitWaiters() {
 	for l.queue.length > 0 && l.runningCount < l.limit {
 		l.runningCount++
-		l.queue.popNext(now).result <- nil
+		l.admissionCount++
+		l.detector.windowExcess--
+		l.queue.popNext(l.detector.isOverloaded).result <- nil
 	}
 }
 
-// adjustLimit takes the share of the processors' time that the process has demanded since the
-// previous call. Idle time means that the running queries wait for workers or clients.
-func (l *limiter) adjustLimit(utilization float64, now time.Time) {
+// observeUtilization takes the share of the available CPU time that the process has demanded.
+func (l *limiter) observeUtilization(utilization float64, now time.Time) {
+	l.detector.observeQueue(l.queue.length, utilization >= saturatedUtilization, now)
+	l.adjustLimit(utilization)
+	l.progressCount, l.admissionCount = 0, 0
+}
+
+// adjustLimit uses idle CPU time, which means that the running queries wait for workers or
+// clients. As in TCP's slow start, the step follows the progress, so that the backlog of an
+// outage stays in the queue, where it is cheap and in order.
+func (l *limiter) adjustLimit(utilization float64) {
 	switch {
 	case l.queue.length == 0:
-		l.limit = min(l.limit, l.runningCount+l.getMinLimit())
+		l.limit = min(l.limit, 2*l.runningCount+l.minLimit)
 	case utilization < saturatedUtilization:
 		idleShare := 1 - utilization/saturatedUtilization
-		l.limit = l.runningCount + int(idleShare*float64(maxIncreasePerProcessor*l.processorCount))
-		l.admitWaiters(now)
+		maxIncrease := int(idleShare * float64(maxIncreasePerProcessor*l.processorCount))
+		l.limit = l.runningCount + 1 + min(l.progressCount, maxIncrease)
+		l.admitWaiters()
 	default:
-		l.limit = max(int(decreaseFactor*float64(l.limit)), l.getMinLimit())
+		l.limit = max(int(decreaseFactor*float64(l.limit)), l.minLimit)
 	}
 }
 
-func (l *limiter) refuseExpired(maxCount int, now time.Time) (refusalCount int) {
-	expired := l.queue.popExpired(maxCount, now)
+func (l *limiter) refuseExpired(maxWait time.Duration, maxCount int, now time.Time) (refusalCount int) {
+	expired := l.queue.popQueuedBefore(now.Add(-maxWait), 0, maxCount)
+	if l.detector.isOverloaded {
+		// A flood must not cause refusals for a client with a much shorter queue.
+		exemptLength := l.queue.getMeanLength() / 2
+		expired = append(expired, l.queue.popQueuedBefore(now.Add(-delayTarget), exemptLength, maxCount-len(expired))...)
+	}
 	for _, refused := range expired {
 		refused.result <- ErrOverloaded
 	}

@@ -14,11 +14,12 @@ import (
 var heavyClient, lightClient = httpserver.ParseClient("192.0.2.1:1"), httpserver.ParseClient("192.0.2.2:1")
 
 // capacityPerMillisecond is how many queries the simulated processor completes.
-const capacityPerMillisecond = 2
+const capacityPerMillisecond = 1
 
-// simulation runs a limiter in steps of one virtual millisecond.
+// simulation runs a gate's ClassSmall in steps of one virtual millisecond.
 type simulation struct {
 	*limiter
+	gate         *Gate
 	now          time.Time
 	queued       []*waiter
 	waits        map[httpserver.Client][]time.Duration
@@ -28,7 +29,8 @@ type simulation struct {
 }
 
 func newSimulation() *simulation {
-	return &simulation{limiter: newLimiter(1), now: time.Unix(0, 0)}
+	gate := NewGate(1)
+	return &simulation{limiter: gate.limiters[ClassSmall], gate: gate, now: time.Unix(0, 0), waits: map[httpserver.Client][]time.Duration{}}
 }
 
 // runPhase resets the results. Each client of arrivals sends one query in each period.
@@ -43,12 +45,11 @@ func (s *simulation) runPhase(duration, period time.Duration, arrivals ...httpse
 		if !s.isBlocked {
 			utilization = 1
 			for range min(capacityPerMillisecond, s.runningCount) {
-				s.releaseSlot(s.now)
+				s.releaseSlot()
 			}
 		}
 		if elapsed%adjustInterval == 0 {
-			s.adjustLimit(utilization, s.now)
-			s.refuseExpired(refusalsPerAdjustment, s.now)
+			s.gate.adjustLimiters(utilization, maxQueueDelay, s.now)
 			s.queued = slices.DeleteFunc(s.queued, s.collectResult)
 		}
 	}
@@ -61,7 +62,7 @@ func (s *simulation) addQueries(clients []httpserver.Client) {
 			continue
 		}
 		added := &waiter{client: client, queuedAt: s.now, result: make(chan error, 1)}
-		s.queue.pushWaiter(added)
+		s.addWaiter(added)
 		s.queued = append(s.queued, added)
 	}
 }
@@ -83,49 +84,76 @@ func repeatHeavyClient(count int) []httpserver.Client {
 	return slices.Repeat([]httpserver.Client{heavyClient}, count)
 }
 
-func TestOverloadStartsFreshQueriesAndEndsWithinTwoSeconds(t *testing.T) {
-	s := newSimulation()
-	s.runPhase(20*time.Second, time.Millisecond, repeatHeavyClient(3)...)
-	assert.GreaterOrEqual(t, len(s.waits[heavyClient]), 39_900)
-	assert.LessOrEqual(t, slices.Max(s.waits[heavyClient]), delayTarget+adjustInterval)
-	assert.Equal(t, minLimitPerProcessor, s.runningCount)
-	assert.Greater(t, s.refusalCount, 18_000)
+const detectionTime = 2 * minGrowthWindows * growthWindow
 
-	s.runPhase(2*time.Second, time.Millisecond, heavyClient)
+func TestOverloadStartsFreshQueriesAndEndsWithinASecond(t *testing.T) {
+	s := newSimulation()
+	s.runPhase(detectionTime, time.Millisecond, repeatHeavyClient(2)...)
+	s.runPhase(10*time.Second, time.Millisecond, repeatHeavyClient(2)...)
+	assert.InDelta(t, 10_000, len(s.waits[heavyClient]), 100)
+	assert.LessOrEqual(t, slices.Max(s.waits[heavyClient]), adjustInterval)
+	assert.Equal(t, s.minLimit, s.runningCount)
+	assert.GreaterOrEqual(t, s.refusalCount, 10_000)
+
+	s.runPhase(time.Second, 2*time.Millisecond, heavyClient)
 	assert.False(t, s.needsAdjustment())
 }
 
 func TestRefusalsAreRateLimited(t *testing.T) {
 	s := newSimulation()
-	s.runPhase(burstInterval+time.Second, time.Millisecond, repeatHeavyClient(10)...)
+	s.runPhase(detectionTime, time.Millisecond, repeatHeavyClient(10)...)
 	s.runPhase(time.Second, time.Millisecond, repeatHeavyClient(10)...)
-	assert.Equal(t, refusalRatePerProcessor, s.refusalCount)
+	assert.InDelta(t, refusalShare*(responseRatePerProcessor-1000*capacityPerMillisecond), s.refusalCount, 2)
 }
 
 func TestBurstIsNotRefused(t *testing.T) {
 	s := newSimulation()
 	s.runPhase(time.Millisecond, time.Millisecond, repeatHeavyClient(4000)...)
-	s.runPhase(2*burstInterval, time.Millisecond, heavyClient)
+	s.runPhase(10*time.Second, 2*time.Millisecond, heavyClient)
 	assert.Zero(t, s.refusalCount)
 	assert.Zero(t, s.queue.length)
 }
 
 func TestFloodDoesNotDelayAnotherClient(t *testing.T) {
 	s := newSimulation()
-	s.runPhase(2*burstInterval, 2*time.Millisecond, append(repeatHeavyClient(9), lightClient)...)
+	s.runPhase(10*time.Second, 4*time.Millisecond, append(repeatHeavyClient(9), lightClient)...)
 	require.Positive(t, s.refusalCount)
-	assert.Greater(t, len(s.waits[lightClient]), 4950)
+	assert.Greater(t, len(s.waits[lightClient]), 2480)
 	assert.LessOrEqual(t, slices.Max(s.waits[lightClient]), 2*adjustInterval)
 }
 
-func TestLimitRisesWhileQueriesAreBlockedAndFallsAfterward(t *testing.T) {
+func TestBacklogOfAnOutageStaysQueuedAndDrainsInOrder(t *testing.T) {
+	const outage = 6 * time.Second
 	s := newSimulation()
 	s.isBlocked = true
-	s.runPhase(2*burstInterval, time.Millisecond, heavyClient)
-	assert.Zero(t, s.refusalCount)
-	assert.LessOrEqual(t, slices.Max(s.waits[heavyClient]), 2*adjustInterval)
+	s.runPhase(outage, 2*time.Millisecond, heavyClient)
+	assert.Less(t, s.runningCount, s.queue.length/10)
 
 	s.isBlocked = false
-	s.runPhase(12*time.Second, time.Millisecond, repeatHeavyClient(3)...)
-	assert.Equal(t, minLimitPerProcessor, s.runningCount)
+	s.runPhase(2*outage, 2*time.Millisecond, heavyClient)
+	assert.Zero(t, s.refusalCount)
+	assert.LessOrEqual(t, slices.Max(s.waits[heavyClient]), outage)
+	assert.Zero(t, s.queue.length)
+}
+
+func TestLongOutageBoundsTheWait(t *testing.T) {
+	s := newSimulation()
+	s.isBlocked = true
+	s.runPhase(2*maxQueueDelay, 10*time.Millisecond, heavyClient)
+	assert.Positive(t, s.refusalCount)
+	assert.LessOrEqual(t, s.now.Sub(s.queued[0].queuedAt), maxQueueDelay+adjustInterval)
+}
+
+func TestLimitDoublesWithIdleTimeAndProgressAndFallsWithout(t *testing.T) {
+	s := newSimulation()
+	s.addQueries(repeatHeavyClient(10_000))
+	for range 4 {
+		for range s.runningCount {
+			s.releaseSlot()
+		}
+		s.observeUtilization(0, s.now)
+	}
+	assert.Greater(t, s.runningCount, 10*s.minLimit)
+	s.runPhase(2*time.Second, time.Millisecond)
+	assert.Equal(t, s.minLimit, s.runningCount)
 }

@@ -7,18 +7,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
-// These follow from clients' timeouts, so they do not scale with the heartbeat interval.
-const (
-	// delayTarget is the wait above which a client's queue is served newest first.
-	// In arrival order, every query would start just as its client timed out.
-	delayTarget = 250 * time.Millisecond
-	// burstInterval is how long the queue must have been non-empty before it refuses a
-	// query. The backlog of a pause, or of an outage of the workers, drains sooner.
-	burstInterval = 5 * time.Second
-	// queueTimeout is the wait after which a query is refused from then on.
-	queueTimeout = time.Second
-)
-
 // waiter is a queued query.
 type waiter struct {
 	client   httpserver.Client
@@ -36,8 +24,6 @@ type fairQueue struct {
 	clients  list.List
 	byClient map[httpserver.Client]*list.Element
 	length   int
-	// nonEmptySince is valid while length is positive.
-	nonEmptySince time.Time
 }
 
 func getWaiters(client *list.Element) *list.List { return client.Value.(*list.List) }
@@ -45,9 +31,6 @@ func getWaiters(client *list.Element) *list.List { return client.Value.(*list.Li
 func getOldest(client *list.Element) *waiter { return getWaiters(client).Front().Value.(*waiter) }
 
 func (q *fairQueue) pushWaiter(added *waiter) {
-	if q.length == 0 {
-		q.nonEmptySince = added.queuedAt
-	}
 	if q.byClient == nil {
 		q.byClient = map[httpserver.Client]*list.Element{}
 	}
@@ -70,26 +53,28 @@ func (q *fairQueue) removeWaiter(removed *waiter) {
 }
 
 // popNext removes the waiter to admit next. The queue must not be empty.
-func (q *fairQueue) popNext(now time.Time) *waiter {
+func (q *fairQueue) popNext(isNewestFirst bool) *waiter {
 	client := q.clients.Front()
 	q.clients.MoveToBack(client)
 	next := getOldest(client)
-	if now.Sub(next.queuedAt) > delayTarget {
+	if isNewestFirst {
 		next = getWaiters(client).Back().Value.(*waiter)
 	}
 	q.removeWaiter(next)
 	return next
 }
 
-// popExpired removes at most maxCount waiters that are to be refused.
-func (q *fairQueue) popExpired(maxCount int, now time.Time) (expired []*waiter) {
-	if now.Sub(q.nonEmptySince) < burstInterval {
-		return nil
-	}
+func (q *fairQueue) getMeanLength() int { return q.length / max(q.clients.Len(), 1) }
+
+// popQueuedBefore removes at most maxCount waiters, of the clients that have more than exemptLength.
+func (q *fairQueue) popQueuedBefore(limit time.Time, exemptLength, maxCount int) (expired []*waiter) {
 	for _, client := range q.byClient {
+		if getWaiters(client).Len() <= exemptLength {
+			continue
+		}
 		for len(expired) < maxCount && getWaiters(client).Len() > 0 {
 			oldest := getOldest(client)
-			if now.Sub(oldest.queuedAt) < queueTimeout {
+			if !oldest.queuedAt.Before(limit) {
 				break
 			}
 			q.removeWaiter(oldest)
