@@ -14,6 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
@@ -57,6 +58,18 @@ func (f *fixture) startDistantOrigin(firstByte time.Duration) {
 		time.Sleep(firstByte)
 		return false
 	})
+}
+
+// BenchmarkPeerDownload downloads the same chunk, with proofs, from a peer on loopback with the same budget.
+func BenchmarkPeerDownload(b *testing.B) {
+	f := newFixture(b)
+	f.addObject(1, distantChunkSize)
+	peer := f.createWorker("peer")
+	peer.config.Capacity, peer.config.DownloadBudget, peer.config.AdoptDirectory = distantChunkSize, distantBudget, f.originDirectory
+	peer.startProcess().measureAssignment(1)
+	f.setSource(1, &pb.RoutingWorker{Address: f.scheduler.copyRecord("peer").spec.Address})
+	b.ReportMetric(downloadByWorker(f).Seconds(), "download-s")
+	b.ReportMetric(float64(len(f.takeRequests())), "origin-requests")
 }
 
 func downloadByWorker(f *fixture) time.Duration {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -18,6 +19,12 @@ const (
 
 // maxVerifyCount bounds the threads that wait for an fsync.
 const maxVerifyCount = 16
+
+// A build from a patch may take as long as a download of the whole object, within these limits.
+const (
+	minBuildTimeout = 30 * time.Second
+	maxBuildTimeout = time.Hour
+)
 
 var methodNames = map[workercore.Method]string{
 	workercore.VerifyDownload: "download", workercore.VerifyAdopted: "adoption", workercore.VerifyLink: "link", workercore.VerifyPatch: "patch",
@@ -96,7 +103,12 @@ func (w *worker) buildCopy(t *transfer, request workercore.VerifyRequest) error 
 		return err
 	}
 	defer w.buildSlot.Release(1)
-	return w.store.BuildCopy(w.ctx, chunkstore.Build{
+	// A patch of tiny, scattered copies could otherwise hold the slot for hours.
+	downloadSeconds := float64(request.Order.Chunk.Size) / w.state.getState().Limits.DownloadBudget
+	timeout := time.Duration(min(downloadSeconds, maxBuildTimeout.Seconds())) * time.Second
+	ctx, cancel := context.WithTimeout(w.ctx, max(timeout, minBuildTimeout))
+	defer cancel()
+	return w.store.BuildCopy(ctx, chunkstore.Build{
 		Version: request.Version, Order: request.Order, Patch: patch, Bases: request.Bases,
 		OnProgress: func(byteCount int64) {
 			w.runEvent(func(time.Duration) { w.core.VerifyProgressed(request.Version, byteCount) })

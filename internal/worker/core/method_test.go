@@ -24,15 +24,15 @@ func startHolder(t *testing.T, capacity int64) *harness {
 	return h
 }
 
-func newPatchOrder(version uint64) *pb.DownloadOrder {
-	order := newOrder(version, baseSize, reasonChange)
+func newPatchOrder() *pb.DownloadOrder {
+	order := newOrder(2, baseSize, reasonChange)
 	order.Chunk.Patch = &pb.Patch{BaseSha256: []string{formatHash(1)}, Size: patchSize}
 	return order
 }
 
 func TestPatchTakesOneRoundTrip(t *testing.T) {
 	h := startHolder(t, 1<<40)
-	assert.Equal(t, h.roundTrip+h.verifyTime, h.measureDownload(2, newPatchOrder(2)))
+	assert.Equal(t, h.roundTrip+h.verifyTime, h.measureDownload(2, newPatchOrder()))
 	assert.Equal(t, []uint64{2}, h.report.Complete)
 	assert.Equal(t, []uint64{1}, h.verifications[0].Bases)
 	assert.Zero(t, h.countRequestedBytes(sourceOrigin))
@@ -42,7 +42,7 @@ func TestPatchTakesOneRoundTrip(t *testing.T) {
 func TestPatchDoesNotWaitForRunningDownload(t *testing.T) {
 	h := startHolder(t, 1<<40)
 	h.assignVersion(3, baseSize, pb.Reason_REASON_LAST_COPY)
-	assert.Less(t, h.measureDownload(2, newPatchOrder(2)), h.settings.Cycle+3*h.roundTrip)
+	assert.Less(t, h.measureDownload(2, newPatchOrder()), h.settings.Cycle+3*h.roundTrip)
 }
 
 func TestFailedPatchFallsBackToObject(t *testing.T) {
@@ -61,7 +61,7 @@ func TestFailedPatchFallsBackToObject(t *testing.T) {
 		h.getVerifyFault = func(request VerifyRequest) Fault {
 			return map[Method]Fault{VerifyPatch: test.verifyFault}[request.Method]
 		}
-		h.measureDownload(2, newPatchOrder(2))
+		h.measureDownload(2, newPatchOrder())
 		assert.EqualValues(t, baseSize, h.countRequestedBytes(sourceOrigin), test)
 		assert.Empty(t, h.report.Failures)
 	}
@@ -79,7 +79,7 @@ func TestPatchIsUsedAfterOriginOutage(t *testing.T) {
 		}
 		return FaultNone
 	}
-	h.measureDownload(2, newPatchOrder(2))
+	h.measureDownload(2, newPatchOrder())
 	assert.Equal(t, VerifyPatch, h.verifications[0].Method)
 }
 

@@ -55,7 +55,7 @@ func (s *Store) BuildCopy(ctx context.Context, build Build) error {
 			return err
 		}
 		defer pin.Release()
-		bases[index] = &baseReader{pin: pin}
+		bases[index] = &baseReader{ctx: ctx, pin: pin}
 	}
 	partial, err := s.OpenDownload(build.Version, build.Order)
 	if err != nil {
@@ -97,6 +97,8 @@ func (s *Store) pinContents(version uint64, sha256 string) (*Pin, error) {
 // baseReader buffers short reads of a base. A patch that changes a column copies a few bytes
 // for each row, and each unbuffered copy would read and verify a whole block.
 type baseReader struct {
+	// ctx ends a patch whose many short copies take long to fill one block of output.
+	ctx context.Context
 	pin *Pin
 	// window holds the bytes at windowOffset.
 	window       []byte
@@ -104,6 +106,9 @@ type baseReader struct {
 }
 
 func (r *baseReader) ReadAt(destination []byte, offset int64) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
 	blockSize, end := r.pin.reader.blockSize, offset+int64(len(destination))
 	if int64(len(destination)) >= blockSize || offset < 0 || offset > r.pin.Size()-int64(len(destination)) {
 		return r.pin.ReadAt(destination, offset)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"testing"
@@ -50,7 +51,7 @@ func TestFailedBuildLeavesNothing(t *testing.T) {
 		"truncated patch": func(_ *Store, build *Build, _ []byte) { build.Order.Chunk.Patch.Size /= 2 },
 		"damaged patch":   func(_ *Store, _ *Build, encoded []byte) { encoded[len(encoded)/2] ^= 0xff },
 		"another output":  func(_ *Store, build *Build, _ []byte) { build.Order.Chunk.Sha256 = describeChunk(base).Sha256 },
-		"another base":    func(store *Store, build *Build, _ []byte) { build.Order.Chunk.Patch.BaseSha256[0] = "00" },
+		"another base":    func(_ *Store, build *Build, _ []byte) { build.Order.Chunk.Patch.BaseSha256[0] = "00" },
 		"damaged base":    func(store *Store, _ *Build, _ []byte) { flipBit(t, store.getPath(chunksDirectory, 1), 100_000) },
 	} {
 		store := openStore(t, t.TempDir())
@@ -61,6 +62,17 @@ func TestFailedBuildLeavesNothing(t *testing.T) {
 		assert.Equal(t, []string{"chunks/1", "metadata/1", "trees/1"}, listFiles(t, store), name)
 		assert.Equal(t, name == "damaged base", store.IsCorrupt(1), name)
 	}
+}
+
+func TestBuildEndsWithItsContext(t *testing.T) {
+	store, base := openStore(t, t.TempDir()), generateRows(3*streamBlockCount*streamBlockSize)
+	putCopy(t, store, 1, base)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	build, _ := newBuild(t, base, append(base, '\n'))
+	build.OnProgress = func(int64) { cancel() }
+	assert.ErrorIs(t, store.BuildCopy(ctx, build), context.Canceled)
+	assert.Equal(t, []string{"chunks/1", "metadata/1", "trees/1"}, listFiles(t, store))
 }
 
 func TestLinkSharesFileAndOutlivesBase(t *testing.T) {
