@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/worker"
 )
@@ -49,7 +48,6 @@ func newWorkerCommand() *cobra.Command {
 	command.AddCommand(newWorkerStatusCommand(), newWorkerLeaveCommand(), newWorkerSetCommand())
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger
-		go runtimetuner.AdaptParallelism(ctx)
 		return worker.Run(ctx, config)
 	})
 }

@@ -146,7 +146,7 @@ func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
 	previous := d.order
 	d.order = order
 	// A new number means that the entry has left ASSIGNED in between.
-	isNewOrder := previous.GetNumber() != order.Number
+	isNewOrder := previous == nil || previous.Number != order.Number
 	if isNewOrder {
 		d.failure, d.hasFailedVerification, d.failedMethods = nil, false, [methodCount]bool{}
 	}
