@@ -42,7 +42,7 @@ var policies = [reasonCount]policy{
 	lastCopy:    {delayWeight: 1, freeShare: 1},
 	smallChange: {delayWeight: 1, freeShare: 1, sitePrice: 0.5, maxQueue: 6},
 	repair:      {delayWeight: 0.25, fillWeight: 1, freeShare: 1, sitePrice: 4, maxQueue: 6, peerTimeout: 1.25},
-	largeChange: {delayWeight: 0.25, freeShare: 0.5, sitePrice: 1, maxQueue: 2},
+	largeChange: {delayWeight: 0.25, freeShare: 0.8, sitePrice: 1, maxQueue: 2},
 	drain:       {delayWeight: 0.1, fillWeight: 4, freeShare: 1, sitePrice: 16, maxQueue: 6, peerTimeout: 30},
 	hot:         {delayWeight: 0.1, freeShare: 1, sitePrice: 4, maxQueue: 2},
 	bulkChange:  {delayWeight: 0.1, freeShare: 0.25, sitePrice: 4, maxQueue: 1},
@@ -76,8 +76,8 @@ type costModel struct {
 	// slackSeconds is the time from planning a download to learning of its end, beyond
 	// the transfer itself.
 	slackSeconds float64
-	// typicalFill is the median fill, kept within the band. finalFill is the mean fill
-	// once the pending changes are placed.
+	// typicalFill is the median fill, kept within the band. finalFill is what the median
+	// or the mean, whichever is higher, will be once the pending changes are placed.
 	typicalFill, finalFill, fillStep float64
 }
 
@@ -96,7 +96,7 @@ func (p *Planner) buildCostModel() costModel {
 		overheadSeconds: overheadCycles * cycle,
 		slackSeconds:    3 * cycle,
 		typicalFill:     min(max(median.key, meanFill), meanFill*shedRatio),
-		finalFill:       meanFill + float64(p.admission.getUnplacedBytes())/capacity,
+		finalFill:       max(median.key, meanFill) + float64(p.admission.getUnplacedBytes())/capacity,
 		fillStep:        max(fillStepShare*meanFill, minFillStep),
 	}
 }

@@ -32,26 +32,40 @@ type demand struct {
 	task *task
 	// readRate is the version's reported reads per second when it was queued.
 	readRate float64
-	// order is the ID of the version's change, the highest value for a spare, or zero.
-	order uint64
+	// batch orders demands by age, with spares last, and rank orders those of one batch.
+	batch, rank uint64
 }
 
-// insert appends in most cases, because gateways report only their most read versions.
+func compareDemands(a, b demand) int {
+	return cmp.Or(cmp.Compare(b.readRate, a.readRate), cmp.Compare(a.batch, b.batch), cmp.Compare(a.rank, b.rank))
+}
+
+// insert moves few demands in most cases, because the newest batch is the last.
 func (q *demandQueue) insert(added demand) {
-	index := sort.Search(len(q.demands), func(i int) bool {
-		return cmp.Or(cmp.Compare(added.readRate, q.demands[i].readRate), cmp.Compare(q.demands[i].order, added.order)) > 0
-	})
+	index := sort.Search(len(q.demands), func(i int) bool { return compareDemands(q.demands[i], added) > 0 })
 	q.demands = slices.Insert(q.demands, index, added)
 }
 
-func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
-	added := demand{task: task, readRate: p.hotspots.rates[task.version.ID]}
-	isSpare := p.needsOnlySpare(task, c)
-	if isSpare {
-		added.order = math.MaxUint64
-	} else if task.change != nil {
-		added.order = task.change.change.ID
+func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
+	// A worker runs the downloads of one commit in the order of their IDs.
+	added := demand{task: task, readRate: p.hotspots.rates[task.version.ID], batch: p.stepCount, rank: task.version.ID}
+	switch {
+	case isSpare:
+		added.batch, added.rank = math.MaxUint64, 0
+	case reason == smallChange:
+		// The largest chunks of a burst get the fastest workers.
+		added.rank = uint64(math.MaxInt64 - task.version.Size)
+	case task.change != nil:
+		added.batch, added.rank = task.change.change.ID, 0
 	}
+	return added
+}
+
+func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
+	if task.version.Phase == state.Visible {
+		task.firstQueuedAt = cmp.Or(task.firstQueuedAt, p.now)
+	}
+	isSpare := p.needsOnlySpare(task, c)
 	if task.queuedAs == reason && task.isQueuedForSpare == isSpare {
 		return
 	}
@@ -59,7 +73,7 @@ func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
 	// A backoff does not outlast a rise in urgency.
 	if p.now >= task.retryAt || nodeprotocol.Precedes(reason, task.lastQueuedAs) {
 		task.queuedAs, task.lastQueuedAs, task.isQueuedForSpare = reason, reason, isSpare
-		p.queues[reason].insert(added)
+		p.queues[reason].insert(p.newDemand(task, reason, isSpare))
 	}
 }
 
@@ -111,7 +125,9 @@ func (p *Planner) getFreeSeconds(reason pb.Reason, waitingCount int) float64 {
 	}
 	waitingBytes := float64(waitingCount) * p.fleet.model.meanSize
 	if reason == largeChange || reason == bulkChange {
-		waitingBytes = min(waitingBytes, float64(p.admission.reservedBytes))
+		// Each demand stands for several replicas. Repairs may take some of the time.
+		const replicasPerDemand, timeShare = 3, 2.0 / 3
+		waitingBytes = timeShare * min(replicasPerDemand*waitingBytes, float64(p.admission.reservedBytes))
 	}
 	return waitingBytes / p.fleet.getTotalRate()
 }
@@ -146,13 +162,12 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason, freeSeconds float64)
 			p.markDirty(task)
 			return demandEnded
 		}
-		isInterleaved := reason == largeChange || reason == bulkChange
 		if p.needsOnlySpare(task, &c) && !task.isQueuedForSpare && len(p.queues[reason].demands) > 1 {
 			// The floors of the other versions go first.
 			p.markDirty(task)
 			return demandEnded
 		}
-		if hasAssigned && isInterleaved {
+		if hasAssigned && p.canInterleave(version, reason, freeSeconds) {
 			return demandContinues
 		}
 		r := p.newRequest(task, &c, reason)
@@ -181,16 +196,15 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 	case !isFeasible:
 		p.handleNoSpace(task, c, r)
 		return demandEnded
-	case len(r.failedOn) < len(task.failedOn):
-		// Every suitable worker has failed. They are tried again after a pause.
-		task.failedOn = nil
-		p.postponeTask(task, task.describeFailure(), p.settings.HeartbeatInterval)
+	case r.acceptsFailing && selected.node != nil && slices.Contains(task.failedOn, selected.node.worker):
+		task.failedOn, task.retryCount = nil, task.failedRoundCount
+		task.failedRoundCount++
+		p.backOff(task, task.describeFailure())
 		return demandEnded
 	case selected.node == nil || p.fleet.isQueueFull(selected.node, r.reason):
 		task.waitingReason = p.describeBusyWorkers()
 		return demandBlocked
 	}
-	task.offeredAt = cmp.Or(task.offeredAt, p.now)
 	source, mustWait := p.findSource(task, r.reason, &selected)
 	if mustWait {
 		p.postponeTask(task, "waiting for the budget of a worker that holds it", convertSeconds(p.fleet.getTolerance()/2))

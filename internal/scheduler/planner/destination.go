@@ -15,10 +15,11 @@ type request struct {
 	excludedWorkers   []*state.Worker
 	excludedOperators []string
 	// Preferences, which hold while some worker meets them: the replica goes to
-	// requiredOperator, to none of failedOn, and if isHot, to a worker with query capacity left.
-	requiredOperator string
-	failedOn         []*state.Worker
-	isHot            bool
+	// requiredOperator, and if isHot, to a worker with query capacity left. Unless
+	// acceptsFailing, it goes to none of failedOn, and to no worker with a penalty.
+	requiredOperator      string
+	failedOn              []*state.Worker
+	isHot, acceptsFailing bool
 	// isExtra means that the floor is met without this replica.
 	// isSpare means that it is a spare; see spares.go.
 	isExtra, isSpare bool
@@ -49,13 +50,13 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 	return r
 }
 
-// getAge returns the seconds that the version has waited since it could have been
-// placed: for a peer, in the queue of an emptier worker, or on a straggler.
+// getAge returns the seconds that a visible version has waited for a copy: for a peer,
+// for an emptier worker, or on a straggler.
 func (p *Planner) getAge(task *task) float64 {
-	if task.offeredAt == 0 || task.version.Phase != state.Visible {
+	if task.firstQueuedAt == 0 {
 		return 0
 	}
-	return (p.now - task.offeredAt).Seconds()
+	return (p.now - task.firstQueuedAt).Seconds()
 }
 
 // allows checks the rules of placement.
@@ -64,7 +65,8 @@ func (r *request) allows(candidate *node) bool {
 	if candidate.getFreeBytes() < r.version.Size || slices.Contains(r.excludedOperators, worker.Operator) {
 		return false
 	}
-	return r.version.FindReplica(worker) == nil && !slices.Contains(r.excludedWorkers, worker) && !slices.Contains(r.failedOn, worker)
+	isFailing := candidate.health.penalty > 0 || slices.Contains(r.failedOn, worker)
+	return r.version.FindReplica(worker) == nil && !slices.Contains(r.excludedWorkers, worker) && (r.acceptsFailing || !isFailing)
 }
 
 // canHold checks the rules and preferences that waiting for a download slot does not lift.
@@ -82,29 +84,40 @@ func (p *Planner) relaxUntilFeasible(r *request) bool {
 	if r.isExtra && (r.reason == hot || r.isSpare) && p.getSpareBytes(r.isSpare) < r.version.Size {
 		return false
 	}
-	for {
-		isFeasible := false
-		p.fleet.usable.Reverse(func(item indexItem) bool {
-			isFeasible = p.canHold(r, item.node) && (r.requiredOperator == "" || item.node.health.penalty == 0)
-			return !isFeasible && item.key >= float64(r.version.Size)
-		})
+	if r.isSpare {
+		return p.isFeasible(r)
+	}
+	original := *r
+	if p.relaxPlacement(r) {
+		return true
+	}
+	*r = original
+	r.acceptsFailing = true
+	return p.relaxPlacement(r)
+}
+
+func (p *Planner) relaxPlacement(r *request) bool {
+	for !p.isFeasible(r) {
 		switch {
-		case isFeasible:
-			return true
-		case r.isSpare:
-			return false
 		case r.requiredOperator != "":
 			r.requiredOperator = ""
 		case r.isHot:
 			r.isHot = false
-		case len(r.failedOn) > 0:
-			r.failedOn = nil
 		case len(r.excludedOperators) > 0 && (isEmergency(r.reason) || r.reason == repair || r.reason == drain):
 			r.excludedOperators = nil
 		default:
 			return false
 		}
 	}
+	return true
+}
+
+func (p *Planner) isFeasible(r *request) (isFeasible bool) {
+	p.fleet.usable.Reverse(func(item indexItem) bool {
+		isFeasible = p.canHold(r, item.node)
+		return !isFeasible && item.key >= float64(r.version.Size)
+	})
+	return isFeasible
 }
 
 // findCheapestOffer compares the best worker of each pool, and those that can build the

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type download struct {
 	// reason can rise above firstReason, which is that of its assignment.
 	reason, firstReason pb.Reason
 	assignedAt          time.Duration
+	// number is the commit that assigns it.
+	number uint64
 	// isLocal and transferSize are as in offer.
 	isLocal      bool
 	transferSize int64
@@ -78,8 +81,12 @@ func (d *download) isExpedited() bool {
 	return d.isLocal && isExpedited(d.version.Size, d.transferSize)
 }
 
-// compareDownloads orders downloads as a worker does. A stable sort keeps the older first.
+// compareDownloads orders downloads as a worker does.
 func compareDownloads(a, b *download) int {
+	return cmp.Or(comparePriorities(a, b), cmp.Compare(a.number, b.number), cmp.Compare(a.version.ID, b.version.ID))
+}
+
+func comparePriorities(a, b *download) int {
 	switch {
 	case a.isExpedited() == b.isExpedited():
 		return nodeprotocol.ComparePriority(a.reason, b.reason)
@@ -117,6 +124,10 @@ func (p *Planner) addDownload(version *state.Version, reason pb.Reason, accepted
 		current.health.completedAt = p.now
 	}
 	entry := &download{version: version, destination: current, reason: reason, firstReason: reason, assignedAt: p.now, isLocal: accepted.isLocal, transferSize: accepted.transferSize}
+	entry.number = p.state.Number() + 1
+	if replica := version.FindReplica(current.worker); replica != nil {
+		entry.number = replica.Since
+	}
 	p.setSource(entry, source)
 	p.copyBytes[reason] += version.Size
 	duration := entry.getDuration(&p.fleet.model)

@@ -171,6 +171,6 @@ func (p *Planner) describeUnusableWorkers() string {
 	if count == 0 {
 		return ""
 	}
-	return fmt.Sprintf("; %d of %d workers take no downloads, because they are starting, silent, unreachable, lagging or had a disk error (see `node list`)",
+	return fmt.Sprintf("; %d of %d workers take no downloads, because they are starting, silent, unreachable, lagging, quarantined or have a disk error (see `node list`)",
 		count, p.fleet.members.Len())
 }

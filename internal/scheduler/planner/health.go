@@ -10,9 +10,8 @@ const maxFailureDoublings = 5
 
 // health judges a worker by the outcomes of its downloads.
 type health struct {
-	// diskError is the worker's own report. excludedUntil follows a download's disk error.
-	diskError     string
-	excludedUntil time.Duration
+	// diskError is the worker's own report.
+	diskError string
 
 	// completedAt is when it last completed a download, or got one while idle.
 	// overrunSeconds is the time by which its next completion is late.
@@ -30,7 +29,7 @@ type health struct {
 	penaltyCount          int
 }
 
-func (h *health) hasDiskFault() bool { return h.excludedUntil != 0 || h.diskError != "" }
+func (h *health) hasDiskFault() bool { return h.diskError != "" }
 
 // getPenalty returns the seconds that its record adds to a new download's wait.
 func (h *health) getPenalty() float64 { return h.overrunSeconds + h.penalty.Seconds() }
@@ -64,12 +63,12 @@ func (p *Planner) updateHealth(current *node, diskError string) {
 	h := &current.health
 	if h.diskError != diskError {
 		h.diskError = diskError
+		if diskError == "" && !h.failedAtOrigin {
+			// The doubling continues, in case the disk only seems repaired.
+			h.failureCount, h.penalty = 0, 0
+		}
 		p.fleet.markStale(current)
 		p.reviewDownloads(current)
-	}
-	if h.excludedUntil != 0 && p.now >= h.excludedUntil {
-		h.excludedUntil = 0
-		p.fleet.markStale(current)
 	}
 	if h.penalty != 0 && p.now >= h.penaltyUntil {
 		h.penalty = 0

@@ -89,13 +89,15 @@ type task struct {
 	retryCount    int
 	waitingReason string
 
-	// offeredAt is when a destination was first free for it, or zero.
-	offeredAt time.Duration
+	// firstQueuedAt is when it was first queued as a visible version, or zero.
+	firstQueuedAt time.Duration
 
 	// failedOn holds the workers whose download failed. objectFailures holds those that
 	// found the object at fault, one for each attempt.
 	failedOn, objectFailures []*state.Worker
-	failureMessage           string
+	// failedRoundCount is the number of times that only workers of failedOn were left to try.
+	failedRoundCount int
+	failureMessage   string
 	// replaceAfter delays the replacement of slow downloads, longer each time.
 	replaceAfter     time.Duration
 	replacementCount int

@@ -142,11 +142,7 @@ func (p *Planner) observeFailure(entry *download, failure *pb.DownloadFailure) {
 	if len(task.objectFailures) == 0 {
 		task.failureMessage = entry.lastError
 	}
-	isAtOrigin := failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS
-	p.recordFailure(current, entry.lastError, isAtOrigin)
-	if !isAtOrigin {
-		current.health.excludedUntil = p.now + p.settings.RepairDelay
-	}
+	p.recordFailure(current, entry.lastError, failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS)
 }
 
 // truncate bounds a worker's text, which can end up in the log.

@@ -41,7 +41,7 @@ func (p *Planner) updateFinishTimes(current *node) {
 func (p *Planner) updateOverrun(current *node) {
 	allowedSeconds := p.fleet.getTolerance() + current.delay.Seconds()
 	for index, entry := range current.downloads {
-		if index == 0 || compareDownloads(current.downloads[index-1], entry) != 0 {
+		if index == 0 || comparePriorities(current.downloads[index-1], entry) != 0 {
 			allowedSeconds += entry.getDuration(&p.fleet.model)
 		}
 	}
@@ -114,6 +114,9 @@ func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *dow
 	}
 	c.incoming = removeWorker(c.incoming, current.worker)
 	r := p.newRequest(task, &c, entry.reason)
+	if current.health.penalty > 0 {
+		p.relaxPlacement(&r)
+	}
 	replacement := p.findCheapestOffer(&r)
 	if replacement.node == nil {
 		return false

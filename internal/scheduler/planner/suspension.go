@@ -45,6 +45,8 @@ func (p *Planner) resolveStarvation(current *changeTask) {
 		return
 	}
 	if reason := p.explainNoCapacity(current.change); reason != "" {
+		// Admission keeps it suspended for as long as this reason holds.
+		current.backoffCount = 0
 		p.suspendWithBackoff(current, reason)
 		return
 	}
