@@ -126,13 +126,14 @@ func (p *Planner) needsFilling(current *node) bool {
 
 // moveTo starts a move from one of the fullest workers, and reports whether it found one.
 func (p *Planner) moveTo(destination *node) bool {
-	minSourceFill := p.fleet.getMeanFill()
-	if !p.needsFilling(destination) {
+	minSourceFill, needsFilling := p.fleet.getMeanFill(), p.needsFilling(destination)
+	if !needsFilling {
 		minSourceFill = max(minSourceFill, destination.entry.fill) * shedRatio
 	}
 	var sources []*node
 	p.fleet.members.Reverse(func(item indexItem) bool {
-		if item.key > minSourceFill && item.node.worker.IsEligible() {
+		isSource := needsFilling || p.exceedsMeanByChunks(item.node)
+		if item.key > minSourceFill && isSource && item.node.worker.IsEligible() {
 			sources = append(sources, item.node)
 		}
 		return item.key > minSourceFill && len(sources) < maxSourcesTried
@@ -147,6 +148,14 @@ func (p *Planner) moveTo(destination *node) bool {
 		}
 	}
 	return false
+}
+
+// exceedsMeanByChunks widens the band for a worker that holds few chunks, so that not
+// every correction causes a move. One that has no space for another chunk sheds regardless.
+func (p *Planner) exceedsMeanByChunks(current *node) bool {
+	const minExcessChunks = 2
+	chunkShare := current.getShare(int64(p.fleet.model.meanSize))
+	return current.entry.fill > min(p.fleet.getMeanFill()+minExcessChunks*chunkShare, 1-chunkShare)
 }
 
 // startMove reports false if the copy would have to wait for a peer or for origin_budget.

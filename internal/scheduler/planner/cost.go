@@ -71,8 +71,8 @@ const (
 type costModel struct {
 	meanSize float64
 	// transferSeconds is the mean transfer, and at least one cycle.
-	transferSeconds float64
-	overheadSeconds float64
+	transferSeconds               float64
+	cycleSeconds, overheadSeconds float64
 	// slackSeconds is the time from planning a download to learning of its end, beyond
 	// the transfer itself.
 	slackSeconds float64
@@ -93,6 +93,7 @@ func (p *Planner) buildCostModel() costModel {
 	return costModel{
 		meanSize:        meanSize,
 		transferSeconds: max(meanSize*memberCount/f.getTotalRate(), cycle),
+		cycleSeconds:    cycle,
 		overheadSeconds: overheadCycles * cycle,
 		slackSeconds:    3 * cycle,
 		typicalFill:     min(max(median.key, meanFill), meanFill*shedRatio),

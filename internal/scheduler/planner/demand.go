@@ -271,7 +271,9 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 	}
 }
 
-func (t *task) describeFailure() string { return "the last download failed: " + t.failureMessage }
+func (t *task) describeFailure() string {
+	return "the last download failed: " + cmp.Or(t.failureMessage, "it was too slow")
+}
 
 func (p *Planner) describeBusyWorkers() string {
 	const reason = "waiting for download budget: the suitable workers are busy"

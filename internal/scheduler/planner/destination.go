@@ -143,7 +143,7 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 	}
 	// An urgent download does not wait for origin_budget. It preempts one that has a share.
 	matches := func(candidate *node) bool {
-		return p.canHold(r, candidate) && p.fleet.canPreempt(candidate, r.reason) && (!isUrgent(r.reason) || p.isWithinOriginBudget(candidate))
+		return p.canHold(r, candidate) && p.fleet.canPreempt(candidate, r.reason) && (!isUrgent(r.reason) || p.isWithinOriginBudget(candidate, r.version.Size))
 	}
 	orders := []pb.Reason{r.reason}
 	if r.age > 0 {
@@ -166,11 +166,4 @@ func (p *Planner) canBuildLocally(r *request, holder *node) bool {
 	worker := holder.worker
 	isWorking := worker.IsEligible() && holder.isHeard && !p.fleet.overdue[worker] && !holder.health.hasDiskFault()
 	return isWorking && hasCurrentFeatures(worker) && (!worker.Draining || r.reason == smallChange) && r.allows(holder)
-}
-
-// isWithinOriginBudget charges each downloading worker its whole budget. One
-// worker may always download, so that a low setting cannot stop the fleet.
-func (p *Planner) isWithinOriginBudget(candidate *node) bool {
-	inUse := float64(p.fleet.originBudget)
-	return p.settings.OriginBudget == 0 || candidate.entry.usesOrigin || inUse == 0 || inUse+candidate.entry.budget <= p.settings.OriginBudget
 }

@@ -113,8 +113,10 @@ func (p *Planner) findDownload(version *state.Version, worker *state.Worker) *do
 	return nil
 }
 
+func (d *download) isFromOrigin() bool { return d.source == nil && d.transferSize > 0 }
+
 func (n *node) hasOriginDownload() bool {
-	return slices.ContainsFunc(n.downloads, func(entry *download) bool { return entry.source == nil && entry.transferSize > 0 })
+	return slices.ContainsFunc(n.downloads, (*download).isFromOrigin)
 }
 
 // addDownload queues the download that an offer describes.
@@ -133,8 +135,8 @@ func (p *Planner) addDownload(version *state.Version, reason pb.Reason, accepted
 	duration := entry.getDuration(&p.fleet.model)
 	entry.dueAt = p.now.Seconds() + accepted.wait - current.health.getPenalty() + duration
 	entry.finishAt, entry.comparedAt = entry.dueAt, p.now
-	current.downloads = append(current.downloads, entry)
-	slices.SortStableFunc(current.downloads, compareDownloads)
+	index, _ := slices.BinarySearchFunc(current.downloads, entry, compareDownloads)
+	current.downloads = slices.Insert(current.downloads, index, entry)
 	if !isEmergency(reason) {
 		current.preemptedSeconds[reason] += duration
 	}
@@ -148,10 +150,16 @@ func (p *Planner) observeDownload(version *state.Version, replica *state.Replica
 		if entry.reason != replica.Reason {
 			// Another worker may be cheaper for the new reason.
 			entry.reason, entry.dueAt = replica.Reason, p.now.Seconds()
+			slices.SortStableFunc(current.downloads, compareDownloads)
 		}
-		slices.SortStableFunc(current.downloads, compareDownloads)
 		return
 	}
+	if p.adopting[replicaKey{version.ID, current.worker.ID}] {
+		quoted := p.fleet.model.quoteLocalBuild(replica.Reason, current, version.Size, 0)
+		p.addDownload(version, replica.Reason, &quoted, nil)
+		return
+	}
+	// An earlier leader assigned it.
 	var source *node
 	if worker := p.state.Worker(replica.Source); worker != nil {
 		source = p.fleet.getNode(worker)

@@ -31,22 +31,22 @@ type fleet struct {
 	// queryCapacity sums the declared values; defaultedCount members declare none.
 	queryCapacity  float64
 	defaultedCount int
-	// originBudget sums the budgets of the workers that download from the origin.
-	originBudget int64
+	// originRate sums getOriginRate over all workers.
+	originRate int64
 }
 
 // indexEntry is what a node currently contributes to the indexes and sums.
 type indexEntry struct {
-	isMember, isUsable, isDestination, isAvailable, usesOrigin bool
-	site                                                       *site
-	operator                                                   string
-	fill, budget, queryCapacity                                float64
-	capacity, activeBytes, freeBytes                           int64
+	isMember, isUsable, isDestination, isAvailable bool
+	site                                           *site
+	operator                                       string
+	fill, budget, queryCapacity                    float64
+	capacity, activeBytes, freeBytes, originRate   int64
 }
 
 func newFleet() fleet {
 	return fleet{
-		nodes: map[*state.Worker]*node{}, overdue: map[*state.Worker]bool{}, model: costModel{fillStep: 1},
+		nodes: map[*state.Worker]*node{}, overdue: map[*state.Worker]bool{}, model: costModel{fillStep: 1, cycleSeconds: 1},
 		members: newNodeIndex(), usable: newNodeIndex(), available: newNodeIndex(), sites: newSiteTable(), operators: newOperatorTable(),
 	}
 }
@@ -111,7 +111,7 @@ func (f *fleet) buildEntry(current *node) indexEntry {
 	worker := current.worker
 	entry := indexEntry{
 		isMember:      worker.IsMember(),
-		usesOrigin:    current.hasOriginDownload() && worker.IsEligible(),
+		originRate:    f.model.getOriginRate(current, 0),
 		site:          f.sites.getSite(worker.Spec.GetSite()),
 		operator:      worker.Operator,
 		budget:        worker.Spec.GetDownloadBudget(),
@@ -158,9 +158,7 @@ func (f *fleet) reindex(current *node) {
 }
 
 func (f *fleet) accumulate(entry *indexEntry, sign int64) {
-	if entry.usesOrigin {
-		f.originBudget += sign * int64(entry.budget)
-	}
+	f.originRate += sign * entry.originRate
 	if !entry.isMember {
 		return
 	}

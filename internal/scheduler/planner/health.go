@@ -36,8 +36,7 @@ func (h *health) getPenalty() float64 { return h.overrunSeconds + h.penalty.Seco
 
 func (h *health) recordSuccess(entry *download, now time.Duration) {
 	h.completedAt, h.overrunSeconds = now, 0
-	isFromOrigin := entry.source == nil && entry.transferSize > 0
-	if isFromOrigin || !h.failedAtOrigin {
+	if entry.isFromOrigin() || !h.failedAtOrigin {
 		h.failureCount, h.penalty, h.penaltyCount = 0, 0, 0
 	}
 }

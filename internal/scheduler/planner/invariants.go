@@ -37,9 +37,9 @@ func (p *Planner) CheckSettled() error {
 		}
 	}
 	f := &p.fleet
-	if actual, expected := [...]int64{int64(len(f.nodes)), f.capacity, f.activeBytes, f.freeBytes, f.originBudget},
+	if actual, expected := [...]int64{int64(len(f.nodes)), f.capacity, f.activeBytes, f.freeBytes, f.originRate},
 		[...]int64{int64(workerCount), capacity, activeBytes, freeBytes, 0}; actual != expected {
-		return fmt.Errorf("the planner's worker count, capacity, active bytes, free bytes and downloading budget are %v, expected %v", actual, expected)
+		return fmt.Errorf("the planner's worker count, capacity, active bytes, free bytes and origin rate are %v, expected %v", actual, expected)
 	}
 	return nil
 }

@@ -7,7 +7,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// A copy of a visible version comes from a holder, unless that would delay it by more
+// A copy of a version that some worker has comes from a holder, unless that would delay it by more
 // than its policy's peerTimeout. An upload charges the holder's budget, so the planner
 // reserves the interval in which the download is expected to run.
 
@@ -23,7 +23,8 @@ func (n *node) getUploadRate() float64 {
 
 func (p *Planner) canUpload(replica *state.Replica) bool {
 	worker := replica.Worker
-	return replica.State == state.Listed && worker.Spec.GetUploadLimit() > 0 && worker.IsEligible() && !p.fleet.overdue[worker]
+	isComplete := replica.State == state.Listed || replica.State == state.Confirmed
+	return isComplete && worker.Spec.GetUploadLimit() > 0 && worker.IsEligible() && !p.fleet.overdue[worker]
 }
 
 // getBusySeconds returns the budget, in seconds, that the node has committed to
@@ -43,7 +44,7 @@ func (p *Planner) getBusySeconds(current *node, from, to float64) (busySeconds f
 // one, isWorthWaiting means that a holder is only busy; otherwise the source is the origin.
 func (p *Planner) selectSource(version *state.Version, reason pb.Reason, accepted *offer) (source *node, isWorthWaiting bool) {
 	destination, model := accepted.node, &p.fleet.model
-	if p.settings.PreferOrigin || version.Phase != state.Visible || accepted.isLocal || !hasCurrentFeatures(destination.worker) {
+	if p.settings.PreferOrigin || accepted.isLocal || !hasCurrentFeatures(destination.worker) {
 		return nil, false
 	}
 	tolerance, timeout := p.fleet.getTolerance(), policies[reason].peerTimeout
@@ -78,16 +79,11 @@ func (p *Planner) selectSource(version *state.Version, reason pb.Reason, accepte
 
 // findSource returns the peer for a demand, or nil for the origin, unless the demand must wait.
 func (p *Planner) findSource(task *task, reason pb.Reason, accepted *offer) (source *node, mustWait bool) {
-	if p.arePeersSaturated(reason) && p.isWithinOriginBudget(accepted.node) {
+	if p.arePeersSaturated(reason) && p.canUseSource(accepted, nil) {
 		return nil, false
 	}
 	source, isWorthWaiting := p.selectSource(task.version, reason, accepted)
 	return source, isWorthWaiting && p.getAge(task) < policies[reason].peerTimeout*p.fleet.model.transferSeconds
-}
-
-// canUseSource applies origin_budget to a download that needs the origin.
-func (p *Planner) canUseSource(accepted *offer, source *node) bool {
-	return source != nil || accepted.transferSize == 0 || p.isWithinOriginBudget(accepted.node)
 }
 
 // arePeersSaturated reports whether uploading everything that waits for this reason

@@ -54,8 +54,9 @@ type Planner struct {
 	queues [reasonCount]demandQueue
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
 	overdueChanges []*state.Worker
-	// confirming holds the replicas that the current step confirms.
-	confirming map[replicaKey]bool
+	// confirming holds the replicas that the current step confirms, and adopting the
+	// retired ones that it assigns.
+	confirming, adopting map[replicaKey]bool
 
 	// copyBytes sums the sizes of the downloads, by the reason of their assignment.
 	copyBytes [reasonCount]int64
@@ -119,7 +120,7 @@ func New(current *state.State, now time.Duration) *Planner {
 	p := &Planner{
 		state: current, settings: current.Settings(), now: now,
 		fleet: newFleet(), admission: newAdmission(), hotspots: newHotspots(), balancer: balancer{startedAt: now, inflowAt: now},
-		tasks: map[*state.Version]*task{}, confirming: map[replicaKey]bool{},
+		tasks: map[*state.Version]*task{}, confirming: map[replicaKey]bool{}, adopting: map[replicaKey]bool{},
 	}
 	for worker := range current.Workers() {
 		p.fleet.markStale(p.fleet.getNode(worker))
@@ -210,8 +211,8 @@ func (p *Planner) Plan(step *Step) {
 func (p *Planner) IsIdle() bool { return len(p.dirty) == 0 && p.sweep.getLength() == 0 }
 
 func (p *Planner) collectConfirmations() {
-	if len(p.confirming) > 0 {
-		p.confirming = map[replicaKey]bool{}
+	if len(p.confirming)+len(p.adopting) > 0 {
+		p.confirming, p.adopting = map[replicaKey]bool{}, map[replicaKey]bool{}
 	}
 	for _, operation := range p.step.Operations {
 		kind := operation.GetKind()

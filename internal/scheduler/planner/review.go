@@ -7,6 +7,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // review emits every operation that a version needs and that takes no download,
@@ -203,10 +204,16 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 			p.fleet.getNode(worker).hasDeferredAdoption = true
 			continue
 		default:
-			p.emit(task, state.OpAssign, worker, reason)
+			p.adoptCopy(task, p.fleet.getNode(worker), reason)
 		}
 		task.planned, c.incoming = append(task.planned, worker), append(c.incoming, worker)
 	}
+}
+
+// adoptCopy assigns a retired copy, which its worker only has to confirm.
+func (p *Planner) adoptCopy(task *task, holder *node, reason pb.Reason) {
+	p.emit(task, state.OpAssign, holder.worker, reason)
+	p.adopting[replicaKey{task.version.ID, holder.worker.ID}] = true
 }
 
 // promoteDownloads raises the priority of downloads that have become more urgent.

@@ -48,19 +48,29 @@ type hotQuota struct {
 }
 
 // getQuota returns the number of replicas of the version that the site should have.
-func (s *siteReads) getQuota(version *state.Version, holdsEveryChunk bool) int {
-	key := getChunkKey(version)
-	if quota, isHot := s.hotQuotas[key]; isHot {
+func (f *fleet) getQuota(current *site, version *state.Version) int {
+	if quota, isHot := current.reads.hotQuotas[getChunkKey(version)]; isHot {
 		return quota.count
 	}
-	if holdsEveryChunk || s.isPopular(key) {
+	if f.getCoverage(current, version.Floor()) == 1 || current.isPopular(version) {
 		return 1
 	}
 	return 0
 }
 
-func (s *siteReads) isPopular(key chunkKey) bool {
-	return s.counts[key] >= max(s.threshold, minPopularReads) || s.previousCounts[key] >= max(s.previousThreshold, minPopularReads)
+// isPopular needs fewer reads of a chunk that the site has, so that one near the
+// threshold is not moved in and out.
+func (s *site) isPopular(version *state.Version) bool {
+	const heldWeight = 2
+	key, weight := getChunkKey(version), uint32(1)
+	isHeld := func(replica state.Replica) bool {
+		return replica.State == state.Listed && replica.Worker.Spec.GetSite() == s.name
+	}
+	if slices.ContainsFunc(version.Replicas, isHeld) {
+		weight = heldWeight
+	}
+	return weight*s.reads.counts[key] >= max(s.reads.threshold, minPopularReads) ||
+		weight*s.reads.previousCounts[key] >= max(s.reads.previousThreshold, minPopularReads)
 }
 
 // addReads reports whether the chunk's count has reached a power of two at which it is popular.
@@ -86,9 +96,9 @@ func (s *siteReads) findBitLength(limit float64) int {
 	return 0
 }
 
-// updateThreshold leaves popular chunks at most half of a site that holds coverage of chunkCount chunks.
+// updateThreshold leaves popular chunks at most a third of a site that holds coverage of chunkCount chunks.
 func (s *siteReads) updateThreshold(chunkCount, coverage float64) {
-	length := max(s.findBitLength(chunkCount*coverage/2), s.findBitLength(chunkCount/2)+popularityMargin-1)
+	length := max(s.findBitLength(chunkCount*coverage/3), s.findBitLength(chunkCount/2)+popularityMargin-1)
 	s.threshold = max(uint32(1)<<min(length, 31), minPopularReads)
 }
 
@@ -177,7 +187,7 @@ func (p *Planner) updateHotQuota(current *site, version *state.Version, needed f
 func (p *Planner) sumHotQuotas(version *state.Version) int {
 	f, sum, isHot := &p.fleet, 0, false
 	for _, current := range f.sites.labelled {
-		sum += current.reads.getQuota(version, f.getCoverage(current, version.Floor()) == 1)
+		sum += f.getQuota(current, version)
 		isHot = isHot || current.reads.hotQuotas[getChunkKey(version)].count > 0
 	}
 	if !isHot || !f.hasSites() {

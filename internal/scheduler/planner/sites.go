@@ -99,7 +99,7 @@ func (p *Planner) getSiteSpread(version *state.Version, groups ...[]*state.Worke
 			}
 		}
 		coverage := f.getCoverage(current, version.Floor())
-		quota := current.reads.getQuota(version, coverage == 1)
+		quota := f.getQuota(current, version)
 		if count > 0 {
 			spread.occupied = append(spread.occupied, current)
 		}

@@ -51,7 +51,7 @@ func (p *Planner) updateOverrun(current *node) {
 	isStalled := current.isStalled() || h.overrunSeconds > allowedSeconds
 	if isStalled && h.penalty == 0 && elapsed > p.settings.SilenceTimeout() {
 		first := current.downloads[0]
-		p.recordFailure(current, cmp.Or(first.lastError, fmt.Sprintf("nothing was completed in %s", elapsed.Round(time.Second))), false)
+		p.recordFailure(current, cmp.Or(first.lastError, fmt.Sprintf("nothing was completed in %s", elapsed.Round(time.Second))), first.isFromOrigin())
 	}
 }
 
@@ -96,15 +96,24 @@ func (p *Planner) markStragglers(task *task, c *replicaSummary) {
 		}
 		entry.dueAt, entry.comparedAt = entry.finishAt, p.now
 		entry.isStraggler = p.hasCheaperReplacement(task, *c, entry)
+		if entry.isStraggler && entry.destination.isUnderperforming() {
+			task.failedOn = append(task.failedOn, worker)
+		}
 		hasMarked = hasMarked || entry.isStraggler
 	}
-	if hasMarked {
+	if !hasMarked {
+		return
+	}
+	if task.version.Phase == state.Visible || len(c.holders) == 0 {
 		// When the origin is slow for everyone, a replacement gains nothing.
 		task.replaceAfter = p.now + p.settings.SilenceTimeout()<<min(task.replacementCount, maxSlowDoublings)
 		task.replacementCount++
-		*c = p.classifyReplicas(task)
 	}
+	*c = p.classifyReplicas(task)
 }
+
+// isUnderperforming reports whether the worker is late by itself, and not by its queue.
+func (n *node) isUnderperforming() bool { return n.throughput.isSlow || n.health.getPenalty() > 0 }
 
 func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *download) bool {
 	current, model := entry.destination, &p.fleet.model
