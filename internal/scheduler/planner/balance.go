@@ -16,6 +16,9 @@ const (
 	filledRatio = 0.95
 	// Above shedRatio a worker sheds replicas to idle workers.
 	shedRatio = 1.085
+	// The band reaches at least minBandChunks from the mean. Otherwise most corrections
+	// would cause a move in a fleet with few chunks on each worker.
+	minBandChunks = 2
 )
 
 const (
@@ -101,13 +104,8 @@ func (p *Planner) evaluateInflow() {
 		if item.key >= meanFill*filledRatio {
 			return false
 		}
+		p.updateUnderfill(item.node, meanFill)
 		missingBytes += (meanFill - item.key) * float64(item.node.entry.capacity)
-		if current := item.node; item.key < meanFill*underfilledRatio {
-			if current.underfilledAt != b.inflowAt || current.underfilledSince == 0 {
-				current.underfilledSince = p.now
-			}
-			current.underfilledAt = p.now
-		}
 		return true
 	})
 	b.inflowAt = p.now
@@ -116,12 +114,31 @@ func (p *Planner) evaluateInflow() {
 	b.isFilling = hasObserved && missingBytes > inflowRate*horizon
 }
 
+// updateUnderfill is called at each evaluation that finds the worker below filledRatio.
+func (p *Planner) updateUnderfill(current *node, meanFill float64) {
+	if current.underfilledAt != p.balancer.inflowAt {
+		current.isBelowBand, current.underfilledSince = false, 0
+	}
+	current.underfilledAt = p.now
+	fill := current.entry.fill
+	if fill <= max(meanFill-minBandChunks*current.getShare(int64(p.fleet.model.meanSize)), 0) {
+		current.isBelowBand = true
+	}
+	if fill >= meanFill*underfilledRatio {
+		current.underfilledSince = 0
+	} else if current.underfilledSince == 0 {
+		current.underfilledSince = p.now
+	}
+}
+
 func (p *Planner) needsFilling(current *node) bool {
 	meanFill := p.fleet.getMeanFill()
 	fillTime := meanFill * float64(current.entry.capacity) / current.entry.budget
-	isOverdue := current.underfilledAt == p.balancer.inflowAt && current.underfilledSince != 0 &&
-		(p.now-current.underfilledSince).Seconds() > maxUnderfilledTime*fillTime
-	return current.entry.fill < meanFill*filledRatio && (p.balancer.isFilling || isOverdue)
+	if current.underfilledAt != p.balancer.inflowAt {
+		return false
+	}
+	isOverdue := current.underfilledSince != 0 && (p.now-current.underfilledSince).Seconds() > maxUnderfilledTime*fillTime
+	return current.isBelowBand && current.entry.fill < meanFill*filledRatio && (p.balancer.isFilling || isOverdue)
 }
 
 // moveTo starts a move from one of the fullest workers, and reports whether it found one.
@@ -132,7 +149,7 @@ func (p *Planner) moveTo(destination *node) bool {
 	}
 	var sources []*node
 	p.fleet.members.Reverse(func(item indexItem) bool {
-		isSource := needsFilling || p.exceedsMeanByChunks(item.node)
+		isSource := needsFilling || p.isAboveBand(item.node)
 		if item.key > minSourceFill && isSource && item.node.worker.IsEligible() {
 			sources = append(sources, item.node)
 		}
@@ -150,12 +167,12 @@ func (p *Planner) moveTo(destination *node) bool {
 	return false
 }
 
-// exceedsMeanByChunks widens the band for a worker that holds few chunks, so that not
-// every correction causes a move. One that has no space for another chunk sheds regardless.
-func (p *Planner) exceedsMeanByChunks(current *node) bool {
-	const minExcessChunks = 2
-	chunkShare := current.getShare(int64(p.fleet.model.meanSize))
-	return current.entry.fill > min(p.fleet.getMeanFill()+minExcessChunks*chunkShare, 1-chunkShare)
+// isAboveBand reports whether the worker sheds replicas.
+func (p *Planner) isAboveBand(current *node) bool {
+	meanFill, chunkShare := p.fleet.getMeanFill(), current.getShare(int64(p.fleet.model.meanSize))
+	// The band is not widened so far that no chunk fits above it.
+	widenedFill := min(meanFill+minBandChunks*chunkShare, 1-chunkShare)
+	return current.entry.fill > max(meanFill*shedRatio, widenedFill)
 }
 
 // startMove reports false if the copy would have to wait for a peer or for origin_budget.
@@ -188,18 +205,12 @@ func (p *Planner) keepsSites(version *state.Version, source, destination *node) 
 func (p *Planner) canMove(version *state.Version, source, destination *node) bool {
 	// The tolerance covers rounding. It must be far below the move's own effect on a fill.
 	tolerance := 1e-6 * min(source.getShare(version.Size), destination.getShare(version.Size))
-	if version.Size == 0 || p.tasks[version] != nil || version.Phase != state.Visible || version.ExtraReplicas > 0 ||
-		destination.entry.fill+destination.getShare(version.Size) > source.entry.fill-source.getShare(version.Size)+tolerance {
+	isMovable := version.Size > 0 && p.tasks[version] == nil && version.Phase == state.Visible && version.ExtraReplicas == 0
+	destinationFill, sourceFill := destination.entry.fill+destination.getShare(version.Size), source.entry.fill-source.getShare(version.Size)
+	if !isMovable || destinationFill > sourceFill+tolerance || version.FindReplica(source.worker).State != state.Listed {
 		return false
 	}
-	r := request{version: version}
-	for _, replica := range version.Replicas {
-		if isListed := replica.State == state.Listed; replica.Worker == source.worker && !isListed {
-			return false
-		} else if isListed && replica.Worker != source.worker {
-			r.excludedOperators = append(r.excludedOperators, replica.Worker.Operator)
-		}
-	}
+	r := request{version: version, excludedOperators: listOperators(removeWorker(listHolders(version), source.worker))}
 	// The source keeps its copy for a retention, so a move takes spare capacity.
 	return p.canHold(&r, destination) && p.getSpareBytes(true) >= version.Size && p.keepsSites(version, source, destination)
 }

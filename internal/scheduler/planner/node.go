@@ -62,8 +62,10 @@ type node struct {
 	plannedBytes, outgoingBytes int64
 	// hotLoad is the reads per second that it gets for hot chunks.
 	hotLoad float64
-	// The balancer found it underfilled at every evaluation in this interval.
+	// underfilledAt is the last evaluation that found it below filledRatio. It has been below
+	// underfilledRatio from underfilledSince on, and isBelowBand holds until it is filled.
 	underfilledSince, underfilledAt time.Duration
+	isBelowBand                     bool
 	// moveCursor rotates through Worker.Versions in search of replicas to move.
 	moveCursor int
 

@@ -96,7 +96,7 @@ func (p *Planner) improveSites(version *state.Version) {
 		}
 		candidate := current.byCost[balance].findFirst(func(candidate *node) bool { return p.canHold(&r, candidate) && candidate.entry.isAvailable })
 		// A worker that this takes beyond the band sheds a chunk that its site does not need.
-		if candidate == nil || candidate.entry.fill > p.fleet.getMeanFill()*shedRatio {
+		if candidate == nil || p.isAboveBand(candidate) {
 			continue
 		}
 		isImprovement := p.getSiteSpread(version, others, []*state.Worker{candidate.worker}).misplacedCount < spread.misplacedCount

@@ -88,7 +88,7 @@ func TestSmallSiteGetsTheChunksThatItReadsMostButNoneForAUniformLoad(t *testing.
 	for _, version := range versions[:6] {
 		assert.Equal(t, []string{"a", "b", "c"}, listSites(version))
 	}
-	assert.LessOrEqual(t, workers[8].Usage.Count[state.Listed], int64(21), "the mean is 20")
+	assert.LessOrEqual(t, workers[8].Usage.Count[state.Listed], int64(22), "the band ends two chunks above the mean of 20")
 }
 
 func TestExtraReplicasGoToTheSiteOfTheReads(t *testing.T) {
