@@ -13,6 +13,12 @@ func (c *Client) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
 	return callScheduler(ctx, c, schedulerService.GetStatus, &pb.GetStatusRequest{})
 }
 
+// ListSchedulers returns one scheduler's view of all three. It needs no leader, so it
+// explains why GetStatus fails with ErrUnavailable.
+func (c *Client) ListSchedulers(ctx context.Context) (*pb.ListSchedulersResponse, error) {
+	return callScheduler(ctx, c, schedulerService.ListSchedulers, &pb.ListSchedulersRequest{})
+}
+
 // ListNodes returns the schedulers, workers and gateways.
 func (c *Client) ListNodes(ctx context.Context) (*pb.ListNodesResponse, error) {
 	return callScheduler(ctx, c, schedulerService.ListNodes, &pb.ListNodesRequest{})

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 )
 
 func newSchedulerCommand() *cobra.Command {
@@ -39,6 +40,7 @@ All but the first are refreshed without a restart.`,
 	addParsedFlag(flags, &config.S3.PartSize, parsePositiveSize, "s3-part-size", "", "`SIZE` above which an upload is multipart (default: 64MiB)")
 	addSettingsFlag(flags, &assignments, "setting `KEY=VALUE` of a new cluster; repeatable")
 	markRequired(command, "credentials", "data-dir", "peers", "origin")
+	command.AddCommand(newVouchCommand())
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) (err error) {
 		if config.Peers, err = parseAssignments(*peers); err != nil {
 			return fmt.Errorf("--peers: %w", err)
@@ -49,4 +51,26 @@ All but the first are refreshed without a restart.`,
 		config.Logger = logger
 		return scheduler.Run(ctx, config)
 	})
+}
+
+func newVouchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "vouch --data-dir DIR",
+		Short: "Let a rebooted scheduler continue while another one is lost",
+		Long: `Tell the running scheduler on this machine that its disk has lost nothing, so that it
+continues with one other scheduler. This applies to that one process.
+Vouching for a copy, or for a disk that was replaced meanwhile, can lose acknowledged changes.`,
+		Example: "  chunksched scheduler vouch --data-dir /var/lib/chunksched/scheduler",
+		Args:    requireArguments(),
+	}
+	directory := command.Flags().String("data-dir", "", "data `DIR` of the waiting scheduler")
+	markRequired(command, "data-dir")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := consensus.VouchForDisk(command.Context(), *directory); err != nil {
+			return err
+		}
+		command.PrintErrln("The scheduler continues as soon as one other scheduler answers.")
+		return nil
+	}
+	return command
 }

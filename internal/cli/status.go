@@ -2,11 +2,15 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -20,6 +24,9 @@ func newStatusCommand() *cobra.Command {
 		Args:    requireArguments(),
 	}, func(call invocation) error {
 		status, err := call.client.GetStatus(call.Context())
+		if errors.Is(err, client.ErrUnavailable) {
+			return reportOutage(call, err)
+		}
 		if err != nil {
 			return err
 		}
@@ -27,6 +34,25 @@ func newStatusCommand() *cobra.Command {
 		result[migratingSetting] = status.Migration != nil
 		return call.print(result, func(output table) { writeStatus(output, status) })
 	})
+}
+
+// reportOutage prints why there is no leader. It returns statusErr if no scheduler can say.
+func reportOutage(call invocation, statusErr error) error {
+	// The timeout covers two silent addresses, and a scheduler's own queries of its peers.
+	ctx, cancel := context.WithTimeout(call.Context(), client.DefaultAttemptTimeout)
+	defer cancel()
+	outage, err := call.client.ListSchedulers(ctx)
+	if err != nil {
+		return fmt.Errorf("%w; start the schedulers, or check their addresses in the client configuration", statusErr)
+	}
+	result := convertMessage(outage)
+	result["leader"] = ""
+	err = call.print(result, func(output table) {
+		output.addField("leader", "none")
+		output.addLine("")
+		writeSchedulers(output, outage.Schedulers)
+	})
+	return errors.Join(err, fmt.Errorf("the cluster has no leader\ncause: %s\nremedy: %s", outage.Cause, outage.Remedy))
 }
 
 func writeStatus(output table, status *pb.GetStatusResponse) {
@@ -61,6 +87,11 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	for _, warning := range describe.ListWarnings(status) {
 		output.addField("warning", "%s", warning)
 	}
+	for _, scheduler := range status.Schedulers {
+		if scheduler.Problem != "" {
+			output.addField("warning", "%s: %s", scheduler.Name, scheduler.Problem)
+		}
+	}
 	output.addLine("")
 	writeSchedulers(output, status.Schedulers)
 	writeSites(output, status.Sites)
@@ -88,7 +119,11 @@ func writeSites(output table, sites []*pb.SiteInfo) {
 func writeSchedulers(output table, schedulers []*pb.SchedulerInfo) {
 	output.addRow("SCHEDULER", "ADDRESS", "STATE", "SAFE TO RESTART")
 	for _, scheduler := range schedulers {
-		output.addRow(scheduler.Name, scheduler.Address, scheduler.State, formatBoolean(scheduler.SafeToRestart))
+		safety := formatBoolean(scheduler.SafeToRestart)
+		if scheduler.SafeToRestartProcess && !scheduler.SafeToRestart {
+			safety = "process only; scheduling pauses meanwhile"
+		}
+		output.addRow(scheduler.Name, scheduler.Address, scheduler.State, safety)
 	}
 }
 

@@ -17,7 +17,7 @@ func (s apiService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	response.Leader, response.Schedulers = s.name, s.listSchedulers(ctx)
+	response.Leader, response.Schedulers = s.name, convertMembers(s.node.ListMembers(ctx))
 	return response, nil
 }
 
@@ -26,14 +26,24 @@ func (s apiService) ListNodes(ctx context.Context, _ *pb.ListNodesRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	response.Schedulers = s.listSchedulers(ctx)
+	response.Schedulers = convertMembers(s.node.ListMembers(ctx))
 	return response, nil
 }
 
-func (s *server) listSchedulers(ctx context.Context) []*pb.SchedulerInfo {
+func (s apiService) ListSchedulers(ctx context.Context, _ *pb.ListSchedulersRequest) (*pb.ListSchedulersResponse, error) {
+	members := s.node.ListMembers(ctx)
+	response := &pb.ListSchedulersResponse{Schedulers: convertMembers(members)}
+	response.Cause, response.Remedy = consensus.DiagnoseOutage(members)
+	return response, nil
+}
+
+func convertMembers(members []consensus.Member) []*pb.SchedulerInfo {
 	var schedulers []*pb.SchedulerInfo
-	for _, member := range s.node.ListMembers(ctx) {
-		schedulers = append(schedulers, &pb.SchedulerInfo{Name: member.Name, Address: member.Address, State: string(member.State), SafeToRestart: member.SafeToRestart})
+	for _, member := range members {
+		schedulers = append(schedulers, &pb.SchedulerInfo{
+			Name: member.Name, Address: member.Address, State: string(member.State), Problem: member.Problem,
+			SafeToRestart: member.SafeToRestart, SafeToRestartProcess: member.SafeToRestartProcess,
+		})
 	}
 	return schedulers
 }

@@ -26,6 +26,8 @@ type apiRule struct {
 	allowsPublisher bool
 	// isReadOnly allows a repetition after an attempt with an unknown outcome.
 	isReadOnly bool
+	// isLocal means that the call is not forwarded to the leader.
+	isLocal bool
 }
 
 // apiRules omits the calls that modify the cluster and need an administrator.
@@ -42,6 +44,7 @@ var apiRules = map[string]apiRule{
 	api.SchedulerServiceExplainChunkProcedure:   {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceGetChunkURLProcedure:    {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceGetStatusProcedure:      {isReadOnly: true},
+	api.SchedulerServiceListSchedulersProcedure: {isLocal: true},
 	api.SchedulerServiceListNodesProcedure:      {isReadOnly: true},
 	api.SchedulerServiceGetSettingsProcedure:    {isReadOnly: true},
 	api.SchedulerServiceBackupProcedure:         {isReadOnly: true},

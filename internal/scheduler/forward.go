@@ -71,7 +71,7 @@ func newMessage(descriptor protoreflect.MessageDescriptor) proto.Message {
 // relays it. It repeats an attempt only if that cannot apply a command twice.
 func (s *server) routeToLeader(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		if isForwarded(ctx) {
+		if isForwarded(ctx) || apiRules[spec.Procedure].isLocal {
 			err := next(ctx, spec, stream)
 			if errors.Is(err, consensus.ErrNotLeader) {
 				return connect.NewError(codeNotLeader, err.Error())

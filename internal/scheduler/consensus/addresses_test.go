@@ -20,7 +20,7 @@ func TestReplacementAtANewAddressJoinsRunningSurvivors(t *testing.T) {
 		c.stop(replaced)
 		c.processes[replaced] = c.startEmptyAt(replaced, "new:1")
 		c.requireCommands("first")
-		require.Contains(t, leader.ListMembers(t.Context()), Member{Name: replaced, Address: "new:1", State: StateFollower, SafeToRestart: true})
+		require.Contains(t, leader.ListMembers(t.Context()), Member{Name: replaced, Address: "new:1", State: StateFollower, SafeToRestart: true, SafeToRestartProcess: true})
 
 		// The survivor must have stored the address: no announcement can reach it.
 		c.stop(survivor)

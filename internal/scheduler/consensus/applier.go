@@ -42,7 +42,7 @@ func (a *applier) Apply(entry *raft.Log) any {
 	// An entry that was queued in one term and appended in another could overtake a lost one.
 	if header := decodeEntryHeader(entry); header.term == entry.Term {
 		result, err := a.execute(header.kind, entry)
-		node.recovery.recordApplied(getPosition(entry))
+		node.recordApplied(getPosition(entry))
 		node.proposals.resolve(header, result, err)
 	}
 	node.compactor.recordEntry(len(entry.Data))
@@ -92,7 +92,7 @@ func (a *applier) Restore(source io.ReadCloser) error {
 		return err
 	}
 	snapshot, _ := a.node.store.getSnapshot()
-	a.node.recovery.recordApplied(snapshot)
+	a.node.recordApplied(snapshot)
 	return nil
 }
 

@@ -48,12 +48,13 @@ func (c *compactor) recordEntry(size int) {
 	}
 }
 
-func (c *compactor) compact(instance *raft.Raft) error {
+func (n *Node) compactLog(instance *raft.Raft) error {
+	c := n.compactor
 	entryCount, byteCount := c.entryCount.Load(), c.byteCount.Load()
 	meanEntrySize := byteCount/entryCount + 1
-	config := instance.ReloadableConfig()
-	config.TrailingLogs = uint64(min(c.maxEntryCount, c.getMaxByteCount()/meanEntrySize) / trailingDivisor)
-	if err := instance.ReloadConfig(config); err != nil {
+	trailingCount := uint64(min(c.maxEntryCount, c.getMaxByteCount()/meanEntrySize) / trailingDivisor)
+	err := n.updateRaftConfig(instance, func(config *raft.ReloadableConfig) { config.TrailingLogs = trailingCount })
+	if err != nil {
 		return err
 	}
 	if err := instance.Snapshot().Error(); err != nil {
@@ -72,8 +73,9 @@ func (n *Node) runCompaction(instance *raft.Raft) {
 		case <-n.compactor.isDue:
 		}
 		// Raft logs the cause of a failure.
-		for n.compactor.exceedsThreshold() && n.compactor.compact(instance) != nil {
-			if !ctxtime.Sleep(n.ctx, n.timeouts.query) {
+		for n.compactor.exceedsThreshold() {
+			err := n.compactLog(instance)
+			if err != nil && !ctxtime.Sleep(n.ctx, n.timeouts.query) {
 				return
 			}
 		}

@@ -79,8 +79,11 @@ type Config struct {
 	// Peers maps the names of the other two members to their addresses.
 	Peers map[string]string
 	// Directory holds the log and the snapshots. Open creates and locks it.
-	Directory    string
-	StateMachine StateMachine
+	Directory string
+	// MarkDirectory holds the mark that lets a restarted node continue with one peer. It must
+	// never be restored together with Directory. If it is empty, every start needs both peers.
+	MarkDirectory string
+	StateMachine  StateMachine
 	// CommandVersion is the newest format of commands that StateMachine applies. It is announced to the peers.
 	CommandVersion uint32
 	// Dial returns a connection to address on which the named peer is
@@ -146,11 +149,13 @@ type timeouts struct {
 	query time.Duration
 	// rpc limits a Raft RPC to a peer that still answers status queries.
 	rpc time.Duration
+	// minDisk and maxDisk bound the latency at which a disk has failed: 3 s and 30 s by default.
+	minDisk, maxDisk time.Duration
 }
 
 func deriveTimeouts(heartbeatInterval time.Duration) timeouts {
 	election := min(max(heartbeatInterval/8, minElectionTimeout), maxElectionTimeout)
-	return timeouts{election: election, retry: election / 6, query: 4 * election, rpc: 100 * election}
+	return timeouts{election: election, retry: election / 6, query: 4 * election, rpc: 100 * election, minDisk: 12 * election, maxDisk: 120 * election}
 }
 
 // signal is a wake-up call for one goroutine. Repeated calls coalesce.

@@ -21,6 +21,7 @@ const (
 	manifestFileName = "consensus.json"
 	lockFileName     = "consensus.lock"
 	logFileName      = "raft.db"
+	probeFileName    = "probe"
 )
 
 // manifest says which node a directory belongs to.

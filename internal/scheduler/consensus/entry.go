@@ -77,8 +77,11 @@ func decodeEntryHeader(entry *raft.Log) entryHeader {
 
 // verifyEntry detects corruption, for which Bolt's data pages have no checksum.
 func verifyEntry(entry *raft.Log) error {
-	if entry.Type != raft.LogCommand {
+	if entry.Type == raft.LogNoop || entry.Type == raft.LogConfiguration {
 		return nil
+	}
+	if entry.Type != raft.LogCommand {
+		return fmt.Errorf("log entry %d has the unknown type %d", entry.Index, entry.Type)
 	}
 	if len(entry.Extensions) != entryHeaderSize+crc32.Size ||
 		binary.BigEndian.Uint32(entry.Extensions[entryHeaderSize:]) != computeChecksum(entry.Extensions[:entryHeaderSize], entry.Data) {

@@ -24,7 +24,8 @@ type greeting struct {
 	Address   string   `json:"address"`
 	HistoryID string   `json:"history_id"`
 	// CommandVersion is zero from a release that announces none.
-	CommandVersion uint32 `json:"command_version"`
+	CommandVersion uint32      `json:"command_version"`
+	Incarnation    incarnation `json:"incarnation"`
 	// Awaited is set while the sender needs an entry after this position to become ready.
 	Awaited *position `json:"awaited,omitempty"`
 }
@@ -82,7 +83,7 @@ func (n *Node) checkGreeting(sender *peer, hello *greeting) error {
 func (n *Node) buildRequest(ctx context.Context, address, path string) (*http.Request, error) {
 	hello, err := json.Marshal(greeting{
 		Members: n.members, Address: n.config.AdvertiseAddress, HistoryID: n.applier.getHistoryID(),
-		CommandVersion: n.config.CommandVersion, Awaited: n.recovery.getAwaitedPosition(),
+		CommandVersion: n.config.CommandVersion, Incarnation: n.recovery.getIncarnation(), Awaited: n.recovery.getAwaitedPosition(),
 	})
 	if err != nil {
 		return nil, err

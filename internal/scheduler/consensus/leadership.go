@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -21,8 +22,10 @@ type transferRequest struct {
 // runLeadership turns Raft's state changes into leadership periods, until Close.
 func (n *Node) runLeadership(instance *raft.Raft) {
 	for n.ctx.Err() == nil {
-		if term := instance.CurrentTerm(); isLeaderOf(instance, term) {
-			if request := n.runPeriod(instance, term); request != nil {
+		term := instance.CurrentTerm()
+		if n.canLead(instance, term) {
+			request := n.runPeriod(instance, term)
+			if request != nil {
 				request.result <- n.awaitTransfer(instance, request.target)
 			}
 			continue
@@ -30,6 +33,7 @@ func (n *Node) runLeadership(instance *raft.Raft) {
 		select {
 		case <-n.ctx.Done():
 		case <-instance.LeaderCh():
+		case <-n.diskChanged:
 		case request := <-n.transfers:
 			request.result <- ErrNotLeader
 		}
@@ -40,12 +44,37 @@ func isLeaderOf(instance *raft.Raft, term uint64) bool {
 	return instance.State() == raft.Leader && instance.CurrentTerm() == term
 }
 
+// canLead does not rely on Raft's role alone, which cannot change while its main goroutine waits for the disk.
+func (n *Node) canLead(instance *raft.Raft, term uint64) bool {
+	return isLeaderOf(instance, term) && !n.hasDiskFailed.Load()
+}
+
+// submitProposals passes the period's entries to Raft until ctx ends. It blocks while the disk does.
+func (n *Node) submitProposals(ctx context.Context, instance *raft.Raft, period *leadershipPeriod) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.proposals.hasEntries:
+		}
+		for _, entry := range n.proposals.takeEntries(period) {
+			instance.ApplyLog(entry, 0)
+		}
+	}
+}
+
 // runPeriod hands proposals to Raft until leadership ends or a transfer is
 // requested. Raft rejects entries during a transfer, so that ends the period too.
 func (n *Node) runPeriod(instance *raft.Raft, term uint64) *transferRequest {
 	period := n.proposals.beginPeriod(term)
+	ctx, cancel := context.WithCancel(n.ctx)
+	var submitter sync.WaitGroup
+	submitter.Go(func() { n.submitProposals(ctx, instance, period) })
+	// The loss is announced first. No later period may begin before the last entry of this one is submitted.
+	defer submitter.Wait()
 	isAnnounced := false
 	defer func() {
+		cancel()
 		n.proposals.endPeriod()
 		if isAnnounced {
 			n.announceLeadership(Leadership{Term: term})
@@ -61,17 +90,14 @@ func (n *Node) runPeriod(instance *raft.Raft, term uint64) *transferRequest {
 		n.proposals.openPeriod()
 		n.announceLeadership(Leadership{IsLeader: true, Term: term})
 	}
-	for isLeaderOf(instance, term) {
+	for n.canLead(instance, term) {
 		select {
 		case <-n.ctx.Done():
 			return nil
 		case request := <-n.transfers:
 			return &request
 		case <-instance.LeaderCh():
-		case <-n.proposals.hasEntries:
-			for _, entry := range n.proposals.takeEntries() {
-				instance.ApplyLog(entry, 0)
-			}
+		case <-n.diskChanged:
 		case <-barrierRetry:
 			retriedBarrierDone = n.proposals.enqueue(period, kindBeginPeriod, []byte(rand.Text())).Done()
 		case <-barrierDone:

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
@@ -33,9 +35,12 @@ type Node struct {
 	compactor *compactor
 	proposals *proposalQueue
 	transfers chan transferRequest
-	// raft is nil until both peers have answered.
-	raft         atomic.Pointer[raft.Raft]
-	restoreMutex sync.Mutex
+	// raft is nil until the recovery rule lets it start.
+	raft                          atomic.Pointer[raft.Raft]
+	restoreMutex, raftConfigMutex sync.Mutex
+	// While hasDiskFailed is set, the node exchanges no Raft message. diskChanged wakes runLeadership.
+	hasDiskFailed atomic.Bool
+	diskChanged   signal
 
 	// ctx ends at Close or at a fatal error.
 	ctx        context.Context
@@ -52,15 +57,16 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config:    config,
-		processID: rand.Text(),
-		members:   config.listMemberNames(),
-		timeouts:  deriveTimeouts(config.HeartbeatInterval),
-		logger:    cmp.Or(config.Logger, slog.Default()).With("component", "consensus"),
-		peers:     map[string]*peer{},
-		proposals: &proposalQueue{hasEntries: newSignal()},
-		transfers: make(chan transferRequest),
-		failed:    make(chan error, 1),
+		config:      config,
+		processID:   rand.Text(),
+		members:     config.listMemberNames(),
+		timeouts:    deriveTimeouts(config.HeartbeatInterval),
+		logger:      cmp.Or(config.Logger, slog.Default()).With("component", "consensus"),
+		peers:       map[string]*peer{},
+		proposals:   &proposalQueue{hasEntries: newSignal()},
+		transfers:   make(chan transferRequest),
+		diskChanged: newSignal(),
+		failed:      make(chan error, 1),
 	}
 	n.raftLogger = newRaftLogger(n.logger, n.timeouts.rpc)
 	if err := n.load(); err != nil {
@@ -74,23 +80,21 @@ func Open(config Config) (*Node, error) {
 		n.goroutines.Go(func() { n.pollPeer(peer) })
 	}
 	n.goroutines.Go(n.run)
+	n.goroutines.Go(n.watchDisk)
+	n.goroutines.Go(n.probeDisk)
 	return n, nil
 }
 
 func (n *Node) load() (err error) {
-	if n.store, err = openStore(n.config.Directory, n.config.Name, n.members, n.raftLogger); err != nil {
+	n.store, err = openStore(&n.config, newDiskMonitor(n.timeouts), openMarkFile(&n.config, n.logger), n.raftLogger)
+	if err != nil {
 		return err
 	}
 	defer func() {
 		if err != nil {
-			n.store.Close()
+			err = errors.Join(describeCorruption(err), n.store.Close())
 		}
 	}()
-	term, err := n.store.getTerm()
-	if err != nil {
-		return err
-	}
-	n.recovery = newRecovery(term, n.store.getLastPosition())
 	n.compactor = newCompactor(n.store, &n.config)
 	for name, address := range n.config.Peers {
 		if n.peers[name], err = newPeer(n, name, address); err != nil {
@@ -99,31 +103,39 @@ func (n *Node) load() (err error) {
 	}
 	n.applier = &applier{node: n}
 	n.applier.historyID.Store(new(string))
-	return n.store.loadJSON(keyHistoryID, n.applier.historyID.Load())
+	if err := n.store.loadJSON(keyHistoryID, n.applier.historyID.Load()); err != nil {
+		return err
+	}
+	n.recovery, err = newRecovery(n.config.Name, n.applier.getHistoryID(), n.store)
+	n.store.disk.isRetrying = true
+	return err
 }
 
 func (n *Node) run() {
-	n.logger.Info("waiting for both other schedulers to report their term and log position", "peers", n.config.Peers)
-	select {
-	case <-n.ctx.Done():
+	n.logger.Info("asking the other schedulers for their term and log position", "peers", n.config.Peers, "reason", n.recovery.getEvidence())
+	if !n.waitForAnswers() {
 		return
-	case <-n.recovery.answered:
 	}
 	if err := n.store.abstainThrough(n.recovery.highestTerm); err != nil {
 		n.fail(fmt.Errorf("save term %d: %w", n.recovery.highestTerm, err))
 		return
 	}
-	instance, err := raft.NewRaft(n.buildRaftConfig(), n.applier, n.store, n.store, n.store, n.transport)
+	var instance *raft.Raft
+	err := convertPanic(func() (err error) {
+		instance, err = raft.NewRaft(n.buildRaftConfig(), n.applier, n.store, n.store, n.store, n.transport)
+		return err
+	})
 	if err != nil {
 		n.fail(describeCorruption(fmt.Errorf("start Raft in %s: %w", n.config.Directory, err)))
 		return
 	}
 	n.raft.Store(instance)
-	n.logger.Info("started Raft", "term", n.recovery.highestTerm, "best_index", n.recovery.readyAfter.Index)
+	n.logger.Info("started Raft", "term", n.recovery.highestTerm, "is_disk_proven", n.recovery.hasProof)
 
 	n.goroutines.Go(n.transport.forwardRequests)
 	n.goroutines.Go(func() { n.runLeadership(instance) })
 	n.goroutines.Go(func() { n.runCompaction(instance) })
+	n.goroutines.Go(func() { n.adaptElectionTimeout(instance) })
 	for _, peer := range n.peers {
 		n.goroutines.Go(func() { n.transport.sendCommitNotices(peer) })
 	}
@@ -149,6 +161,14 @@ func (n *Node) buildRaftConfig() *raft.Config {
 	return config
 }
 
+func (n *Node) updateRaftConfig(instance *raft.Raft, change func(*raft.ReloadableConfig)) error {
+	n.raftConfigMutex.Lock()
+	defer n.raftConfigMutex.Unlock()
+	config := instance.ReloadableConfig()
+	change(&config)
+	return instance.ReloadConfig(config)
+}
+
 // fail stops all participation in the cluster and reports the first cause.
 func (n *Node) fail(err error) {
 	if n.ctx.Err() != nil {
@@ -164,14 +184,14 @@ func (n *Node) fail(err error) {
 // Failed delivers the error that stopped the node, such as a corrupt snapshot. The caller must still call Close.
 func (n *Node) Failed() <-chan error { return n.failed }
 
-// IsReady reports whether this node has applied an entry that was committed after Open.
-func (n *Node) IsReady() bool { return isClosed(n.recovery.ready) }
+// IsReady reports whether this node has applied an entry that was committed after Open, and its disk works.
+func (n *Node) IsReady() bool { return isClosed(n.recovery.ready) && !n.hasDiskFailed.Load() }
 
 // GetLeader returns the name of the leader and the address at which this node
 // reaches it. Both are empty while no leader is known. The answer may be stale.
 func (n *Node) GetLeader() (name, address string) {
 	instance := n.raft.Load()
-	if instance == nil {
+	if instance == nil || n.hasDiskFailed.Load() {
 		return "", ""
 	}
 	_, id := instance.LeaderWithID()
@@ -190,6 +210,7 @@ func (n *Node) getAddress(name string) string {
 
 // Close stops the node and releases its directory. It waits for running calls
 // of the StateMachine and of OnLeadership, so the caller must hold no lock that they need.
+// It abandons an operation on a failed disk, and then returns an error: the process must exit.
 func (n *Node) Close() error { return n.close() }
 
 func (n *Node) shutDown() error {
@@ -198,6 +219,20 @@ func (n *Node) shutDown() error {
 	for _, peer := range n.peers {
 		peer.close()
 	}
-	n.goroutines.Wait()
-	return n.store.Close()
+	closed := make(chan error, 1)
+	go func() {
+		n.goroutines.Wait()
+		closed <- n.store.Close()
+	}()
+	for {
+		select {
+		case err := <-closed:
+			return err
+		case <-time.After(n.timeouts.query):
+		}
+		latency, description := n.store.disk.getLatency()
+		if latency > n.timeouts.minDisk {
+			return fmt.Errorf("close data directory %s: %s", n.config.Directory, description)
+		}
+	}
 }

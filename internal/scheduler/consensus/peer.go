@@ -22,6 +22,8 @@ type peer struct {
 	tieBreaker  tieBreaker
 	// commandVersion is the one that the peer last announced.
 	commandVersion atomic.Uint32
+	// supersededIncarnations is guarded by the mutex of the mark.
+	supersededIncarnations map[string]bool
 
 	mutex sync.Mutex
 	// status is the answer to the latest poll, or nil if that failed.
@@ -46,6 +48,8 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 		client:      &http.Client{Transport: &http.Transport{DialContext: dial}},
 		progress:    &progress{changed: newSignal()},
 		connections: &connectionSet{members: map[*peerConnection]struct{}{}},
+
+		supersededIncarnations: map[string]bool{},
 	}, nil
 }
 
@@ -54,7 +58,7 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 func (n *Node) pollPeer(p *peer) {
 	var lastWarning time.Time
 	for {
-		address := p.addresses.getActive()
+		address, sent := p.addresses.getActive(), n.recovery.getIncarnation()
 		status, err := n.queryPeer(n.ctx, p, address)
 		if n.ctx.Err() != nil {
 			return
@@ -64,7 +68,7 @@ func (n *Node) pollPeer(p *peer) {
 			if !wasReachable {
 				n.logger.Info("scheduler is reachable", "peer", p.name, "address", address)
 			}
-			n.handleAnswer(p, address, status)
+			n.handleAnswer(p, address, sent, status)
 		} else {
 			if wasReachable || time.Since(lastWarning) >= n.timeouts.rpc {
 				n.logger.Warn("scheduler is unreachable", "peer", p.name, "address", address, "error", err)
@@ -75,7 +79,7 @@ func (n *Node) pollPeer(p *peer) {
 			p.client.CloseIdleConnections()
 		}
 		interval := n.timeouts.election
-		if !n.IsReady() {
+		if !isClosed(n.recovery.ready) {
 			interval = n.timeouts.retry
 		}
 		if !ctxtime.Sleep(n.ctx, interval) {
@@ -84,19 +88,29 @@ func (n *Node) pollPeer(p *peer) {
 	}
 }
 
-func (n *Node) handleAnswer(p *peer, address string, status *nodeStatus) {
-	n.recovery.recordAnswer(p.name, status.Term, status.Last)
+func (n *Node) handleAnswer(p *peer, address string, sent incarnation, status *nodeStatus) {
+	if err := n.recordIncarnation(p, status.Incarnation); err != nil {
+		n.fail(fmt.Errorf("save the incarnation of %q: %w", p.name, err))
+		return
+	}
+	n.recovery.recordAnswer(sent, status)
 	if err := p.addresses.recordSuccess(address, status.Address); err != nil {
 		n.fail(fmt.Errorf("save the address of %q: %w", p.name, err))
 	}
 	p.connections.closeOtherProcesses(status.ProcessID)
 	// A new connection takes three round trips, which can exceed the election
 	// timeout, so a follower opens those that it will need as candidate and leader.
-	if status.State != StateRecovering && p.connections.countOutbound() < pooledConnectionCount {
+	if status.State.isServing() && p.connections.countOutbound() < pooledConnectionCount {
 		if connection, err := n.streams.connect(p); err == nil {
 			p.connections.addSpare(connection)
 		}
 	}
+}
+
+func (p *peer) getStatus() *nodeStatus {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.status
 }
 
 func (p *peer) swapStatus(status *nodeStatus) (previous *nodeStatus) {

@@ -123,11 +123,11 @@ func (q *proposalQueue) enqueue(period *leadershipPeriod, kind entryKind, data [
 	return future
 }
 
-func (q *proposalQueue) takeEntries() []raft.Log {
+func (q *proposalQueue) takeEntries(period *leadershipPeriod) []raft.Log {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	entries := q.period.queue
-	q.period.queue = nil
+	entries := period.queue
+	period.queue = nil
 	return entries
 }
 

@@ -1,47 +1,152 @@
 package consensus
 
-import "sync"
+import (
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"sync"
+)
+
+// diskEvidence is what a starting node knows about its disk. The text is shown to the operator.
+type diskEvidence string
+
+const (
+	evidenceEmpty      diskEvidence = "its disk is empty"
+	evidenceOld        diskEvidence = "its disk is an old copy"
+	evidenceNoMark     diskEvidence = "nothing proves that its disk is current, as after a reboot"
+	evidenceMark       diskEvidence = "no other scheduler has confirmed that it last ran on this disk"
+	evidenceSuperseded diskEvidence = "it may have run on another disk"
+)
+
+func judgeDisk(historyID string, stored *mark, term uint64, last position) diskEvidence {
+	switch {
+	case historyID == "":
+		return evidenceEmpty
+	case stored == nil:
+		return evidenceNoMark
+	case term < stored.Term || last.isBefore(stored.Last):
+		return evidenceOld
+	default:
+		return evidenceMark
+	}
+}
+
+// allowsVouching is false for a disk that is known to have lost data.
+func (e diskEvidence) allowsVouching() bool { return e != evidenceEmpty && e != evidenceOld }
+
+// incarnation identifies one recovery of a name. Later processes inherit it through
+// the mark. Both peers record it during that recovery, so either can tell that a mark
+// is from before the name ran on another machine.
+type incarnation struct {
+	// ID is empty from a release that has no marks.
+	ID string `json:"id"`
+	// IsUnconfirmed means that ID comes from a mark, and that no peer has confirmed it yet.
+	IsUnconfirmed bool `json:"is_unconfirmed"`
+}
 
 // recovery implements the rule of docs/recovery-rule.md, which the recoverymodel
 // package checks. Its inputs are answers to queries that this process sent, so
 // they cover every vote and acknowledgement of earlier processes of this name.
 type recovery struct {
-	// answered is closed once both peers have answered; ready, once an entry after readyAfter is applied.
+	name string
+	mark *markFile
+	// answered is closed once Raft may start; ready, once an entry after readyAfter is applied.
 	answered, ready chan struct{}
 
-	mutex sync.Mutex
+	mutex       sync.Mutex
+	evidence    diskEvidence
+	incarnation incarnation
+	// hasProof means that the disk has lost nothing: a peer confirmed the mark, or an administrator vouched.
+	hasProof bool
 	// positions holds the lowest position that each peer has reported. Any one
 	// answer is sufficient for safety, and a higher one may name entries that the
 	// peer has since lost, which no candidate could ever match.
 	positions map[string]position
-	// highestTerm and readyAfter are constant once answered is closed.
+	// highestTerm is constant once answered is closed, like hasProof.
 	highestTerm uint64
 	readyAfter  position
 }
 
-func newRecovery(term uint64, last position) *recovery {
-	return &recovery{
+func newRecovery(name, historyID string, s *store) (*recovery, error) {
+	term, last, stored := s.getTerm(), s.getLastPosition(), s.mark.load(historyID)
+	r := &recovery{
+		name:        name,
+		mark:        s.mark,
 		answered:    make(chan struct{}),
 		ready:       make(chan struct{}),
+		evidence:    judgeDisk(historyID, stored, term, last),
+		incarnation: incarnation{ID: rand.Text()},
 		positions:   map[string]position{},
 		highestTerm: max(term, last.Term),
 		readyAfter:  last,
 	}
+	if r.evidence != evidenceMark {
+		return r, nil
+	}
+	r.incarnation = incarnation{ID: stored.Incarnation, IsUnconfirmed: true}
+	if err := s.mark.update(func(content *mark) { maps.Copy(content.PeerIncarnations, stored.PeerIncarnations) }); err != nil {
+		return nil, err
+	}
+	return r, s.mark.activate(historyID, stored.Incarnation)
 }
 
-func (r *recovery) recordAnswer(name string, term uint64, last position) {
+func (r *recovery) getIncarnation() incarnation {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if previous, hasAnswered := r.positions[name]; !hasAnswered || last.isBefore(previous) {
-		r.positions[name] = last
+	return r.incarnation
+}
+
+func (r *recovery) getEvidence() diskEvidence {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.evidence
+}
+
+// recordAnswer handles the answer to a query that announced the incarnation sent.
+func (r *recovery) recordAnswer(sent incarnation, answer *nodeStatus) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if sent.ID != r.incarnation.ID {
+		return
+	}
+	previous, hasAnswered := r.positions[answer.Name]
+	if !hasAnswered || answer.Last.isBefore(previous) {
+		r.positions[answer.Name] = answer.Last
+	}
+	if !hasAnswered {
+		r.readyAfter = maxPosition(r.readyAfter, answer.Last)
 	}
 	if isClosed(r.answered) {
 		return
 	}
-	r.highestTerm = max(r.highestTerm, term, last.Term)
-	r.readyAfter = maxPosition(r.readyAfter, last)
-	if len(r.positions) == memberCount-1 {
+	r.highestTerm = max(r.highestTerm, answer.Term, answer.Last.Term)
+	if r.incarnation.IsUnconfirmed && answer.confirmsIncarnation(r.name, sent.ID) {
+		r.incarnation.IsUnconfirmed, r.hasProof = false, true
+	}
+	haveBothAnswered := len(r.positions) == memberCount-1
+	switch {
+	case haveBothAnswered && r.incarnation.IsUnconfirmed:
+		r.evidence = evidenceSuperseded
+		r.beginIncarnation()
+	case haveBothAnswered || r.hasProof:
 		close(r.answered)
+	}
+}
+
+// beginIncarnation discards the answers, because the peers must record the new incarnation first.
+func (r *recovery) beginIncarnation() {
+	r.mark.deactivate()
+	r.incarnation = incarnation{ID: rand.Text()}
+	clear(r.positions)
+}
+
+// recordVouch lets Raft start after the next answer.
+func (r *recovery) recordVouch() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !isClosed(r.answered) {
+		r.beginIncarnation()
+		r.hasProof = true
 	}
 }
 
@@ -49,6 +154,9 @@ func (r *recovery) recordAnswer(name string, term uint64, last position) {
 func (r *recovery) allowsCandidate(last position) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.hasProof {
+		return true
+	}
 	for _, reported := range r.positions {
 		if last.isBefore(reported) {
 			return false
@@ -57,20 +165,45 @@ func (r *recovery) allowsCandidate(last position) bool {
 	return true
 }
 
-// recordApplied is called by the applier only. An entry that was committed
-// before this start is in one of the three logs, so it is not after readyAfter.
-func (r *recovery) recordApplied(applied position) {
-	if !isClosed(r.ready) && r.readyAfter.isBefore(applied) {
-		close(r.ready)
-	}
-}
-
 // getAwaitedPosition returns the position after which this node needs an entry, or nil.
 func (r *recovery) getAwaitedPosition() *position {
 	if !isClosed(r.answered) || isClosed(r.ready) {
 		return nil
 	}
-	return &r.readyAfter
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return new(r.readyAfter)
+}
+
+// recordApplied is called by the applier only. An entry that was committed
+// before this start is in one of the reported logs, so it is not after readyAfter.
+func (n *Node) recordApplied(applied position) {
+	awaited := n.recovery.getAwaitedPosition()
+	if awaited == nil || !awaited.isBefore(applied) {
+		return
+	}
+	if err := n.store.mark.activate(n.applier.getHistoryID(), n.recovery.getIncarnation().ID); err != nil {
+		n.fail(fmt.Errorf("create the recovery mark: %w", err))
+		return
+	}
+	close(n.recovery.ready)
+}
+
+// recordIncarnation stores the incarnation that a peer has announced, in a query or an answer.
+func (n *Node) recordIncarnation(p *peer, announced incarnation) error {
+	_, known := n.store.mark.getIncarnations()
+	if announced.IsUnconfirmed || announced.ID == known[p.name] {
+		return nil
+	}
+	return n.store.mark.update(func(content *mark) {
+		if p.supersededIncarnations[announced.ID] {
+			return // The message was delayed.
+		}
+		if previous := content.PeerIncarnations[p.name]; previous != "" && previous != announced.ID {
+			p.supersededIncarnations[previous] = true
+		}
+		content.PeerIncarnations[p.name] = announced.ID
+	})
 }
 
 func isClosed(channel <-chan struct{}) bool {

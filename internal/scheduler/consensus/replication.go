@@ -13,6 +13,9 @@ import (
 // up to 10 s, for which a returning follower would then wait. Heartbeats have a
 // short backoff of their own.
 func (t *transport) AppendEntries(id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+	if t.node.hasDiskFailed.Load() {
+		return errDiskFailed
+	}
 	if request.PrevLogEntry == 0 && len(request.Entries) == 0 {
 		return t.NetworkTransport.AppendEntries(id, target, request, response)
 	}
@@ -24,7 +27,9 @@ func (t *transport) AppendEntries(id raft.ServerID, target raft.ServerAddress, r
 			}
 			return nil
 		}
-		if instance := t.node.raft.Load(); instance == nil || !ctxtime.Sleep(t.node.ctx, t.node.timeouts.retry) || !isLeaderOf(instance, request.Term) {
+		isRunning := ctxtime.Sleep(t.node.ctx, t.node.timeouts.retry)
+		instance := t.node.raft.Load()
+		if !isRunning || instance == nil || !t.node.canLead(instance, request.Term) {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -40,7 +41,7 @@ func (s *store) adoptSnapshot(snapshot position, size int64) error {
 		return err
 	}
 	if getPosition(&entry) == snapshot {
-		return nil
+		return s.updateMark()
 	}
 	return s.deleteEntries(0, snapshot.Index)
 }
@@ -52,11 +53,24 @@ func (s *store) getSnapshot() (last position, size int64) {
 }
 
 func (s *store) Create(version raft.SnapshotVersion, index, term uint64, configuration raft.Configuration, configurationIndex uint64, transport raft.Transport) (raft.SnapshotSink, error) {
-	sink, err := s.FileSnapshotStore.Create(version, index, term, configuration, configurationIndex, transport)
+	var sink raft.SnapshotSink
+	err := s.disk.runCheckpointStep(func() (err error) {
+		sink, err = s.FileSnapshotStore.Create(version, index, term, configuration, configurationIndex, transport)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	return &snapshotSink{SnapshotSink: sink, store: s, position: position{Term: term, Index: index}}, nil
+}
+
+// Open verifies the checksum of the whole checkpoint.
+func (s *store) Open(id string) (meta *raft.SnapshotMeta, content io.ReadCloser, err error) {
+	err = s.disk.runCheckpointStep(func() (err error) {
+		meta, content, err = s.FileSnapshotStore.Open(id)
+		return err
+	})
+	return meta, content, err
 }
 
 // snapshotSink tells the store about a completed snapshot.
@@ -67,18 +81,24 @@ type snapshotSink struct {
 	size     int64
 }
 
-func (s *snapshotSink) Write(data []byte) (int, error) {
-	count, err := s.SnapshotSink.Write(data)
+func (s *snapshotSink) Write(data []byte) (count int, err error) {
+	err = s.store.disk.runCheckpointStep(func() (err error) {
+		count, err = s.SnapshotSink.Write(data)
+		return err
+	})
 	s.size += int64(count)
 	return count, err
 }
 
+func (s *snapshotSink) Cancel() error { return s.store.disk.runCheckpointStep(s.SnapshotSink.Cancel) }
+
 // Close fails if a newer snapshot arrived from the leader in the meantime:
 // the library would otherwise move its snapshot index backward.
 func (s *snapshotSink) Close() error {
-	if err := s.SnapshotSink.Close(); err != nil {
+	if err := s.store.disk.runCheckpointStep(s.SnapshotSink.Close); err != nil {
 		return err
 	}
+	s.store.disk.recordCheckpoint()
 	s.store.writeMutex.Lock()
 	defer s.store.writeMutex.Unlock()
 	if newest, _ := s.store.getSnapshot(); s.position.isBefore(newest) {

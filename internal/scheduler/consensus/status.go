@@ -3,10 +3,12 @@ package consensus
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/raft"
 )
@@ -20,7 +22,10 @@ const (
 	StateFollower    MemberState = "follower"
 	StateRecovering  MemberState = "recovering"
 	StateUnreachable MemberState = "unreachable"
+	StateDiskFailed  MemberState = "disk_failed"
 )
+
+func (s MemberState) isServing() bool { return s == StateLeader || s == StateFollower }
 
 // Member describes one of the three nodes.
 type Member struct {
@@ -30,6 +35,11 @@ type Member struct {
 	State   MemberState
 	// SafeToRestart means that both other members are up and have recovered.
 	SafeToRestart bool
+	// SafeToRestartProcess also holds if only one other member serves, and would confirm this one's
+	// mark. Scheduling then pauses during the restart, and a reboot would need an administrator.
+	SafeToRestartProcess bool
+	// Problem and Remedy are for the operator, and empty for a healthy member.
+	Problem, Remedy string
 }
 
 // nodeStatus is the answer to a status query.
@@ -41,31 +51,70 @@ type nodeStatus struct {
 	Term      uint64      `json:"term"`
 	Last      position    `json:"last"`
 	// CommandVersion is as in greeting.
-	CommandVersion uint32 `json:"command_version"`
+	CommandVersion uint32      `json:"command_version"`
+	Incarnation    incarnation `json:"incarnation"`
+	// MarkIncarnation is empty if the node has no mark.
+	MarkIncarnation  string            `json:"mark_incarnation"`
+	PeerIncarnations map[string]string `json:"peer_incarnations"`
+	DiskLatency      time.Duration     `json:"disk_latency"`
+	Problem          string            `json:"problem"`
+	Remedy           string            `json:"remedy"`
+}
+
+// confirmsIncarnation reports whether id is the latest incarnation of name. A node that may
+// have lost data confirms nothing, because its last position would not cover every commit.
+func (s *nodeStatus) confirmsIncarnation(name, id string) bool {
+	isIntact := s.MarkIncarnation != "" || s.State.isServing()
+	return isIntact && id != "" && s.PeerIncarnations[name] == id
+}
+
+func (n *Node) buildStatus() *nodeStatus {
+	status := &nodeStatus{
+		Name: n.config.Name, Address: n.config.AdvertiseAddress, ProcessID: n.processID, State: n.getState(),
+		Last: n.store.getLastPosition(), Term: n.store.getTerm(), CommandVersion: n.config.CommandVersion,
+		Incarnation: n.recovery.getIncarnation(), Problem: n.DescribeProblem(), Remedy: n.describeRemedy(),
+	}
+	status.MarkIncarnation, status.PeerIncarnations = n.store.mark.getIncarnations()
+	status.DiskLatency, _ = n.store.disk.getLatency()
+	return status
+}
+
+// fetchStatus returns a status for an unreachable member too.
+func (n *Node) fetchStatus(ctx context.Context, name string) *nodeStatus {
+	if name == n.config.Name {
+		return n.buildStatus()
+	}
+	address := n.getAddress(name)
+	status, err := n.queryPeer(ctx, n.peers[name], address)
+	if err != nil {
+		return &nodeStatus{
+			Name: name, Address: address, State: StateUnreachable,
+			Problem: fmt.Sprintf("it is unreachable from %s (%v)", n.config.Name, err),
+			Remedy:  fmt.Sprintf("start or reconnect %s, or replace it by one with an empty data directory", name),
+		}
+	}
+	return status
 }
 
 // ListMembers queries both peers and returns all three members, sorted by name.
 func (n *Node) ListMembers(ctx context.Context) []Member {
-	members := make([]Member, memberCount)
+	var statuses [memberCount]*nodeStatus
 	var queries sync.WaitGroup
 	for index, name := range n.members {
-		member := &members[index]
-		*member = Member{Name: name, Address: n.getAddress(name), State: StateUnreachable}
-		if name == n.config.Name {
-			member.State = n.getState()
-			continue
-		}
-		queries.Go(func() {
-			if status, err := n.queryPeer(ctx, n.peers[name], member.Address); err == nil {
-				member.Address, member.State = status.Address, status.State
-			}
-		})
+		queries.Go(func() { statuses[index] = n.fetchStatus(ctx, name) })
 	}
 	queries.Wait()
-	for index := range members {
-		members[index].SafeToRestart = !slices.ContainsFunc(members, func(other Member) bool {
-			return other.Name != members[index].Name && other.State != StateLeader && other.State != StateFollower
+	members := make([]Member, memberCount)
+	for index, status := range statuses {
+		others := slices.Concat(statuses[:index], statuses[index+1:])
+		doBothServe := others[0].State.isServing() && others[1].State.isServing()
+		hasProof := status.State.isServing() && slices.ContainsFunc(others, func(other *nodeStatus) bool {
+			return other.State.isServing() && other.confirmsIncarnation(status.Name, status.MarkIncarnation)
 		})
+		members[index] = Member{
+			Name: status.Name, Address: status.Address, State: status.State, Problem: status.Problem, Remedy: status.Remedy,
+			SafeToRestart: doBothServe, SafeToRestartProcess: doBothServe || hasProof,
+		}
 	}
 	return members
 }
@@ -85,7 +134,7 @@ func (n *Node) GetAdvertisedAddresses() (addresses Addresses) {
 }
 
 // GetCommonCommandVersion returns the lowest Config.CommandVersion of the members, without
-// a query. A ready node knows all three, because each start exchanges them with both peers.
+// a query. A peer that has not answered since Open counts as version 0.
 func (n *Node) GetCommonCommandVersion() uint32 {
 	version := n.config.CommandVersion
 	for _, p := range n.peers {
@@ -97,6 +146,8 @@ func (n *Node) GetCommonCommandVersion() uint32 {
 func (n *Node) getState() MemberState {
 	instance := n.raft.Load()
 	switch {
+	case n.hasDiskFailed.Load():
+		return StateDiskFailed
 	case instance == nil || !n.IsReady():
 		return StateRecovering
 	case instance.State() == raft.Leader:
@@ -132,27 +183,21 @@ func (n *Node) queryPeer(ctx context.Context, p *peer, address string) (*nodeSta
 	return &status, nil
 }
 
-// serveStatus answers from the store, so it works before Raft runs.
+// serveStatus answers from memory, so it works before Raft runs and while the disk hangs.
 func (n *Node) serveStatus(writer http.ResponseWriter, _ *http.Request, sender *peer, hello *greeting) {
 	sender.commandVersion.Store(hello.CommandVersion)
-	last := n.store.getLastPosition()
-	term, err := n.store.getTerm()
-	if err == nil {
-		err = sender.addresses.recordAnnouncement(hello.Address)
-	}
+	err := errors.Join(n.recordIncarnation(sender, hello.Incarnation), sender.addresses.recordAnnouncement(hello.Address))
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
+	status := n.buildStatus()
 	// On an idle log nothing else would make the sender ready.
-	if hello.Awaited != nil && !hello.Awaited.isBefore(last) {
+	if hello.Awaited != nil && !hello.Awaited.isBefore(status.Last) {
 		n.proposeBarrier()
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	// A failed write appears to the sender as a failed query.
-	_ = json.NewEncoder(writer).Encode(nodeStatus{
-		Name: n.config.Name, Address: n.config.AdvertiseAddress, ProcessID: n.processID,
-		State: n.getState(), Term: term, Last: last, CommandVersion: n.config.CommandVersion,
-	})
+	_ = json.NewEncoder(writer).Encode(status)
 }

@@ -32,35 +32,53 @@ type store struct {
 	*raft.FileSnapshotStore
 	lock       *flock.Flock
 	entrySizes entrySizes
+	disk       *diskMonitor
+	mark       *markFile
 
 	// writeMutex serializes changes to the log and the set of snapshots.
 	writeMutex sync.Mutex
 	// mutex guards the fields below, and is never held during I/O.
 	mutex        sync.Mutex
+	term         uint64
 	lastEntry    position
 	snapshot     position
 	snapshotSize int64
 }
 
-func openStore(directory, name string, members []string, logger hclog.Logger) (*store, error) {
-	lock, err := lockDirectory(directory, manifest{FormatVersion: formatVersion, Name: name, Members: members})
+func openStore(config *Config, disk *diskMonitor, mark *markFile, logger hclog.Logger) (*store, error) {
+	members := config.listMemberNames()
+	lock, err := lockDirectory(config.Directory, manifest{FormatVersion: formatVersion, Name: config.Name, Members: members})
 	if err != nil {
 		return nil, err
 	}
-	// The freelist is large after a compaction; writing it would slow every commit.
-	options := &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType}
-	database, err := raftboltdb.New(raftboltdb.Options{Path: filepath.Join(directory, logFileName), BoltOptions: options, MsgpackUseNewTimeFormat: true})
+	s := &store{lock: lock, disk: disk, mark: mark}
+	err = convertPanic(func() error { return s.openDatabase(filepath.Join(config.Directory, logFileName)) })
 	if err != nil {
 		return nil, errors.Join(describeCorruption(err), lock.Unlock())
 	}
-	s := &store{BoltStore: database, lock: lock}
-	if err := s.load(directory, members, logger); err != nil {
+	err = convertPanic(func() error { return s.load(config.Directory, members, logger) })
+	if err != nil {
 		return nil, errors.Join(describeCorruption(err), s.Close())
 	}
 	return s, nil
 }
 
+func (s *store) openDatabase(path string) (err error) {
+	if err := verifyDatabase(path); err != nil {
+		return err
+	}
+	// The freelist is large after a compaction; writing it would slow every commit.
+	options := &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType}
+	s.BoltStore, err = raftboltdb.New(raftboltdb.Options{Path: path, BoltOptions: options, MsgpackUseNewTimeFormat: true})
+	return err
+}
+
 func (s *store) load(directory string, members []string, logger hclog.Logger) error {
+	term, err := s.GetUint64([]byte(keyCurrentTerm))
+	if err != nil && !errors.Is(err, raftboltdb.ErrKeyNotFound) {
+		return err
+	}
+	s.term = term
 	if err := s.openSnapshots(directory, logger); err != nil {
 		return err
 	}
@@ -109,10 +127,47 @@ func (s *store) verifyLog() error {
 func (s *store) Close() error { return errors.Join(s.BoltStore.Close(), s.lock.Unlock()) }
 
 func (s *store) GetLog(index uint64, entry *raft.Log) error {
-	if err := s.BoltStore.GetLog(index, entry); err != nil {
+	isMissing := false
+	err := s.disk.runOperation("reading the log", func() error {
+		err := s.BoltStore.GetLog(index, entry)
+		isMissing = errors.Is(err, raft.ErrLogNotFound)
+		switch {
+		case isMissing:
+			return nil
+		case err != nil:
+			return err
+		case entry.Index != index:
+			return fmt.Errorf("log entry %d has the index %d", index, entry.Index)
+		}
+		return verifyEntry(entry)
+	})
+	if isMissing {
+		return raft.ErrLogNotFound
+	}
+	return err
+}
+
+func (s *store) Set(key, value []byte) error {
+	return s.disk.runWrite("writing "+string(key), func() error { return s.BoltStore.Set(key, value) })
+}
+
+func (s *store) SetUint64(key []byte, value uint64) error {
+	err := s.disk.runWrite("writing "+string(key), func() error { return s.BoltStore.SetUint64(key, value) })
+	if err != nil || string(key) != keyCurrentTerm {
 		return err
 	}
-	return verifyEntry(entry)
+	s.mutex.Lock()
+	s.term = value
+	s.mutex.Unlock()
+	return s.updateMark()
+}
+
+// updateMark follows each durable change of the term or the last position, and
+// precedes the vote or acknowledgement that depends on it.
+func (s *store) updateMark() error {
+	return s.disk.runOperation("writing the recovery mark", func() error {
+		return s.mark.update(func(content *mark) { content.Term, content.Last = s.getTerm(), s.getLastPosition() })
+	})
 }
 
 func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
@@ -120,12 +175,12 @@ func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log
 func (s *store) StoreLogs(entries []*raft.Log) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if err := s.BoltStore.StoreLogs(entries); err != nil {
+	err := s.disk.runWrite("appending to the log", func() error { return s.BoltStore.StoreLogs(entries) })
+	if err != nil {
 		return err
 	}
 	s.entrySizes.addEntries(entries...)
-	s.setLastEntry(getPosition(entries[len(entries)-1]))
-	return nil
+	return s.setLastEntry(getPosition(entries[len(entries)-1]))
 }
 
 func (s *store) DeleteRange(first, last uint64) error {
@@ -136,7 +191,8 @@ func (s *store) DeleteRange(first, last uint64) error {
 
 // deleteEntries requires writeMutex, once the store is shared.
 func (s *store) deleteEntries(first, last uint64) error {
-	if err := s.BoltStore.DeleteRange(first, last); err != nil {
+	err := s.disk.runWrite("deleting log entries", func() error { return s.BoltStore.DeleteRange(first, last) })
+	if err != nil {
 		return err
 	}
 	s.entrySizes.deleteRange(first, last)
@@ -149,16 +205,17 @@ func (s *store) reloadLastEntry() error {
 	if err == nil && index > 0 {
 		err = s.GetLog(index, &entry)
 	}
-	if err == nil {
-		s.setLastEntry(getPosition(&entry))
+	if err != nil {
+		return err
 	}
-	return err
+	return s.setLastEntry(getPosition(&entry))
 }
 
-func (s *store) setLastEntry(last position) {
+func (s *store) setLastEntry(last position) error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.lastEntry = last
+	s.mutex.Unlock()
+	return s.updateMark()
 }
 
 func (s *store) getLastPosition() position {
@@ -167,12 +224,10 @@ func (s *store) getLastPosition() position {
 	return maxPosition(s.lastEntry, s.snapshot)
 }
 
-func (s *store) getTerm() (uint64, error) {
-	term, err := s.GetUint64([]byte(keyCurrentTerm))
-	if errors.Is(err, raftboltdb.ErrKeyNotFound) {
-		return 0, nil
-	}
-	return term, err
+func (s *store) getTerm() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.term
 }
 
 // abstainThrough makes Raft reject leaders below term and grant no vote in it.

@@ -105,7 +105,7 @@ func (s *streamLayer) serveUpgrade(writer http.ResponseWriter, request *http.Req
 		return
 	}
 	if s.node.raft.Load() == nil {
-		http.Error(writer, "this scheduler is waiting for both peers to answer its recovery query", http.StatusServiceUnavailable)
+		http.Error(writer, "this scheduler is waiting for its peers to answer its recovery query", http.StatusServiceUnavailable)
 		return
 	}
 	hijacked, _, err := http.NewResponseController(writer).Hijack()

@@ -60,6 +60,9 @@ func (t *transport) TimeoutNow(id raft.ServerID, target raft.ServerAddress, requ
 
 // campaign gates this node's vote for itself.
 func (t *transport) campaign(last position, send func() error) error {
+	if t.node.hasDiskFailed.Load() {
+		return errDiskFailed
+	}
 	if !t.node.recovery.allowsCandidate(last) {
 		return errLogTooShort
 	}
@@ -95,7 +98,10 @@ func (t *transport) tryFastPath(rpc raft.RPC, handle func(raft.RPC)) bool {
 	defer t.heartbeatMutex.RUnlock()
 	instance := t.node.raft.Load()
 	request, isAppend := rpc.Command.(*raft.AppendEntriesRequest)
-	if !isAppend || t.node.ctx.Err() != nil || instance.State() != raft.Follower || instance.CurrentTerm() != request.Term {
+	if !isAppend || t.node.ctx.Err() != nil || t.node.hasDiskFailed.Load() {
+		return false
+	}
+	if instance.State() != raft.Follower || instance.CurrentTerm() != request.Term {
 		return false
 	}
 	handle(rpc)
@@ -123,6 +129,10 @@ func (t *transport) forwardRequests() {
 }
 
 func (t *transport) deliver(rpc raft.RPC) {
+	if t.node.hasDiskFailed.Load() {
+		rpc.Respond(nil, errDiskFailed)
+		return
+	}
 	select {
 	case t.requests <- rpc:
 	case <-t.node.ctx.Done():

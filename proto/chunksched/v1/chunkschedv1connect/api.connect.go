@@ -70,6 +70,9 @@ const (
 	SchedulerServiceExplainChunkProcedure = "/chunksched.v1.SchedulerService/ExplainChunk"
 	// SchedulerServiceGetStatusProcedure is the procedure name of the SchedulerService's GetStatus RPC.
 	SchedulerServiceGetStatusProcedure = "/chunksched.v1.SchedulerService/GetStatus"
+	// SchedulerServiceListSchedulersProcedure is the procedure name of the SchedulerService's
+	// ListSchedulers RPC.
+	SchedulerServiceListSchedulersProcedure = "/chunksched.v1.SchedulerService/ListSchedulers"
 	// SchedulerServiceListNodesProcedure is the procedure name of the SchedulerService's ListNodes RPC.
 	SchedulerServiceListNodesProcedure = "/chunksched.v1.SchedulerService/ListNodes"
 	// SchedulerServiceDrainNodeProcedure is the procedure name of the SchedulerService's DrainNode RPC.
@@ -208,6 +211,13 @@ var (
 			Procedure:  SchedulerServiceGetStatusProcedure,
 		}
 	})
+	schedulerServiceListSchedulersSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("ListSchedulers"),
+			Procedure:  SchedulerServiceListSchedulersProcedure,
+		}
+	})
 	schedulerServiceListNodesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -297,6 +307,8 @@ type SchedulerServiceClient interface {
 	ListChunks(context.Context, *v1.ListChunksRequest) (*v1.ListChunksResponse, error)
 	ExplainChunk(context.Context, *v1.ExplainChunkRequest) (*v1.ExplainChunkResponse, error)
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// ListSchedulers is not forwarded, so it works without a leader, and on a scheduler that is not ready.
+	ListSchedulers(context.Context, *v1.ListSchedulersRequest) (*v1.ListSchedulersResponse, error)
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	MarkNodesDead(context.Context, *v1.MarkNodesDeadRequest) (*v1.MarkNodesDeadResponse, error)
@@ -388,6 +400,8 @@ type SchedulerServiceHandler interface {
 	ListChunks(context.Context, *v1.ListChunksRequest) (*v1.ListChunksResponse, error)
 	ExplainChunk(context.Context, *v1.ExplainChunkRequest) (*v1.ExplainChunkResponse, error)
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// ListSchedulers is not forwarded, so it works without a leader, and on a scheduler that is not ready.
+	ListSchedulers(context.Context, *v1.ListSchedulersRequest) (*v1.ListSchedulersResponse, error)
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	MarkNodesDead(context.Context, *v1.MarkNodesDeadRequest) (*v1.MarkNodesDeadResponse, error)
@@ -421,6 +435,7 @@ func RegisterSchedulerServiceHandler(server *connect.Server, svc SchedulerServic
 		connect.Method{Spec: schedulerServiceListChunksSpec(), Handler: adapter.listChunks},
 		connect.Method{Spec: schedulerServiceExplainChunkSpec(), Handler: adapter.explainChunk},
 		connect.Method{Spec: schedulerServiceGetStatusSpec(), Handler: adapter.getStatus},
+		connect.Method{Spec: schedulerServiceListSchedulersSpec(), Handler: adapter.listSchedulers},
 		connect.Method{Spec: schedulerServiceListNodesSpec(), Handler: adapter.listNodes},
 		connect.Method{Spec: schedulerServiceDrainNodeSpec(), Handler: adapter.drainNode},
 		connect.Method{Spec: schedulerServiceMarkNodesDeadSpec(), Handler: adapter.markNodesDead},
@@ -527,6 +542,10 @@ func (UnimplementedSchedulerServiceHandler) ExplainChunk(context.Context, *v1.Ex
 
 func (UnimplementedSchedulerServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.GetStatus is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) ListSchedulers(context.Context, *v1.ListSchedulersRequest) (*v1.ListSchedulersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.ListSchedulers is not implemented")
 }
 
 func (UnimplementedSchedulerServiceHandler) ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
@@ -692,6 +711,14 @@ func (c *schedulerServiceClient) ExplainChunk(ctx context.Context, req *v1.Expla
 func (c *schedulerServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	var res v1.GetStatusResponse
 	if err := c.client.CallUnary(ctx, schedulerServiceGetStatusSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) ListSchedulers(ctx context.Context, req *v1.ListSchedulersRequest) (*v1.ListSchedulersResponse, error) {
+	var res v1.ListSchedulersResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceListSchedulersSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -957,6 +984,18 @@ func (h schedulerServiceHandler) getStatus(ctx context.Context, _ connect.Spec, 
 		return err
 	}
 	res, err := h.svc.GetStatus(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) listSchedulers(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListSchedulersRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListSchedulers(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,52 @@
+package consensus
+
+import (
+	"fmt"
+	"strings"
+)
+
+// DescribeProblem says why this node is not ready, or that its disk is slow. It is empty otherwise.
+func (n *Node) DescribeProblem() string {
+	latency, diskDescription := n.store.disk.getLatency()
+	switch {
+	case n.hasDiskFailed.Load():
+		return "its disk has failed: " + diskDescription
+	case latency > n.timeouts.minDisk:
+		return "its disk is slow or failing: " + diskDescription
+	case !isClosed(n.recovery.answered):
+		return "it is recovering, and waits for both other schedulers, because " + string(n.recovery.getEvidence())
+	case !isClosed(n.recovery.ready):
+		return "it is recovering, and waits for a commit"
+	}
+	return ""
+}
+
+// describeRemedy returns the step on this node's machine that ends its problem, if there is one.
+func (n *Node) describeRemedy() string {
+	latency, _ := n.store.disk.getLatency()
+	switch {
+	case latency > n.timeouts.minDisk:
+		return fmt.Sprintf("repair the disk of %s, or start it with an empty data directory on another disk", n.config.Name)
+	case !isClosed(n.recovery.answered) && n.recovery.getEvidence().allowsVouching():
+		return fmt.Sprintf("if %s last ran on this very disk, and not on a copy, run 'chunksched scheduler vouch --data-dir %s' on its machine", n.config.Name, n.config.Directory)
+	}
+	return ""
+}
+
+// DiagnoseOutage says why members have no working leader, and what restores one.
+func DiagnoseOutage(members []Member) (cause, remedy string) {
+	var causes, remedies []string
+	for _, member := range members {
+		if member.Problem != "" {
+			causes = append(causes, member.Name+": "+member.Problem)
+		}
+		if member.Remedy != "" {
+			remedies = append(remedies, member.Remedy)
+		}
+	}
+	if len(remedies) == 0 {
+		causes = append(causes, "all three schedulers run, but none has completed an election and a commit")
+		remedies = append(remedies, "check the network between the schedulers in both directions, and their CPU load")
+	}
+	return strings.Join(causes, "; "), strings.Join(remedies, "; or ")
+}

@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/fsync"
+)
+
+const (
+	// A disk has failed if it is this many times slower than both peers' disks.
+	diskLatencyRatio = 4
+	// An election lasts at least this many writes. A vote is three transactions of two fsyncs each.
+	writesPerElection = 8
+)
+
+var errDiskFailed = errors.New("this scheduler's disk has failed")
+
+// getDiskTimeout returns the latency above which this node leaves the cluster to its
+// peers. That gains nothing unless both serve, with faster disks.
+func (n *Node) getDiskTimeout() time.Duration {
+	timeout := n.timeouts.minDisk
+	for _, p := range n.peers {
+		status := p.getStatus()
+		if status == nil || !status.State.isServing() {
+			return n.timeouts.maxDisk
+		}
+		timeout = max(timeout, diskLatencyRatio*status.DiskLatency)
+	}
+	return min(timeout, n.timeouts.maxDisk)
+}
+
+// watchDisk maintains hasDiskFailed until Close.
+func (n *Node) watchDisk() {
+	for ctxtime.Sleep(n.ctx, n.timeouts.election/2) {
+		latency, description := n.store.disk.getLatency()
+		hadFailed := n.hasDiskFailed.Load()
+		hasFailed := latency > n.getDiskTimeout()
+		if hasFailed == hadFailed {
+			continue
+		}
+		n.hasDiskFailed.Store(hasFailed)
+		n.diskChanged.notify()
+		if hasFailed {
+			n.logger.Error("the disk has failed; leaving the cluster until it works again", "directory", n.config.Directory, "cause", description)
+		} else {
+			n.logger.Info("rejoining the cluster after a disk failure", "directory", n.config.Directory, "latency", latency)
+		}
+	}
+}
+
+// probeDisk measures an idle disk, and notices a log file that has vanished, to which writes still succeed.
+func (n *Node) probeDisk() {
+	disk, probePath := n.store.disk, filepath.Join(n.config.Directory, probeFileName)
+	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
+		// Both operations are repeated until they succeed.
+		_ = disk.runOperation("finding the log", func() error {
+			_, err := os.Stat(filepath.Join(n.config.Directory, logFileName))
+			return err
+		})
+		if disk.needsProbe() {
+			_ = disk.runWrite("writing a probe", func() error {
+				return errors.Join(os.WriteFile(probePath, []byte(n.processID), 0o600), fsync.SyncPath(probePath))
+			})
+		}
+	}
+}
+
+// adaptElectionTimeout lets a candidate wait for votes that slow disks must store first.
+func (n *Node) adaptElectionTimeout(instance *raft.Raft) {
+	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
+		timeout := min(max(n.timeouts.election, writesPerElection*n.store.disk.getSustainedLatency()), n.timeouts.rpc)
+		err := n.updateRaftConfig(instance, func(config *raft.ReloadableConfig) { config.ElectionTimeout = timeout })
+		if err != nil {
+			n.fail(fmt.Errorf("set the election timeout to %s: %w", timeout, err))
+		}
+	}
+}

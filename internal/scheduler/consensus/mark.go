@@ -1,0 +1,206 @@
+package consensus
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	markFormatVersion = 1
+	// markSize is one page, so that a killed process leaves a whole mark.
+	markSize      = 4096
+	markExtension = ".mark"
+	bootIDPath    = "/proc/sys/kernel/random/boot_id"
+	// orphanedMarkAge is the age at which the mark of a deleted data directory is removed.
+	orphanedMarkAge = 24 * time.Hour
+)
+
+// GetDefaultMarkDirectory returns the unit's runtime directory under systemd, and otherwise one in shared memory.
+func GetDefaultMarkDirectory() string {
+	return filepath.Join(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/dev/shm"), fmt.Sprint("chunksched-", os.Geteuid()))
+}
+
+// mark is the proof that a disk has lost nothing; see docs/recovery-rule.md. It needs
+// no vote, because every start abstains in the stored term.
+type mark struct {
+	FormatVersion int    `json:"format_version"`
+	BootID        string `json:"boot_id"`
+	Directory     string `json:"directory"`
+	// Incarnation identifies the recovery after which the mark was created.
+	Incarnation string `json:"incarnation"`
+	// PeerIncarnations has the latest incarnation of each peer.
+	PeerIncarnations map[string]string `json:"peer_incarnations"`
+	Term             uint64            `json:"term"`
+	Last             position          `json:"last"`
+}
+
+// markFile stores a mark in memory that outlives the process, but not the boot.
+type markFile struct {
+	// directory is empty if this machine can hold no mark.
+	directory, name string
+	logger          *slog.Logger
+
+	// writeMutex orders the writes. mutex guards the fields below, and is never held during I/O.
+	writeMutex, mutex sync.Mutex
+	content           mark
+	// path is empty until activate.
+	path     string
+	isStored bool
+}
+
+func openMarkFile(config *Config, logger *slog.Logger) *markFile {
+	file := &markFile{name: config.Name, logger: logger, content: mark{FormatVersion: markFormatVersion, PeerIncarnations: map[string]string{}}}
+	if config.MarkDirectory == "" {
+		return file
+	}
+	bootID, bootErr := os.ReadFile(bootIDPath)
+	dataDirectory, pathErr := filepath.Abs(config.Directory)
+	if err := errors.Join(bootErr, pathErr, createPrivateDirectory(config.MarkDirectory)); err != nil {
+		logger.Warn("cannot keep a recovery mark, so a restart will need both other schedulers", "error", err)
+		return file
+	}
+	file.directory, file.content.Directory, file.content.BootID = config.MarkDirectory, dataDirectory, string(bytes.TrimSpace(bootID))
+	removeOrphanedMarks(file.directory)
+	return file
+}
+
+func createPrivateDirectory(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	info, err := os.Lstat(path)
+	if err != nil {
+		return err
+	}
+	owner := int(info.Sys().(*syscall.Stat_t).Uid)
+	if !info.IsDir() || owner != os.Geteuid() || info.Mode().Perm()&0o022 != 0 {
+		return fmt.Errorf("%s has owner %d and mode %s, expected a directory that only user %d can write", path, owner, info.Mode(), os.Geteuid())
+	}
+	return nil
+}
+
+// removeOrphanedMarks ignores errors: each costs one page of memory.
+func removeOrphanedMarks(directory string) {
+	paths, _ := filepath.Glob(filepath.Join(directory, "*"+markExtension))
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil || time.Since(info.ModTime()) < orphanedMarkAge {
+			continue
+		}
+		stored, _ := readMark(path)
+		if _, err := os.Stat(stored.Directory); errors.Is(err, os.ErrNotExist) {
+			_ = os.Remove(path)
+		}
+	}
+}
+
+func readMark(path string) (stored mark, err error) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, &stored)
+	}
+	return stored, err
+}
+
+// getPath separates the clusters, schedulers and data directories of one machine.
+func (f *markFile) getPath(historyID string) string {
+	key := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", historyID, f.name, f.content.Directory))
+	return filepath.Join(f.directory, fmt.Sprintf("%x%s", key, markExtension))
+}
+
+// load returns the mark that an earlier process left in this boot, or nil.
+func (f *markFile) load(historyID string) *mark {
+	if f.directory == "" {
+		return nil
+	}
+	stored, err := readMark(f.getPath(historyID))
+	if err != nil || stored.FormatVersion != markFormatVersion || stored.BootID != f.content.BootID {
+		return nil
+	}
+	return &stored
+}
+
+// activate creates the file. The disk must hold all that this name has promised.
+func (f *markFile) activate(historyID, incarnation string) error {
+	return f.update(func(content *mark) {
+		content.Incarnation = incarnation
+		if f.directory != "" {
+			f.path = f.getPath(historyID)
+		}
+	})
+}
+
+// deactivate stops the updates. The file stays, but no peer confirms its incarnation again.
+func (f *markFile) deactivate() {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.path, f.isStored = "", false
+}
+
+// update changes the mark. It fails only if an outdated file remains.
+func (f *markFile) update(change func(*mark)) error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	f.mutex.Lock()
+	change(&f.content)
+	f.mutex.Unlock()
+	if f.path == "" {
+		return nil
+	}
+	writeErr := f.writeContent()
+	if writeErr != nil && f.isStored {
+		f.logger.Warn("cannot update the recovery mark, so a restart will need both other schedulers", "error", writeErr)
+	}
+	f.mutex.Lock()
+	f.isStored = writeErr == nil
+	f.mutex.Unlock()
+	if writeErr == nil {
+		return nil
+	}
+	if _, err := os.Lstat(f.path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return os.Remove(f.path)
+}
+
+func (f *markFile) writeContent() error {
+	encoded, err := json.Marshal(f.content)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(f.path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		// systemd-logind also removes the directory, when its user logs out.
+		if err = createPrivateDirectory(f.directory); err == nil {
+			file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "%-*s", markSize, encoded)
+	return errors.Join(err, file.Close())
+}
+
+// getIncarnations returns the stored mark's own incarnation, which is empty if there is none, and those of the peers.
+func (f *markFile) getIncarnations() (own string, peers map[string]string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isStored {
+		own = f.content.Incarnation
+	}
+	return own, maps.Clone(f.content.PeerIncarnations)
+}
