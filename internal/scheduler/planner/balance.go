@@ -45,6 +45,8 @@ type balancer struct {
 	isFilling bool
 	// idleUntil postpones the next search, longer after one that found no move.
 	idleUntil time.Duration
+	// largestBlockedSize is the highest among the demands that the current step left waiting.
+	largestBlockedSize int64
 }
 
 func (p *Planner) balanceFill() {
@@ -175,8 +177,13 @@ func (p *Planner) isAboveBand(current *node) bool {
 	return current.entry.fill > max(meanFill*shedRatio, widenedFill)
 }
 
-// startMove reports false if the copy would have to wait for a peer or for origin_budget.
+// startMove reports false if the copy would have to wait for a peer or for
+// origin_budget, or would take the space that a waiting demand needs.
 func (p *Planner) startMove(version *state.Version, source, destination *node) bool {
+	freeBytes, blockedSize := destination.getFreeBytes(), p.balancer.largestBlockedSize
+	if freeBytes >= blockedSize && freeBytes-version.Size < blockedSize {
+		return false
+	}
 	quoted := p.fleet.model.quoteDownload(balance, destination, float64(version.Size))
 	peer, isWorthWaiting := p.selectSource(version, balance, &quoted)
 	if isWorthWaiting || !p.canUseSource(&quoted, peer) {

@@ -78,6 +78,7 @@ func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
 }
 
 func (p *Planner) serveDemands() {
+	p.balancer.largestBlockedSize = 0
 	for _, reason := range servingOrder {
 		isDeferred := p.step.MassFailure && (reason == repair || reason == drain || reason == hot || reason == balance)
 		if !isDeferred && (reason != balance || !p.settings.IsRebalancePaused()) {
@@ -101,6 +102,7 @@ func (p *Planner) serveQueue(reason pb.Reason) {
 		case demandEnded:
 			task.queuedAs = noReason
 		case demandBlocked:
+			p.balancer.largestBlockedSize = max(p.balancer.largestBlockedSize, task.version.Size)
 			blocked, blockedVisits = append(blocked, queue.demands[index]), blockedVisits+visitsBefore-p.visitsLeft
 		case demandContinues:
 			p.interleaveDemand(queue.demands[index:])

@@ -125,22 +125,40 @@ func (p *Planner) addDownload(version *state.Version, reason pb.Reason, accepted
 	if len(current.downloads) == 0 {
 		current.health.completedAt = p.now
 	}
-	entry := &download{version: version, destination: current, reason: reason, firstReason: reason, assignedAt: p.now, isLocal: accepted.isLocal, transferSize: accepted.transferSize}
-	entry.number = p.state.Number() + 1
+	entry := &download{
+		version: version, destination: current, reason: reason, firstReason: reason, number: p.state.Number() + 1,
+		assignedAt: p.now, comparedAt: p.now, isLocal: accepted.isLocal, transferSize: accepted.transferSize,
+	}
 	if replica := version.FindReplica(current.worker); replica != nil {
 		entry.number = replica.Since
 	}
 	p.setSource(entry, source)
 	p.copyBytes[reason] += version.Size
 	duration := entry.getDuration(&p.fleet.model)
-	entry.dueAt = p.now.Seconds() + accepted.wait - current.health.getPenalty() + duration
-	entry.finishAt, entry.comparedAt = entry.dueAt, p.now
-	index, _ := slices.BinarySearchFunc(current.downloads, entry, compareDownloads)
-	current.downloads = slices.Insert(current.downloads, index, entry)
+	entry.shiftFinishTime(p.now.Seconds() + accepted.wait - current.health.getPenalty() + duration)
+	current.insertDownload(entry, &p.fleet.model)
 	if !isEmergency(reason) {
 		current.preemptedSeconds[reason] += duration
 	}
 	return entry
+}
+
+func (d *download) shiftFinishTime(seconds float64) {
+	d.finishAt += seconds
+	d.dueAt += seconds
+}
+
+// insertDownload makes no download late that the worker merely runs in another order
+// than the one in which the step assigned it.
+func (n *node) insertDownload(entry *download, model *costModel) {
+	index, _ := slices.BinarySearchFunc(n.downloads, entry, compareDownloads)
+	for _, other := range n.downloads[index:] {
+		if comparePriorities(entry, other) == 0 {
+			other.shiftFinishTime(entry.getDuration(model))
+			entry.shiftFinishTime(-other.getRemainingSeconds(model))
+		}
+	}
+	n.downloads = slices.Insert(n.downloads, index, entry)
 }
 
 // observeDownload brings the bookkeeping in line with an ASSIGNED record.
