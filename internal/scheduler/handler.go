@@ -61,8 +61,8 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 
 	services := http.NewServeMux()
 	s.credentials.MountIdentityService(services)
-	services.Handle("/"+api.SchedulerServiceName+"/",
-		require(httpserver.LimitStalls(stallTimeout, newConnectHandler(apiServer)), pki.RoleAdmin, pki.RolePublisher, pki.RoleScheduler))
+	apiHandler := require(httpserver.LimitStalls(stallTimeout, newConnectHandler(apiServer)), pki.RoleAdmin, pki.RolePublisher, pki.RoleScheduler)
+	services.Handle("/"+api.SchedulerServiceName+"/", apiHandler)
 	// The dashboard's calls pass the same authorization and routing as the client's own.
 	localAPI := api.NewSchedulerServiceClient(connect.NewClient(connectinprocess.New(apiServer)))
 	services.Handle(dashboard.PathPrefix, require(httpserver.LimitStalls(stallTimeout, dashboard.NewHandler(localAPI)), pki.RoleAdmin))
@@ -75,6 +75,8 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	monitoring.Mount(monitoringMux)
 	mux := http.NewServeMux()
 	mux.Handle(consensus.PathPrefix, require(s.node.Handler(), pki.RoleScheduler))
+	// Until it is ready, a scheduler may not know that an administrator is revoked. This call reveals no replicated state.
+	mux.Handle(api.SchedulerServiceListSchedulersProcedure, apiHandler)
 	mux.Handle("/healthz", monitoringMux)
 	mux.Handle("/readyz", monitoringMux)
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))

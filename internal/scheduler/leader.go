@@ -78,7 +78,13 @@ func (s *server) getLeaderRoute() *leaderRoute {
 func (s *server) watchLeader(ctx context.Context) {
 	// leaderSeenAt is zero once the gateways have been released.
 	var leaderSeenAt time.Time
+	wasReady := false
 	for ctxtime.Sleep(ctx, leaderPollInterval) {
+		isReady := s.node.IsReady()
+		if wasReady && !isReady {
+			s.runEvent(func(time.Duration) { s.core.ReleaseNodes() })
+		}
+		wasReady = isReady
 		if s.getLeaderRoute() != nil {
 			leaderSeenAt = time.Now()
 		} else if !leaderSeenAt.IsZero() && time.Since(leaderSeenAt) > max(s.getSettings().HeartbeatInterval/2, minLeaderlessTimeout) {

@@ -203,6 +203,7 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, config.Peers[s.name], listenAddress),
 		Peers:            peers,
 		Directory:        config.DataDirectory,
+		MarkDirectory:    consensus.GetDefaultMarkDirectory(),
 		StateMachine:     stateMachine{s},
 		CommandVersion:   state.CommandVersion,
 		Dial: func(ctx context.Context, name, address string) (net.Conn, error) {
@@ -225,7 +226,7 @@ func (s *server) checkReady() error {
 	case s.ctx.Err() != nil:
 		return errors.New(errShuttingDown.Message())
 	case !s.node.IsReady() || !s.isInitialized.Load():
-		return fmt.Errorf("scheduler %q is recovering: it needs an answer from both other schedulers, and then a commit", s.name)
+		return fmt.Errorf("scheduler %q is not ready: %s", s.name, cmp.Or(s.node.DescribeProblem(), "it is recovering, and waits for the initialization of the cluster"))
 	}
 	return nil
 }
