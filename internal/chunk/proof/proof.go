@@ -59,11 +59,10 @@ func ParseRoot(text string) (Root, error) {
 // chainingValue is BLAKE3's hash of a subtree.
 type chainingValue = [8]uint32
 
-func decodeHash(data []byte) (value chainingValue) {
+func decodeHash(value *chainingValue, data *[hashSize]byte) {
 	for index := range value {
 		value[index] = binary.LittleEndian.Uint32(data[4*index:])
 	}
-	return value
 }
 
 func encodeHash(value chainingValue) (data [hashSize]byte) {

@@ -114,11 +114,13 @@ func readFull(source io.Reader, buffer []byte) error {
 }
 
 func (v *Verifier) verifyFrame(next frame, data []byte) bool {
-	node := v.buildNode(next.anchor, next.leaves, data)
+	var hash chainingValue
 	if next.anchor.start == 0 {
-		return finalizeRoot(node) == v.root
+		v.hashSubtree(&hash, next.anchor, next.leaves, data, guts.FlagRoot)
+		return encodeHash(hash) == v.root
 	}
-	return guts.ChainingValue(node) == v.anchors[getAnchorIndex(next.anchor)]
+	v.hashSubtree(&hash, next.anchor, next.leaves, data, 0)
+	return hash == v.anchors[getAnchorIndex(next.anchor)]
 }
 
 // getAnchorIndex differs among the right siblings on any path, and among a subtree
@@ -127,25 +129,30 @@ func getAnchorIndex(subtree byteRange) int {
 	return bits.TrailingZeros64(uint64(subtree.start / LeafSize))
 }
 
-// buildNode returns the node of a subtree that overlaps leaves, whose bytes are data.
-func (v *Verifier) buildNode(subtree, leaves byteRange, data []byte) guts.Node {
-	if leaves.contains(subtree) {
-		return hashLeaves(data[subtree.start-leaves.start:subtree.end-leaves.start], subtree.start)
+// hashSubtree sets hash from the frame's hashes and its leaves, whose bytes are data. Children
+// write into their parent's block, because copying nodes costs as much as compressing them.
+//
+// It records the anchors of later frames before they are proven. That is safe because no
+// frame follows one that fails.
+func (v *Verifier) hashSubtree(hash *chainingValue, subtree, leaves byteRange, data []byte, flags uint32) {
+	var output [16]uint32
+	switch {
+	case !leaves.overlaps(subtree):
+		decodeHash(hash, (*[hashSize]byte)(v.unusedHashes))
+		v.unusedHashes = v.unusedHashes[hashSize:]
+		if subtree.start >= leaves.end && subtree.start < v.requested.end {
+			v.anchors[getAnchorIndex(subtree)] = *hash
+		}
+		return
+	case leaves.contains(subtree):
+		node := hashLeaves(data[subtree.start-leaves.start:subtree.end-leaves.start], subtree.start)
+		guts.Compress(&output, &node.CV, &node.Block, node.Counter, node.BlockLen, node.Flags|flags)
+	default:
+		var children [16]uint32
+		left, right := splitSubtree(subtree)
+		v.hashSubtree((*chainingValue)(children[:len(hash)]), left, leaves, data, 0)
+		v.hashSubtree((*chainingValue)(children[len(hash):]), right, leaves, data, 0)
+		guts.Compress(&output, &guts.IV, &children, 0, guts.BlockSize, guts.FlagParent|flags)
 	}
-	left, right := splitSubtree(subtree)
-	return joinChildren(v.hashSubtree(left, leaves, data), v.hashSubtree(right, leaves, data))
-}
-
-// hashSubtree records the anchors of later frames before they are proven. That is
-// safe because no frame follows one that fails.
-func (v *Verifier) hashSubtree(subtree, leaves byteRange, data []byte) chainingValue {
-	if leaves.overlaps(subtree) {
-		return guts.ChainingValue(v.buildNode(subtree, leaves, data))
-	}
-	hash := decodeHash(v.unusedHashes)
-	v.unusedHashes = v.unusedHashes[hashSize:]
-	if subtree.start >= leaves.end {
-		v.anchors[getAnchorIndex(subtree)] = hash
-	}
-	return hash
+	*hash = chainingValue(output[:len(hash)])
 }

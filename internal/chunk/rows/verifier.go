@@ -44,6 +44,8 @@ type Verifier struct {
 	spanStart, spanEnd int64
 	// isBeforeFirstRow is set while the next row may precede the answer.
 	isBeforeFirstRow bool
+	// hasReachedFrom is set by the first row with a key of at least query.From.
+	hasReachedFrom bool
 
 	// rows, which Read has yet to return, and incompleteLine are parts of buffer.
 	buffer, rows, incompleteLine []byte
@@ -96,7 +98,7 @@ func (v *Verifier) startSpan() (err error) {
 	}
 	v.span.Reset(v.source, v.query.Root, v.query.Size, v.spanStart, v.spanEnd)
 	isResumed := v.query.ResumeOffset > 0
-	v.lineOffset, v.isBeforeFirstRow = v.spanStart, !isResumed
+	v.lineOffset, v.isBeforeFirstRow, v.hasReachedFrom = v.spanStart, !isResumed, false
 	if isResumed && v.spanStart != v.query.ResumeOffset {
 		return fmt.Errorf("%w: the span starts at offset %d, expected %d", proof.ErrInvalid, v.spanStart, v.query.ResumeOffset)
 	}
@@ -169,13 +171,13 @@ func (v *Verifier) readLines() ([]byte, error) {
 // trimLeadingRow removes the row that precedes the answer. It permits only one, or a
 // sender could answer any query with the whole file.
 func (v *Verifier) trimLeadingRow(rows []byte) ([]byte, error) {
-	if len(rows) == 0 {
+	if len(rows) == 0 || v.hasReachedFrom {
 		return rows, nil
 	}
 	first, others, _ := bytes.Cut(rows, []byte{'\n'})
 	key, err := parseKey(first, v.query.KeyField, false)
 	isFirstRow := v.isBeforeFirstRow
-	v.isBeforeFirstRow = false
+	v.isBeforeFirstRow, v.hasReachedFrom = false, key >= v.query.From
 	switch {
 	case err != nil:
 		return nil, err

@@ -45,8 +45,9 @@ type Connection struct {
 	// bodySent, if not nil, receives the result of writing a request with a body.
 	bodySent chan error
 	// stopWatching, if not nil, undoes AbortOnCancel.
-	stopWatching func() bool
-	hasDeadline  bool
+	stopWatching  func() bool
+	hasDeadline   bool
+	writeDeadline time.Time
 }
 
 // Dial connects and completes the handshake.
@@ -80,11 +81,11 @@ func (c *Connection) Send(request *httpcodec.Request) error {
 	c.codec.Reset(c.secured)
 	header := c.codec.EncodeHeader(c.worker.target.Name, request)
 	if len(request.Body) == 0 {
-		_ = c.socket.SetWriteDeadline(time.Now().Add(acknowledgementTimeout)) // The write reports a closed socket.
+		c.extendWriteDeadline()
 		_, err := c.secured.Write(header)
 		return err
 	}
-	_ = c.socket.SetWriteDeadline(time.Time{})
+	c.setWriteDeadline(time.Time{})
 	// The write can outlast the codec, which owns header.
 	bodySent, parts := make(chan error, 1), net.Buffers{slices.Clone(header), request.Body}
 	c.bodySent = bodySent
@@ -93,6 +94,18 @@ func (c *Connection) Send(request *httpcodec.Request) error {
 		bodySent <- err
 	}()
 	return nil
+}
+
+// extendWriteDeadline leaves at least acknowledgementTimeout, without a timer update for each request.
+func (c *Connection) extendWriteDeadline() {
+	if c.writeDeadline.Before(c.busySince.Add(acknowledgementTimeout)) {
+		c.setWriteDeadline(time.Now().Add(2 * acknowledgementTimeout))
+	}
+}
+
+func (c *Connection) setWriteDeadline(deadline time.Time) {
+	c.writeDeadline = deadline
+	_ = c.socket.SetWriteDeadline(deadline) // It fails only on a closed socket, which the write reports.
 }
 
 // SetDeadline limits AwaitHeader and Read. The zero time removes the limit.
