@@ -221,6 +221,9 @@ func (p *Planner) pruneDownloads(current *node) {
 func (p *Planner) recordCompletion(entry *download) {
 	current := entry.destination
 	current.health.recordSuccess(entry, p.now)
+	if entry.isFromOrigin() {
+		p.originSuccessAt = p.now
+	}
 	for _, reason := range servingOrder {
 		if nodeprotocol.Precedes(reason, entry.reason) {
 			current.preemptedSeconds[reason] = 0

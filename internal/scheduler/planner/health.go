@@ -21,6 +21,7 @@ type health struct {
 	// failureCount downloads in a row have failed or stalled, the last with lastFailure.
 	failureCount int
 	lastFailure  string
+	failedAt     time.Duration
 	// failedAtOrigin means that only a download from the origin shows a recovery.
 	failedAtOrigin bool
 	// penalty adds to its expected finish times until penaltyUntil, and has doubled
@@ -44,8 +45,12 @@ func (h *health) recordSuccess(entry *download, now time.Duration) {
 // recordFailure makes the worker the last choice, for a time that doubles with each relapse.
 func (p *Planner) recordFailure(current *node, message string, isAtOrigin bool) {
 	h := &current.health
-	h.failureCount++
-	h.lastFailure, h.failedAtOrigin = message, isAtOrigin
+	// Failures count as one while no worker gets anything from the origin, which may be down.
+	isNew := !isAtOrigin || h.failureCount == 0 || p.originSuccessAt >= h.failedAt
+	h.lastFailure, h.failedAtOrigin, h.failedAt = message, isAtOrigin, p.now
+	if isNew {
+		h.failureCount++
+	}
 	if h.penalty > 0 {
 		return
 	}
@@ -53,7 +58,9 @@ func (p *Planner) recordFailure(current *node, message string, isAtOrigin bool) 
 	const penaltyTransfers = 100
 	h.penalty = p.settings.RepairDelay + convertSeconds(penaltyTransfers*p.fleet.model.transferSeconds)
 	h.penaltyUntil = p.now + p.settings.RepairDelay<<min(h.penaltyCount, maxFailureDoublings)
-	h.penaltyCount++
+	if isNew {
+		h.penaltyCount++
+	}
 	p.fleet.markStale(current)
 }
 
@@ -72,6 +79,9 @@ func (p *Planner) updateHealth(current *node, diskError string) {
 	if h.penalty != 0 && p.now >= h.penaltyUntil {
 		h.penalty = 0
 		p.fleet.markStale(current)
+	}
+	if h.failureCount > 0 && p.now > h.penaltyUntil+p.settings.RepairDelay<<maxFailureDoublings {
+		h.failureCount, h.penaltyCount = 0, 0
 	}
 }
 

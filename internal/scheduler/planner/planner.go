@@ -62,6 +62,8 @@ type Planner struct {
 	copyBytes [reasonCount]int64
 	// spareCredit is the bytes that corrections may spend on spares.
 	spareCredit float64
+	// originSuccessAt is when a download from the origin was last completed.
+	originSuccessAt time.Duration
 	// drawCount seeds the pseudorandom choice of workers.
 	drawCount uint32
 

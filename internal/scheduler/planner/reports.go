@@ -15,6 +15,9 @@ const (
 	stalledShare = 0.02
 	// maxSlowDoublings limits how long a worker that stays slow goes untried.
 	maxSlowDoublings = 6
+	// Once the origin has refused maxBlamedWorkers one object, the cause is hardly theirs,
+	// and the object must not run through the fleet giving each a penalty.
+	maxBlamedWorkers = 12
 )
 
 // throughput estimates a worker's download rate from the totals in its reports.
@@ -142,7 +145,12 @@ func (p *Planner) observeFailure(entry *download, failure *pb.DownloadFailure) {
 	if len(task.objectFailures) == 0 {
 		task.failureMessage = entry.lastError
 	}
-	p.recordFailure(current, entry.lastError, failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS)
+	isAtOrigin := failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS
+	if isAtOrigin && len(task.failedOn) > maxBlamedWorkers {
+		p.postponeTask(task, task.describeFailure(), p.settings.SilenceTimeout())
+		return
+	}
+	p.recordFailure(current, entry.lastError, isAtOrigin)
 }
 
 // truncate bounds a worker's text, which can end up in the log.

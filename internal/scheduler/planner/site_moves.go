@@ -9,9 +9,13 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
-// minSiteChecksPerCycle is the number of replicas that a scan examines in a cycle. A
-// larger fleet examines one for every four workers.
-const minSiteChecksPerCycle = 256
+const (
+	// minSiteChecksPerStep is the number of replicas that a scan examines, twice a cycle. A
+	// larger fleet examines one for every four workers.
+	minSiteChecksPerStep = 256
+	// maxSiteVisitsPerStep ends a step's search once most workers are busy.
+	maxSiteVisitsPerStep = 10_000
+)
 
 // siteMover finds the chunks whose replicas are at the wrong sites, as after a fleet
 // gets labels or a lost site returns, and moves them at the lowest priority. It scans
@@ -30,7 +34,15 @@ type siteMover struct {
 	nextRunAt   time.Duration
 }
 
-func (m *siteMover) addCandidate(version *state.Version) { m.candidates.Set(version.ID, version) }
+// addCandidate leaves the version to a scan if too many wait, as while moves are paused.
+func (m *siteMover) addCandidate(version *state.Version) {
+	const maxCandidates = 1 << 16
+	if m.candidates.Len() >= maxCandidates {
+		m.hasMisplaced = true
+		return
+	}
+	m.candidates.Set(version.ID, version)
+}
 
 func (p *Planner) moveBetweenSites() {
 	m, f := &p.siteMover, &p.fleet
@@ -41,7 +53,8 @@ func (p *Planner) moveBetweenSites() {
 	if len(m.unscanned) == 0 && (m.hasMisplaced || m.changeCount != f.sites.changeCount) {
 		m.unscanned, m.hasMisplaced, m.changeCount = f.members.Items(), false, f.sites.changeCount
 	}
-	for range max(minSiteChecksPerCycle, f.members.Len()/4) {
+	p.visitsLeft = min(p.visitsLeft, maxSiteVisitsPerStep)
+	for range max(minSiteChecksPerStep, f.members.Len()/4) {
 		if !p.canContinue() {
 			return
 		}
