@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -10,7 +11,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Subdirectories of a file origin's data directory. Objects are stored as plain
@@ -107,7 +111,7 @@ func (s *objectStore) writeUpload(path, digest string, content io.Reader) error 
 		return err
 	}
 	defer file.Close()
-	actual, err := computeDigest(io.TeeReader(content, file))
+	actual, err := copyAndHash(file, content)
 	switch {
 	case errors.As(err, new(*fs.PathError)):
 		return err
@@ -117,6 +121,33 @@ func (s *objectStore) writeUpload(path, digest string, content io.Reader) error 
 		return fmt.Errorf("%w: the body has SHA-256 %s, expected %s", errInvalidUpload, actual, digest)
 	}
 	return file.Sync()
+}
+
+// copyAndHash returns the SHA-256 of content. It receives, hashes and flushes at the same
+// time, because an upload is on the path of every correction.
+func copyAndHash(file *os.File, content io.Reader) (string, error) {
+	const blockSize, blocksPerFlush = 1 << 20, 32
+	hash, blocks := sha256.New(), [2]bytes.Buffer{}
+	var hashing sync.WaitGroup
+	var flushing errgroup.Group
+	flushing.SetLimit(1)
+	for index := 1; ; index++ {
+		block := &blocks[index%len(blocks)]
+		block.Reset()
+		size, err := block.ReadFrom(io.LimitReader(content, blockSize))
+		if err == nil {
+			_, err = file.Write(block.Bytes())
+		}
+		hashing.Wait()
+		if err != nil || size == 0 {
+			// Only one call of Sync learns of a failed write.
+			return hex.EncodeToString(hash.Sum(nil)), errors.Join(err, flushing.Wait())
+		}
+		hashing.Go(func() { hash.Write(block.Bytes()) })
+		if index%blocksPerFlush == 0 {
+			flushing.TryGo(file.Sync)
+		}
+	}
 }
 
 func (s *objectStore) verifyExisting(key, digest string) error {
