@@ -100,40 +100,88 @@ func TestExampleGatewayCountsRowsWithFailover(t *testing.T) {
 	requireResponse(t, "GET", url+"events?from=90&to=200", "", 503)
 }
 
-func TestExampleParquetReaderNeverMixesVersions(t *testing.T) {
-	w := newWorkspace(t)
-	output, err := exec.Command("python3", "-c", "import aiohttp, fsspec, pyarrow.parquet, sys; print(sys.executable)").CombinedOutput()
+// pythonCluster is a cluster with the dataset "events", for Python programs to write and read.
+type pythonCluster struct {
+	workspace
+	interpreter, repository                string
+	gatewayURL, originURL, objectDirectory string
+}
+
+// findPython returns the path of a python3 that has the modules.
+func findPython(t *testing.T, modules string) string {
+	output, err := exec.Command("python3", "-c", "import sys, "+modules+"; print(sys.executable)").CombinedOutput()
 	if err != nil && os.Getenv("CHUNKSCHED_REQUIRE_PROGRAMS") != "1" {
-		t.Skip("python3 with pyarrow, fsspec and aiohttp is not on PATH")
+		t.Skipf("python3 with %s is not on PATH", modules)
 	}
 	require.NoError(t, err, "%s", output)
+	return strings.TrimSpace(string(output))
+}
+
+func startPythonCluster(t *testing.T, modules string) pythonCluster {
+	c := pythonCluster{workspace: newWorkspace(t), interpreter: findPython(t, modules), objectDirectory: t.TempDir()}
 	repository, err := filepath.Abs("..")
 	require.NoError(t, err)
-	exampleDirectory, objectDirectory := filepath.Join(repository, "examples", "parquet"), t.TempDir()
-	origin := httptest.NewServer(http.FileServer(http.Dir(objectDirectory)))
+	origin := httptest.NewServer(http.FileServer(http.Dir(c.objectDirectory)))
 	t.Cleanup(origin.Close)
-	cluster, gateway := w.openCluster(localcluster.Config{OriginURL: origin.URL})
+	cluster, gateway := c.openCluster(localcluster.Config{OriginURL: origin.URL})
 	addNode(t, cluster, newWorkerSpec())
 	addNode(t, cluster, newWorkerSpec())
-	w.runCommand("dataset create events --replicas 2")
-	w.environment = append(w.environment, "PYTHONPATH="+exampleDirectory, "PYTHONDONTWRITEBYTECODE=1")
-	runPython := func(arguments ...string) []byte {
-		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-		defer cancel()
-		var stderr strings.Builder
-		command := w.newCommand(ctx, append([]string{strings.TrimSpace(string(output))}, arguments...)...)
-		command.Stderr = &stderr
-		stdout, err := command.Output()
-		require.NoError(t, err, stderr.String())
-		return stdout
-	}
+	c.runCommand("dataset create events --replicas 2")
+	c.environment = append(c.environment, "PYTHONPATH="+filepath.Join(repository, "examples", "parquet"), "PYTHONDONTWRITEBYTECODE=1")
+	c.repository, c.gatewayURL, c.originURL = repository, gateway.URL, origin.URL
+	return c
+}
 
+// runScript takes a path in the repository, and returns the script's standard output.
+func (c pythonCluster) runScript(script string, arguments ...string) string {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	defer cancel()
+	var stderr strings.Builder
+	command := c.newCommand(ctx, append([]string{c.interpreter, filepath.Join(c.repository, script)}, arguments...)...)
+	command.Stderr = &stderr
+	stdout, err := command.Output()
+	require.NoError(c.t, err, stderr.String())
+	return string(stdout)
+}
+
+func TestExampleParquetReaderNeverMixesVersions(t *testing.T) {
+	c := startPythonCluster(t, "aiohttp, fsspec, pyarrow.parquet")
 	var revisions []int
-	script := filepath.Join(repository, "e2e", "testdata", "correct_parquet.py")
-	require.NoError(t, json.Unmarshal(runPython(script, binaryPath, gateway.URL, origin.URL, objectDirectory), &revisions))
+	output := c.runScript("e2e/testdata/correct_parquet.py", binaryPath, c.gatewayURL, c.originURL, c.objectDirectory)
+	require.NoError(t, json.Unmarshal([]byte(output), &revisions))
 	t.Logf("revisions read: %v", revisions)
 	assert.IsNonDecreasing(t, revisions)
 	assert.Equal(t, 6, revisions[len(revisions)-1])
-	rows := runPython(filepath.Join(exampleDirectory, "read_parquet.py"), gateway.URL, "events", "--from", "29998", "--to", "30002")
-	assert.Equal(t, buildRows(29998, 30002, 6), string(rows))
+	rows := c.runScript("examples/parquet/read_parquet.py", c.gatewayURL, "events", "--from", "29998", "--to", "30002")
+	assert.Equal(t, buildRows(29998, 30002, 6), rows)
+}
+
+// Both bounds are inside a chunk.
+func TestExampleDuckDBReadsExactlyARangeOfOverAThousandChunks(t *testing.T) {
+	c := startPythonCluster(t, "aiohttp, duckdb, fsspec, pyarrow.parquet")
+	c.writeFile("manifest.csv", c.runScript("e2e/testdata/write_parquet_chunks.py", c.originURL, c.objectDirectory, "1100"))
+	c.runCommand("chunk import events manifest.csv --atomic --wait")
+	rows := c.runScript("examples/duckdb/read_range.py", c.gatewayURL+"/v1/datasets/events", "--from", "3", "--to", "2197")
+	assert.Equal(t, buildRows(3, 2197, 0), rows)
+}
+
+// Python's iteration over a response ends without an error when the response is aborted.
+func TestAbortedRowsFailAPythonLoopOverLines(t *testing.T) {
+	w := newWorkspace(t)
+	python := findPython(t, "json")
+	cluster, gateway := w.openCluster(localcluster.Config{})
+	addNode(t, cluster, newWorkerSpec())
+	w.runCommand("dataset create events --replicas 1")
+	w.putChunk(0, 100, 0)
+	w.writeFile("other.bin", "no rows")
+	w.runCommand("chunk put events other.bin --format opaque --range 100:200 --wait")
+
+	const script = "import json, sys, urllib.request; print(len([json.loads(line) for line in urllib.request.urlopen(sys.argv[1])]))"
+	countRows := func(to int) string {
+		output, _ := w.newCommand(t.Context(), python, "-c", script, fmt.Sprint(gateway.URL, "/v1/datasets/events/rows?to=", to)).CombinedOutput()
+		return string(output)
+	}
+	assert.Equal(t, "100\n", countRows(100))
+	assert.Contains(t, countRows(200), "JSONDecodeError")
 }

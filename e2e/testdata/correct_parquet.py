@@ -3,7 +3,6 @@
 Arguments: the chunksched binary, the gateway URL, the origin URL and its directory.
 """
 
-import hashlib
 import json
 import subprocess
 import sys
@@ -11,9 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
 
-import pyarrow as pa
-import pyarrow.parquet as pq
 from read_parquet import Chunk, list_chunks, read_chunks
+from write_parquet_chunks import MANIFEST_HEADER, write_chunk
 
 BINARY, GATEWAY_URL, ORIGIN_URL, ORIGIN_DIRECTORY = sys.argv[1:]
 KEY_COUNT = 60_000
@@ -22,18 +20,12 @@ LAST_REVISION = 6
 
 def publish_revision(revision: int) -> None:
     """Replaces all chunks with two, three or four others."""
-    manifest = "start,end,url,size,sha256\n"
+    manifest = MANIFEST_HEADER
     for start, end in pairwise(
         range(0, KEY_COUNT + 1, KEY_COUNT // (2 + revision % 3))
     ):
-        path = Path(ORIGIN_DIRECTORY, f"{revision}-{start}.parquet")
-        table = pa.table(
-            {"key": range(start, end), "revision": [revision] * (end - start)}
-        )
-        pq.write_table(table, path, row_group_size=5000)
-        content = path.read_bytes()
-        digest = hashlib.sha256(content).hexdigest()
-        manifest += f"{start},{end},{ORIGIN_URL}/{path.name},{len(content)},{digest}\n"
+        keys = range(start, end)
+        manifest += write_chunk(ORIGIN_URL, ORIGIN_DIRECTORY, keys, revision)
     Path("manifest.csv").write_text(manifest)
     command = f"chunk import events manifest.csv --replace 0:{KEY_COUNT} --wait"
     subprocess.run([BINARY, *command.split()], check=True, stdout=sys.stderr)

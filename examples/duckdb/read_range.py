@@ -1,0 +1,66 @@
+"""Runs read_range.sql over fsspec, for a DuckDB without its httpfs extension."""
+
+import argparse
+import io
+import json
+from datetime import UTC, datetime
+from functools import cache
+from pathlib import Path
+from urllib.request import urlopen
+
+import duckdb
+from fsspec import AbstractFileSystem
+from fsspec.implementations.http import HTTPFileSystem
+
+TIMEOUT_SECONDS = 60
+
+
+@cache
+def fetch_listing(url: str) -> bytes:
+    with urlopen(url, timeout=TIMEOUT_SECONDS) as body:
+        return bytes(body.read())
+
+
+class GatewayFileSystem(AbstractFileSystem):  # type: ignore[misc]
+    """Gives DuckDB chunks by ranged requests, and listings whole."""
+
+    protocol = ("http", "https")
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.chunks = HTTPFileSystem()
+
+    def glob(self, path: str) -> list[str]:
+        """Takes a question mark as the start of a query, not as a wildcard."""
+        return [path]
+
+    def modified(self, path: str) -> datetime:
+        return datetime.now(UTC)
+
+    def size(self, path: str) -> int:
+        return len(fetch_listing(path)) if "?" in path else int(self.chunks.size(path))
+
+    def open(self, path: str, mode: str) -> io.IOBase:
+        if "?" in path:
+            return io.BytesIO(fetch_listing(path))
+        file: io.IOBase = self.chunks.open(path, mode, cache_type="none")
+        return file
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dataset_url")
+    parser.add_argument("--from", dest="from_key", type=int, required=True)
+    parser.add_argument("--to", dest="to_key", type=int, required=True)
+    connection = duckdb.connect(config={"autoload_known_extensions": False})
+    connection.register_filesystem(GatewayFileSystem())
+    for name, value in vars(parser.parse_args()).items():
+        connection.execute(f"SET VARIABLE {name} = ?", [value])
+    result = connection.sql(Path(__file__).with_suffix(".sql").read_text())
+    for values in iter(result.fetchone, None):
+        row = dict(zip(result.columns, values, strict=True))
+        print(json.dumps(row, separators=(",", ":"), default=str))
+
+
+if __name__ == "__main__":
+    main()
