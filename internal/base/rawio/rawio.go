@@ -7,5 +7,6 @@
 // ordinary calls.
 package rawio
 
-// maxSize bounds the time in one raw call, which cannot be preempted. Longer transfers use ordinary calls.
-const maxSize = 64 << 10
+// maxSize covers a whole buffer of package socket, and bounds a raw call, which cannot be
+// preempted, to about 50 µs. Longer transfers use ordinary calls.
+const maxSize = 160 << 10
