@@ -20,6 +20,9 @@ import (
 func TestSIGTERMFailsReadinessAndLetsAQueryFinish(t *testing.T) {
 	w := newWorkspace(t)
 	cluster, gateway := w.openCluster(localcluster.Config{})
+	process := cluster.GetNode("gateway-1")
+	pid := process.PID()
+	require.Positive(t, pid)
 	isUnready := func() bool {
 		response, err := httpClient.Get(gateway.URL + "/readyz")
 		if err != nil {
@@ -29,7 +32,7 @@ func TestSIGTERMFailsReadinessAndLetsAQueryFinish(t *testing.T) {
 		return response.StatusCode == http.StatusServiceUnavailable
 	}
 	terminateGateway := sync.OnceFunc(func() {
-		assert.NoError(t, syscall.Kill(gateway.PID, syscall.SIGTERM))
+		assert.NoError(t, syscall.Kill(pid, syscall.SIGTERM))
 		assert.Eventually(t, isUnready, testTimeout, 10*time.Millisecond)
 	})
 	engine := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -44,7 +47,7 @@ func TestSIGTERMFailsReadinessAndLetsAQueryFinish(t *testing.T) {
 		w.putChunk(start, start+1, 0)
 	}
 	assert.Equal(t, "0\n1\n2\n3\n4\n5\n", requireResponse(t, "POST", gateway.URL+"/v1/datasets/events/query", "", 200))
-	waitUntil(t, "the gateway has exited", func() bool { return syscall.Kill(gateway.PID, 0) != nil })
+	waitUntil(t, "the gateway has exited", func() bool { return !process.IsRunning() })
 }
 
 func TestChangeFeedListsCorrectionsAndDeletions(t *testing.T) {

@@ -25,7 +25,8 @@ var (
 )
 
 func prepareBinary(t *testing.T) {
-	if binaryPath = *binaryFlag; binaryPath != "" {
+	binaryPath = *binaryFlag
+	if binaryPath != "" {
 		return
 	}
 	binaryPath = filepath.Join(t.TempDir(), "chunksched")

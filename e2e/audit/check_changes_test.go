@@ -61,7 +61,8 @@ func checkHistory(h *history) *checker {
 }
 
 func (c *checker) checkRule(rule string, holds bool, format string, values ...any) {
-	if c.counts[rule]++; !holds {
+	c.counts[rule]++
+	if !holds {
 		c.violations[rule] = append(c.violations[rule], fmt.Sprintf(format, values...))
 	}
 }

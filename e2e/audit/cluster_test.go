@@ -189,7 +189,8 @@ func (c *cluster) callAPI(method string, request object, response any, timeout t
 		return 0
 	}
 	defer answer.Body.Close()
-	if body, err = io.ReadAll(answer.Body); err != nil {
+	body, err = io.ReadAll(answer.Body)
+	if err != nil {
 		return 0
 	}
 	if answer.StatusCode == http.StatusOK {
@@ -284,13 +285,15 @@ func (c *cluster) killNode(n *node) {
 
 func (c *cluster) startNode(n *node) {
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_APPEND, 0)
-	if c.checkError(err); err != nil {
+	c.checkError(err)
+	if err != nil {
 		return
 	}
 	defer log.Close()
 	process := exec.Command(n.Command[0], n.Command[1:]...)
 	process.Dir, process.Stderr = c.directory, log
-	if c.checkError(process.Start()); process.Process != nil {
+	c.checkError(process.Start())
+	if process.Process != nil {
 		n.process, n.PID = process, process.Process.Pid
 	}
 }

@@ -60,7 +60,8 @@ func (c *cluster) injectDownloads(*rand.Rand) {
 		clients.Go(func() {
 			for sleepFor(ctx, pollInterval) {
 				r := &read{Gateway: c.gateways[0].Name}
-				if c.sendRequest(c.client, r, c.largeChunk.path, r.digestBody); r.IsComplete && r.Digest != c.largeChunk.digest {
+				c.sendRequest(c.client, r, c.largeChunk.path, r.digestBody)
+				if r.IsComplete && r.Digest != c.largeChunk.digest {
 					c.checkError(fmt.Errorf("a download of the large chunk has wrong bytes: %+v", r))
 				} else if r.IsComplete {
 					completeCount.Add(1)

@@ -34,7 +34,8 @@ func readTag(path string) (tag int, err error) {
 	}
 	defer file.Close()
 	prefix := make([]byte, 64)
-	if _, err = io.ReadFull(file, prefix); err == nil {
+	_, err = io.ReadFull(file, prefix)
+	if err == nil {
 		_, err = fmt.Sscanf(string(prefix), `{"key":%d,"tag":%d`, new(int64), &tag)
 	}
 	return tag, err

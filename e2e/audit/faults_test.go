@@ -95,7 +95,8 @@ func (c *cluster) flipBits(worker *node, random *rand.Rand) {
 		}
 		c.updateHistory(func(h *history) { h.Damaged = append(h.Damaged, replica{worker.Name, version}) })
 		content, readErr := io.ReadAll(file)
-		if c.checkError(errors.Join(err, readErr)); len(content) > 0 {
+		c.checkError(errors.Join(err, readErr))
+		if len(content) > 0 {
 			offset := random.IntN(len(content))
 			_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
 			c.checkError(errors.Join(err, file.Close()))
@@ -201,7 +202,8 @@ func (c *cluster) startProxy() {
 	var addresses []string
 	for _, scheduler := range c.schedulers {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if c.checkError(err); err != nil {
+		c.checkError(err)
+		if err != nil {
 			return
 		}
 		c.t.Cleanup(func() { listener.Close() })

@@ -66,7 +66,8 @@ func (c *cluster) migrateUnderFaults(random *rand.Rand) (missingCount int) {
 		missingCount += max(0, replicaFloor-copyCount)
 		for rank, index := range random.Perm(workerCount) {
 			directory := c.workers[index].DataDirectory + ".files"
-			if c.checkError(os.MkdirAll(directory, 0o755)); rank < copyCount {
+			c.checkError(os.MkdirAll(directory, 0o755))
+			if rank < copyCount {
 				c.checkError(os.Link(filepath.Join(c.origin.DataDirectory, "objects", name), filepath.Join(directory, name)))
 			}
 		}
@@ -157,7 +158,8 @@ func (c *cluster) leaveUnderLoad(worker *node, retention time.Duration) {
 	snapshot := c.getStatus().Snapshot
 	readDataset := func(gateway *node) bool {
 		r := &read{Gateway: gateway.Name, To: datasetKeys, MinSnapshot: snapshot}
-		if c.readRows(r, 0); r.IsComplete {
+		c.readRows(r, 0)
+		if r.IsComplete {
 			assert.Equal(c.t, expected.Sum64(), r.Digest, "%+v", r)
 		}
 		return r.IsComplete

@@ -58,7 +58,9 @@ func getLastScan(h *history) *diskScan { return h.Scans["worker-1"][len(h.Scans[
 // findRead returns the last complete, fresh, quick and non-empty read of a kind.
 func findRead(h *history, kind string) *read {
 	for _, r := range slices.Backward(h.Reads) {
-		if r.Kind == kind && r.IsComplete && !r.IsAbandoned && !r.IsStale && r.End-r.Start < loweredMaxQuery && (r.Length > 0 || len(r.Chunks) > 0) {
+		isCurrent := !r.IsAbandoned && !r.IsStale && r.End-r.Start < loweredMaxQuery
+		hasAnswer := r.IsComplete && (r.Length > 0 || len(r.Chunks) > 0)
+		if r.Kind == kind && isCurrent && hasAnswer {
 			return r
 		}
 	}

@@ -94,7 +94,8 @@ func (c *cluster) waitWithAPI(ctx context.Context, p publication, id uint64) uin
 			continue
 		}
 		status := response.Change
-		if p.Answers = append(p.Answers, status); status.Served || status.State != statePending && status.State != stateVisible {
+		p.Answers = append(p.Answers, status)
+		if status.Served || status.State != statePending && status.State != stateVisible {
 			return status.Snapshot
 		}
 	}
@@ -167,7 +168,8 @@ func (c *cluster) resolveChanges() {
 		}
 		var response changeResponse
 		c.callUntilAnswered("SubmitChange", object{"change": p.request, "dryRun": true}, &response)
-		if p.Final = response.Change; p.Final.ID != 0 {
+		p.Final = response.Change
+		if p.Final.ID != 0 {
 			p.Answers = append(p.Answers, p.Final)
 		}
 	}
@@ -186,7 +188,8 @@ func (c *cluster) resolveChanges() {
 				}
 			})
 		}
-		if before = page.NextBeforeID; before == 0 {
+		before = page.NextBeforeID
+		if before == 0 {
 			return
 		}
 	}

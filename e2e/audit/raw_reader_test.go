@@ -62,7 +62,8 @@ func (c *rawConnection) drawRead(style string, isLong bool) (*read, *http.Reques
 	}
 	r.Start = c.getTime()
 	request := c.newRequest(c.ctx, r, "/v1/datasets/events/rows?"+formatParameters(r))
-	if request.Close = style == styleClose; style == styleBody {
+	request.Close = style == styleClose
+	if style == styleBody {
 		// The body is a request, whose answer would shift all later ones.
 		const body = "GET /v1/datasets HTTP/1.1\r\nHost: gateway\r\n\r\n"
 		request.Body, request.ContentLength = io.NopCloser(strings.NewReader(body)), []int64{-1, int64(len(body))}[c.random.IntN(2)]
@@ -99,7 +100,8 @@ func (c *rawConnection) runExchange(style string) bool {
 		flush(c.random.IntN(encoded.Len()))
 		sleepFor(c.ctx, time.Millisecond)
 	}
-	if flush(encoded.Len()); style == styleHalfClosed {
+	flush(encoded.Len())
+	if style == styleHalfClosed {
 		_ = c.socket.CloseWrite()
 		sleepFor(c.ctx, time.Duration(c.random.IntN(700))*time.Millisecond)
 	}
@@ -131,7 +133,8 @@ func (c *rawConnection) receiveAnswer(r *read, request *http.Request, isLast boo
 	if r.Style == styleAbandoned {
 		return false
 	}
-	if _, err = io.Copy(io.Discard, response.Body); err != nil || r.Status < http.StatusBadRequest && !r.IsComplete {
+	_, err = io.Copy(io.Discard, response.Body)
+	if err != nil || r.Status < http.StatusBadRequest && !r.IsComplete {
 		return false
 	}
 	if isLast && c.reader.Buffered() > 0 {

@@ -122,7 +122,8 @@ func (c *cluster) readListing(r *read, random *rand.Rand) {
 			NextCursor string `json:"next_cursor"`
 		}
 		c.sendRequest(c.client, request, "/v1/datasets/events/chunks?limit=3&"+parameters, func(body io.Reader) error { return json.NewDecoder(body).Decode(&page) })
-		if r.IsComplete = request.IsComplete; r.IsComplete {
+		r.IsComplete = request.IsComplete
+		if r.IsComplete {
 			r.Chunks, r.PageSnapshots = append(r.Chunks, page.Chunks...), append(r.PageSnapshots, page.Snapshot, request.Snapshot)
 		}
 		if page.NextCursor == "" {

@@ -38,7 +38,8 @@ func (c *cluster) sendRerun(original object, skipsOutdated bool) bool {
 func (c *cluster) runRerunner(ctx context.Context, random *rand.Rand) {
 	for sleepFor(ctx, cycle) {
 		var requests []object
-		if c.updateHistory(func(*history) { requests = c.servedRequests }); len(requests) > 0 {
+		c.updateHistory(func(*history) { requests = c.servedRequests })
+		if len(requests) > 0 {
 			c.sendRerun(requests[len(requests)-1-random.IntN(min(len(requests), 2<<random.IntN(8)))], random.IntN(2) == 0)
 		}
 	}

@@ -23,7 +23,8 @@ var hasPrivateNetwork bool
 func TestMain(m *testing.M) {
 	interfaces, err := net.Interfaces()
 	isUp := func(link net.Interface) bool { return link.Flags&net.FlagUp != 0 }
-	if hasPrivateNetwork = err == nil && len(interfaces) > 0 && !slices.ContainsFunc(interfaces, isUp); hasPrivateNetwork {
+	hasPrivateNetwork = err == nil && len(interfaces) > 0 && !slices.ContainsFunc(interfaces, isUp)
+	if hasPrivateNetwork {
 		if err := configureNetwork(); err != nil {
 			log.Fatal(err)
 		}

@@ -37,7 +37,8 @@ func parseLogLevel(text string) (level slog.Level, err error) {
 }
 
 func parseLogFormat(text string) (isJSON bool, err error) {
-	if text = strings.ToLower(text); text != "json" && text != "text" {
+	text = strings.ToLower(text)
+	if text != "json" && text != "text" {
 		return false, errors.New("expected text or json")
 	}
 	return text == "json", nil

@@ -40,7 +40,8 @@ func (f *certificateFiles) newTLSConfig() *tls.Config {
 // reloadPeriodically runs until ctx ends. A renewal replaces the two files one
 // after the other, so a failure can be temporary.
 func (f *certificateFiles) reloadPeriodically(ctx context.Context, logger *slog.Logger) {
-	for wasFailing := false; ctxtime.Sleep(ctx, certificateReloadInterval); {
+	wasFailing := false
+	for ctxtime.Sleep(ctx, certificateReloadInterval) {
 		hasChanged, err := f.loadCertificate()
 		if err != nil && !wasFailing {
 			logger.Warn("the previous TLS certificate stays in use", "error", err)

@@ -60,7 +60,8 @@ func (e *exchange) admitQuery(class admission.Class) error {
 	if err := e.server.gate.Acquire(e.request.Context(), class, e.client); err != nil {
 		return err
 	}
-	if !e.server.querySlots.Acquire(e.client) {
+	hasSlot := e.server.querySlots.Acquire(e.client)
+	if !hasSlot {
 		e.server.gate.Release(class)
 		return newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d concurrent queries", e.server.config.MaxConcurrentQueries)
 	}

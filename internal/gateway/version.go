@@ -149,7 +149,8 @@ func (e *exchange) evaluateRange(size int64) (offset, length int64, err error) {
 	request := *e.request
 	request.Method = http.MethodHead
 	ranges := request.Header.Get("Range")
-	if ranges != "" && (e.request.Method == http.MethodHead || !strings.HasPrefix(ranges, "bytes=") || strings.Contains(ranges, ",")) {
+	isSingleByteRange := strings.HasPrefix(ranges, "bytes=") && !strings.Contains(ranges, ",")
+	if ranges != "" && (e.request.Method == http.MethodHead || !isSingleByteRange) {
 		// RFC 9110 lets a server ignore a list of ranges, and requires it for HEAD and for an unknown unit.
 		request.Header = request.Header.Clone()
 		request.Header.Del("Range")

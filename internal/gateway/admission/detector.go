@@ -3,42 +3,50 @@ package admission
 import "time"
 
 const (
-	// Overload lengthens the queue in minGrowthWindows consecutive windows. A burst, or
-	// the handshakes of a cold start, do so in fewer.
-	growthWindow     = 500 * time.Millisecond
-	minGrowthWindows = 6
+	// Each growthWindow in which the queue grows without idle CPU time adds one to the score, and any
+	// other subtracts one. A burst, or the handshakes of a cold start, stay below overloadScore.
+	growthWindow  = time.Second
+	overloadScore = 3
 	// minWindowExcess is above the variation in the queue of a fixed number of busy connections.
 	minWindowExcess = 4
 	// backlogDivisor is the part of the queue that the growth must account for. So the
 	// backlog of an outage is not refused because it starts to drain slowly.
 	backlogDivisor = 3
+	// An overload has ended when the queue is empty and nothing has been refused for recoveryInterval.
+	recoveryInterval = 2 * time.Second
 )
 
-// overloadDetector tells a queue that will drain from one that will not. Its verdict
-// holds until the queue has been empty.
+// overloadDetector tells a queue that will drain from one that will not.
 type overloadDetector struct {
 	isOverloaded bool
-	windowStart  time.Time
-	// windowExcess is the arrivals minus the admissions since windowStart.
-	windowExcess int
-	// totalExcess is the sum over the windowCount preceding windows, which all had an excess.
-	totalExcess, windowCount int
+	refusedAt    time.Time
+
+	score       int
+	windowStart time.Time
+	// windowExcess is the arrivals minus the admissions since windowStart. totalExcess
+	// is its sum over the windows that have raised the score since that was zero.
+	windowExcess, totalExcess int
 }
 
-func (d *overloadDetector) reset(now time.Time) { *d = overloadDetector{windowStart: now} }
+func (d *overloadDetector) observeEmptyQueue(now time.Time) {
+	if !d.isOverloaded || now.Sub(d.refusedAt) >= recoveryInterval {
+		*d = overloadDetector{windowStart: now}
+	}
+}
 
 func (d *overloadDetector) observeQueue(queueLength int, isSaturated bool, now time.Time) {
-	switch {
-	case d.isOverloaded:
-	case !isSaturated:
-		d.reset(now)
-	case now.Sub(d.windowStart) < growthWindow:
-	case d.windowExcess < minWindowExcess:
-		d.reset(now)
-	default:
-		d.windowCount++
-		d.totalExcess += d.windowExcess
-		d.windowStart, d.windowExcess = now, 0
-		d.isOverloaded = d.windowCount >= minGrowthWindows && d.totalExcess >= queueLength/backlogDivisor
+	if d.isOverloaded || now.Sub(d.windowStart) < growthWindow {
+		return
 	}
+	if isSaturated && d.windowExcess >= minWindowExcess {
+		d.score++
+		d.totalExcess += d.windowExcess
+	} else {
+		d.score = max(d.score-1, 0)
+	}
+	if d.score == 0 {
+		d.totalExcess = 0
+	}
+	d.windowStart, d.windowExcess = now, 0
+	d.isOverloaded = d.score >= overloadScore && d.totalExcess >= queueLength/backlogDivisor
 }

@@ -9,6 +9,8 @@ const (
 	saturatedUtilization = 0.8
 	// maxIncreasePerProcessor is the limit's largest step on an idle processor: 2,560 queries a second.
 	maxIncreasePerProcessor = 128
+	// increasePerAnswer makes the limit grow exponentially while up to two thirds of the queries block.
+	increasePerAnswer = 2
 	// decreaseFactor halves the limit in a third of a second.
 	decreaseFactor = 0.9
 )
@@ -23,7 +25,7 @@ type limiter struct {
 	minLimit, limit int
 	// runningCount is at least limit while the queue is not empty.
 	runningCount int
-	// progressCount counts the answers that have started or ended since observeUtilization,
+	// progressCount counts the answers that have started since observeUtilization,
 	// and admissionCount the queries that have left the queue to run.
 	progressCount, admissionCount int
 	queue                         fairQueue
@@ -46,7 +48,7 @@ func (l *limiter) tryAcquire() bool {
 
 func (l *limiter) addWaiter(added *waiter) {
 	if l.queue.length == 0 {
-		l.detector.reset(added.queuedAt)
+		l.detector.observeEmptyQueue(added.queuedAt)
 	}
 	l.detector.windowExcess++
 	l.queue.pushWaiter(added)
@@ -54,7 +56,6 @@ func (l *limiter) addWaiter(added *waiter) {
 
 func (l *limiter) releaseSlot() {
 	l.runningCount--
-	l.progressCount++
 	l.admitWaiters()
 }
 
@@ -86,7 +87,7 @@ func (l *limiter) adjustLimit(utilization float64) {
 	case utilization < saturatedUtilization:
 		idleShare := 1 - utilization/saturatedUtilization
 		maxIncrease := int(idleShare * float64(maxIncreasePerProcessor*l.processorCount))
-		l.limit = l.runningCount + 1 + min(l.progressCount, maxIncrease)
+		l.limit = l.runningCount + 1 + min(increasePerAnswer*l.progressCount, maxIncrease)
 		l.admitWaiters()
 	default:
 		l.limit = max(int(decreaseFactor*float64(l.limit)), l.minLimit)
@@ -102,6 +103,7 @@ func (l *limiter) refuseExpired(maxWait time.Duration, maxCount int, now time.Ti
 	}
 	for _, refused := range expired {
 		refused.result <- ErrOverloaded
+		l.detector.refusedAt = now
 	}
 	return len(expired)
 }

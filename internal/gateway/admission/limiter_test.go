@@ -84,7 +84,7 @@ func repeatHeavyClient(count int) []httpserver.Client {
 	return slices.Repeat([]httpserver.Client{heavyClient}, count)
 }
 
-const detectionTime = 2 * minGrowthWindows * growthWindow
+const detectionTime = 2 * overloadScore * growthWindow
 
 func TestOverloadStartsFreshQueriesAndEndsWithinASecond(t *testing.T) {
 	s := newSimulation()
@@ -149,6 +149,7 @@ func TestLimitDoublesWithIdleTimeAndProgressAndFallsWithout(t *testing.T) {
 	s.addQueries(repeatHeavyClient(10_000))
 	for range 4 {
 		for range s.runningCount {
+			s.gate.RecordFirstByte(ClassSmall)
 			s.releaseSlot()
 		}
 		s.observeUtilization(0, s.now)

@@ -158,7 +158,8 @@ func (t *testbed) runOpenLoop(ctx context.Context, target *frontend, rate float6
 			err := t.fetchRows(ctx, target, from, from+rowCount)
 			result.mutex.Lock()
 			defer result.mutex.Unlock()
-			if result.latencies = append(result.latencies, time.Since(scheduled)); err != nil {
+			result.latencies = append(result.latencies, time.Since(scheduled))
+			if err != nil {
 				result.failureCount, result.lastFailure = result.failureCount+1, err
 			}
 		})

@@ -85,7 +85,8 @@ func (c *connection) Read(destination []byte) (int, error) {
 	if len(received) == 0 {
 		return 0, io.EOF
 	}
-	if c.unaccepted = received; len(received) > len(destination) || !isSingleGetOrHead(received) {
+	c.unaccepted = received
+	if len(received) > len(destination) || !isSingleGetOrHead(received) {
 		return 0, errHandover
 	}
 	return copy(destination, received), nil
@@ -156,7 +157,8 @@ func (c *connection) setRequest(cancel context.CancelFunc) {
 func (c *connection) setWriteDeadline(deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.writeDeadline = deadline; c.hasWriteDeadline || c.backgroundRead != nil || time.Until(deadline) < watchInterval {
+	c.writeDeadline = deadline
+	if c.hasWriteDeadline || c.backgroundRead != nil || time.Until(deadline) < watchInterval {
 		c.applyWriteDeadline()
 	}
 }

@@ -33,8 +33,10 @@ func newExchange(listener *Listener) *exchange {
 	x := &exchange{listener: listener}
 	x.resume, x.stop = iter.Pull(func(yield func(struct{}) bool) {
 		x.response.awaitBody = func() { yield(struct{}{}) }
-		for x.callHandler(); yield(struct{}{}); {
+		hasRequest := true
+		for hasRequest {
 			x.callHandler()
+			hasRequest = yield(struct{}{})
 		}
 	})
 	return x
@@ -44,7 +46,8 @@ func newExchange(listener *Listener) *exchange {
 func (l *Listener) handleRequest(fast *fasthttp.RequestCtx) {
 	c, x := fast.Conn().(*connection), l.exchanges.acquire(l)
 	ctx, cancel := context.WithCancel(context.Background())
-	if x.request, x.cancel = x.converter.convertRequest(ctx, &fast.Request.Header), cancel; x.request == nil {
+	x.request, x.cancel = x.converter.convertRequest(ctx, &fast.Request.Header), cancel
+	if x.request == nil {
 		x.release()
 		return
 	}

@@ -82,7 +82,8 @@ func NewListener(inner net.Listener, server *http.Server) *Listener {
 // acceptConnections leaves the backoff after an error to the http.Server.
 func (l *Listener) acceptConnections() {
 	for !l.isClosed() {
-		switch accepted, err := l.Listener.Accept(); {
+		accepted, err := l.Listener.Accept()
+		switch {
 		case err != nil:
 			l.passToServer(acceptResult{err: err})
 		case l.tlsConfig != nil && socket.IsClosedByPeer(accepted):
@@ -120,7 +121,8 @@ func (l *Listener) startConnection(c *connection) {
 func (l *Listener) removeConnection(c *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if delete(l.connections, c); len(l.connections) == 0 && l.isClosed() {
+	delete(l.connections, c)
+	if len(l.connections) == 0 && l.isClosed() {
 		close(l.drained)
 	}
 }
@@ -180,7 +182,8 @@ func (l *Listener) Close() error {
 	if l.isClosed() {
 		return nil
 	}
-	if close(l.closed); len(l.connections) == 0 {
+	close(l.closed)
+	if len(l.connections) == 0 {
 		close(l.drained)
 	}
 	for c := range l.connections {

@@ -34,7 +34,8 @@ func (b *outputBuffer) write(c *connection, data []byte) error {
 // flush sends the buffered bytes and then data. A failure aborts the connection.
 func (b *outputBuffer) flush(c *connection, data []byte) error {
 	if b.err == nil {
-		if b.err = sendParts(c, b.unsent, data); b.err != nil {
+		b.err = sendParts(c, b.unsent, data)
+		if b.err != nil {
 			c.abort()
 		}
 	}
@@ -47,10 +48,12 @@ func (b *outputBuffer) flush(c *connection, data []byte) error {
 
 // sendParts makes one system call for both parts and their TLS records.
 func sendParts(c *connection, prefix, data []byte) (err error) {
-	if len(data) > 0 && len(data) <= socket.MaxBatchSize && (c.tlsState != nil || len(prefix) > 0) {
+	needsSeveralWrites := c.tlsState != nil || len(prefix) > 0
+	if needsSeveralWrites && len(data) > 0 && len(data) <= socket.MaxBatchSize {
 		c.socket.BeginBatch()
 		defer func() {
-			if batchErr := c.socket.EndBatch(); err == nil {
+			batchErr := c.socket.EndBatch()
+			if err == nil {
 				err = batchErr
 			}
 		}()

@@ -35,7 +35,8 @@ func (c *replayConn) Read(buffer []byte) (int, error) {
 		return c.Conn.Read(buffer)
 	}
 	count := copy(buffer, c.unread)
-	if c.unread = c.unread[count:]; len(c.unread) == 0 {
+	c.unread = c.unread[count:]
+	if len(c.unread) == 0 {
 		c.unread = nil
 	}
 	return count, nil

@@ -15,8 +15,11 @@ import (
 // HEAD request. A bare line feed could end the header elsewhere for one of the servers.
 func isSingleGetOrHead(received []byte) bool {
 	_, rest, isComplete := bytes.Cut(received, []byte("\r\n\r\n"))
-	return isComplete && len(rest) == 0 && bytes.Count(received, []byte("\n")) == bytes.Count(received, []byte("\r\n")) &&
-		(bytes.HasPrefix(received, []byte("GET /")) || bytes.HasPrefix(received, []byte("HEAD /")))
+	hasBareLineFeed := bytes.Count(received, []byte("\n")) != bytes.Count(received, []byte("\r\n"))
+	if !isComplete || len(rest) > 0 || hasBareLineFeed {
+		return false
+	}
+	return bytes.HasPrefix(received, []byte("GET /")) || bytes.HasPrefix(received, []byte("HEAD /"))
 }
 
 // requestConverter converts fasthttp's requests. It is reusable.
@@ -37,7 +40,8 @@ func (c *requestConverter) convertRequest(ctx context.Context, parsed *fasthttp.
 	}
 	var err error
 	request.RequestURI = string(parsed.RequestURI())
-	if request.URL, err = url.ParseRequestURI(request.RequestURI); err != nil {
+	request.URL, err = url.ParseRequestURI(request.RequestURI)
+	if err != nil {
 		return nil
 	}
 	c.request = *request.WithContext(ctx)
@@ -46,7 +50,8 @@ func (c *requestConverter) convertRequest(ctx context.Context, parsed *fasthttp.
 
 // convertFields returns false for a field that net/http refuses or acts on.
 func (c *requestConverter) convertFields(parsed *fasthttp.RequestHeader, request *http.Request) bool {
-	if clear(c.header); c.header == nil {
+	clear(c.header)
+	if c.header == nil {
 		c.header = http.Header{}
 	}
 	request.Header = c.header

@@ -34,7 +34,8 @@ type response struct {
 }
 
 func (r *response) reset(c *connection, fastHeader *fasthttp.ResponseHeader, isHead bool) {
-	if clear(r.header); r.header == nil {
+	clear(r.header)
+	if r.header == nil {
 		r.header = http.Header{}
 	}
 	*r = response{connection: c, isHead: isHead, header: r.header, fastHeader: fastHeader, awaitBody: r.awaitBody, declaredSize: -1, held: r.held[:0]}
@@ -72,7 +73,8 @@ func (r *response) Write(data []byte) (int, error) {
 	case r.declaredSize >= 0 && int64(len(data)) > r.declaredSize-r.writtenSize:
 		return 0, http.ErrContentLength
 	}
-	if r.writtenSize += int64(len(data)); r.mustSniff && r.body == nil {
+	r.writtenSize += int64(len(data))
+	if r.mustSniff && r.body == nil {
 		r.fastHeader.SetContentType(http.DetectContentType(data))
 		r.mustSniff = false
 	}
@@ -90,7 +92,8 @@ func (r *response) Write(data []byte) (int, error) {
 func (r *response) startBody() error {
 	if r.body == nil {
 		r.WriteHeader(http.StatusOK)
-		if r.awaitBody(); len(r.held) > 0 {
+		r.awaitBody()
+		if len(r.held) > 0 {
 			_, _ = r.body.Write(r.held) // Only the connection can fail.
 		}
 	}
@@ -119,7 +122,9 @@ func (r *response) SetReadDeadline(time.Time) error { return nil }
 
 // finish follows the handler. fasthttp ends the connection after a body that is short of its size.
 func (r *response) finish() {
-	if r.WriteHeader(http.StatusOK); r.body == nil && r.declaredSize < 0 && (!r.isHead || r.writtenSize > 0) {
+	r.WriteHeader(http.StatusOK)
+	isSizeKnown := !r.isHead || r.writtenSize > 0
+	if r.body == nil && r.declaredSize < 0 && isSizeKnown {
 		r.declaredSize = r.writtenSize
 	}
 	_ = r.startBody() // exchange.WriteTo returns the error.

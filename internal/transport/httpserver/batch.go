@@ -28,7 +28,8 @@ func WriteAndFlush(writer http.ResponseWriter, request *http.Request, data []byt
 		connection.BeginBatch()
 		defer func() { err = errors.Join(err, connection.EndBatch()) }()
 	}
-	if byteCount, err = writer.Write(data); err != nil {
+	byteCount, err = writer.Write(data)
+	if err != nil {
 		return byteCount, err
 	}
 	return byteCount, http.NewResponseController(writer).Flush()

@@ -54,7 +54,8 @@ func (l *ClientLimit) Release(client Client) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.freeCount++
-	if l.heldBy[client]--; l.heldBy[client] == 0 {
+	l.heldBy[client]--
+	if l.heldBy[client] == 0 {
 		delete(l.heldBy, client)
 	}
 }

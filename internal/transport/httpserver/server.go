@@ -161,7 +161,9 @@ func limitConnections(limit int) func(net.Conn, http.ConnState) {
 	return func(connection net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:
-			if client := ParseClient(connection.RemoteAddr().String()); slots.Acquire(client) {
+			client := ParseClient(connection.RemoteAddr().String())
+			isAdmitted := slots.Acquire(client)
+			if isAdmitted {
 				admitted.Store(connection, client)
 			} else {
 				connection.Close()

@@ -72,7 +72,8 @@ func (c *Conn) EndBatch() (err error) {
 	if cap(c.batch) == bufferSize {
 		buffers.Put((*[bufferSize]byte)(c.batch[:bufferSize]))
 	}
-	if c.batch = nil; err != nil {
+	c.batch = nil
+	if err != nil {
 		c.Close()
 	}
 	return err
