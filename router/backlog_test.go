@@ -17,7 +17,7 @@ import (
 	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
 )
 
-// backlogReadCount exceeds the burst of the hedge budget.
+// backlogReadCount exceeds the burst of the retry budget.
 const backlogReadCount = 200
 
 // buildSnapshot returns a snapshot with one chunk on three workers.

@@ -98,7 +98,7 @@ func (c *Connection) Send(request *httpcodec.Request) error {
 
 // extendWriteDeadline leaves at least acknowledgementTimeout, without a timer update for each request.
 func (c *Connection) extendWriteDeadline() {
-	if c.writeDeadline.Before(c.busySince.Add(acknowledgementTimeout)) {
+	if time.Until(c.writeDeadline) < acknowledgementTimeout {
 		c.setWriteDeadline(time.Now().Add(2 * acknowledgementTimeout))
 	}
 }
