@@ -34,6 +34,8 @@ type testCluster struct {
 	network     *testNetwork
 	history     *testHistory
 	directories map[string]string
+	// markDirectory is empty in tests where each start follows a reboot.
+	markDirectory string
 	// configure adjusts each process that starts.
 	configure func(*Config)
 	processes map[string]*testProcess
@@ -87,6 +89,7 @@ func (c *testCluster) buildConfig(name string) Config {
 		AdvertiseAddress:  name + ":1",
 		Peers:             map[string]string{},
 		Directory:         c.directories[name],
+		MarkDirectory:     c.markDirectory,
 		StateMachine:      &testMachine{history: c.history},
 		HeartbeatInterval: defaultHeartbeatInterval,
 		Logger:            slog.New(slog.DiscardHandler),
@@ -163,6 +166,12 @@ func (c *testCluster) copyDisk(name string) string {
 	directory := c.t.TempDir()
 	require.NoError(c.t, os.CopyFS(directory, os.DirFS(c.directories[name])))
 	return directory
+}
+
+// restoreDisk replaces the content of a stopped node's directory, and keeps its path.
+func (c *testCluster) restoreDisk(name, source string) {
+	require.NoError(c.t, os.RemoveAll(c.directories[name]))
+	require.NoError(c.t, os.CopyFS(c.directories[name], os.DirFS(source)))
 }
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -27,7 +28,7 @@ func (n *Node) describeRemedy() string {
 	switch {
 	case latency > n.timeouts.minDisk:
 		return fmt.Sprintf("repair the disk of %s, or start it with an empty data directory on another disk", n.config.Name)
-	case !isClosed(n.recovery.answered) && n.recovery.getEvidence().allowsVouching():
+	case !isClosed(n.recovery.answered) && !n.recovery.getEvidence().showsLostData():
 		return fmt.Sprintf("if %s last ran on this very disk, and not on a copy, run 'chunksched scheduler vouch --data-dir %s' on its machine", n.config.Name, n.config.Directory)
 	}
 	return ""
@@ -36,11 +37,14 @@ func (n *Node) describeRemedy() string {
 // DiagnoseOutage says why members have no working leader, and what restores one.
 func DiagnoseOutage(members []Member) (cause, remedy string) {
 	var causes, remedies []string
+	// A vouched scheduler needs a peer that can start without the third.
+	isVouchingFutile := slices.ContainsFunc(members, func(member Member) bool { return member.needsBothPeers })
 	for _, member := range members {
 		if member.Problem != "" {
 			causes = append(causes, member.Name+": "+member.Problem)
 		}
-		if member.Remedy != "" {
+		isFutile := isVouchingFutile && member.State == StateRecovering
+		if member.Remedy != "" && !isFutile {
 			remedies = append(remedies, member.Remedy)
 		}
 	}

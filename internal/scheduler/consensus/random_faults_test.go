@@ -14,12 +14,19 @@ import (
 var faultSeedCount = flag.Int("fault-seeds", 6, "number of seeds of TestAcknowledgedEntriesSurviveRandomFaults")
 
 // A seed fixes the random choices, but not Raft's timers or the goroutine schedule.
-func TestAcknowledgedEntriesSurviveRandomFaults(t *testing.T) {
+func TestAcknowledgedEntriesSurviveRandomFaults(t *testing.T) { runRandomFaults(t, false) }
+
+func TestAcknowledgedEntriesSurviveRandomFaultsWithMarks(t *testing.T) { runRandomFaults(t, true) }
+
+func runRandomFaults(t *testing.T, hasMarks bool) {
 	for seed := range *faultSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runCluster(t, func(_ *testing.T, c *testCluster) {
 				run := &faultRun{testCluster: c, random: rand.New(rand.NewPCG(uint64(seed), 0)), oldDisks: map[string][]string{}}
 				c.configure = func(config *Config) { config.SnapshotEntryCount = 8 + 16*(seed%3) }
+				if hasMarks {
+					c.markDirectory = c.t.TempDir()
+				}
 				c.startAll()
 				for range 80 {
 					run.injectFault()
@@ -84,13 +91,12 @@ func (r *faultRun) damageDisk(name string) {
 	r.stop(name)
 	r.damaged = name
 	r.diskFaultCount++
-	r.oldDisks[name] = append(r.oldDisks[name], r.directories[name])
+	r.oldDisks[name] = append(r.oldDisks[name], r.copyDisk(name))
 	if r.random.IntN(3) == 0 {
-		r.wipeDisk(name)
+		r.restoreDisk(name, r.t.TempDir())
 	} else {
-		r.directories[name] = r.oldDisks[name][r.random.IntN(len(r.oldDisks[name]))]
+		r.restoreDisk(name, r.oldDisks[name][r.random.IntN(len(r.oldDisks[name]))])
 	}
-	r.directories[name] = r.copyDisk(name)
 	r.start(name)
 }
 

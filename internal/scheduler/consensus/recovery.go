@@ -31,8 +31,7 @@ func judgeDisk(historyID string, stored *mark, term uint64, last position) diskE
 	}
 }
 
-// allowsVouching is false for a disk that is known to have lost data.
-func (e diskEvidence) allowsVouching() bool { return e != evidenceEmpty && e != evidenceOld }
+func (e diskEvidence) showsLostData() bool { return e == evidenceEmpty || e == evidenceOld }
 
 // incarnation identifies one recovery of a name. Later processes inherit it through
 // the mark. Both peers record it during that recovery, so either can tell that a mark

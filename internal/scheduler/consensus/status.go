@@ -40,6 +40,7 @@ type Member struct {
 	SafeToRestartProcess bool
 	// Problem and Remedy are for the operator, and empty for a healthy member.
 	Problem, Remedy string
+	needsBothPeers  bool
 }
 
 // nodeStatus is the answer to a status query.
@@ -59,6 +60,7 @@ type nodeStatus struct {
 	DiskLatency      time.Duration     `json:"disk_latency"`
 	Problem          string            `json:"problem"`
 	Remedy           string            `json:"remedy"`
+	NeedsBothPeers   bool              `json:"needs_both_peers"`
 }
 
 // confirmsIncarnation reports whether id is the latest incarnation of name. A node that may
@@ -73,6 +75,7 @@ func (n *Node) buildStatus() *nodeStatus {
 		Name: n.config.Name, Address: n.config.AdvertiseAddress, ProcessID: n.processID, State: n.getState(),
 		Last: n.store.getLastPosition(), Term: n.store.getTerm(), CommandVersion: n.config.CommandVersion,
 		Incarnation: n.recovery.getIncarnation(), Problem: n.DescribeProblem(), Remedy: n.describeRemedy(),
+		NeedsBothPeers: !isClosed(n.recovery.answered) && n.recovery.getEvidence().showsLostData(),
 	}
 	status.MarkIncarnation, status.PeerIncarnations = n.store.mark.getIncarnations()
 	status.DiskLatency, _ = n.store.disk.getLatency()
@@ -113,7 +116,7 @@ func (n *Node) ListMembers(ctx context.Context) []Member {
 		})
 		members[index] = Member{
 			Name: status.Name, Address: status.Address, State: status.State, Problem: status.Problem, Remedy: status.Remedy,
-			SafeToRestart: doBothServe, SafeToRestartProcess: doBothServe || hasProof,
+			SafeToRestart: doBothServe, SafeToRestartProcess: doBothServe || hasProof, needsBothPeers: status.NeedsBothPeers,
 		}
 	}
 	return members

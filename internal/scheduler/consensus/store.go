@@ -65,7 +65,7 @@ func openStore(config *Config, disk *diskMonitor, mark *markFile, logger hclog.L
 
 func (s *store) openDatabase(path string) (err error) {
 	if err := verifyDatabase(path); err != nil {
-		return err
+		return fmt.Errorf("verify %s: %w", logFileName, err)
 	}
 	// The freelist is large after a compaction; writing it would slow every commit.
 	options := &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType}

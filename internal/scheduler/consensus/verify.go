@@ -2,44 +2,143 @@ package consensus
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"go.etcd.io/bbolt"
 )
 
-// verifyDatabase reads every page of a Bolt file. Opening a damaged one for
-// writing rebuilds the freelist, which panics in a goroutine of its own.
+// The layout of Bolt's file format 2, in the machine's byte order.
+type (
+	pageHeader struct {
+		ID           uint64
+		Flags, Count uint16
+		Overflow     uint32
+	}
+	// An element's KeyOffset is relative to the element.
+	branchElement struct {
+		KeyOffset, KeySize uint32
+		ChildID            uint64
+	}
+	leafElement struct{ Flags, KeyOffset, KeySize, ValueSize uint32 }
+	// A RootID of 0 means that the bucket's only page follows the header.
+	bucketHeader struct{ RootID, Sequence uint64 }
+)
+
+const (
+	branchPageFlag = 1
+	leafPageFlag   = 2
+	bucketLeafFlag = 1
+)
+
+// verifyDatabase checks the structure of a Bolt file, under convertPanic. Bolt's own
+// check, which runs when a file opens for writing, can panic in a goroutine of its own
+// or exhaust the memory.
 func verifyDatabase(path string) error {
-	info, err := os.Stat(path)
-	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	if err != nil {
+	if err != nil || len(content) == 0 {
 		return err
 	}
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true})
 	if err != nil {
-		return fmt.Errorf("open %s: %w", logFileName, err)
+		return err
 	}
 	defer database.Close()
 	return database.View(func(transaction *bbolt.Tx) error {
-		if info.Size() < transaction.Size() {
-			return fmt.Errorf("%s has %d bytes, expected at least %d", logFileName, info.Size(), transaction.Size())
+		if int64(len(content)) < transaction.Size() {
+			return fmt.Errorf("it has %d bytes, expected at least %d", len(content), transaction.Size())
 		}
-		return transaction.ForEach(verifyBucket)
+		verifier := treeVerifier{content: slices.Clip(content[:transaction.Size()]), pageSize: uint64(database.Info().PageSize), isReached: map[uint64]bool{}}
+		return verifier.verifySubtree(uint64(transaction.Cursor().Bucket().Root()))
 	})
 }
 
-// verifyBucket checks that the keys ascend, and that the branch pages lead to each.
-func verifyBucket(name []byte, bucket *bbolt.Bucket) error {
-	var previous []byte
-	return bucket.ForEach(func(key, _ []byte) error {
-		if bytes.Compare(previous, key) >= 0 || bucket.Get(key) == nil {
-			return fmt.Errorf("%s has the key %.20q out of order in bucket %.20q", logFileName, key, name)
+// treeVerifier walks the pages of one bucket in key order.
+type treeVerifier struct {
+	content   []byte
+	pageSize  uint64
+	isReached map[uint64]bool
+	// lastKey includes the keys of branch pages, which repeat a leaf's first.
+	lastKey, lastLeafKey []byte
+}
+
+func (v *treeVerifier) verifySubtree(id uint64) error {
+	header, _ := decodeStruct[pageHeader](v.content[id*v.pageSize:])
+	endID := id + uint64(header.Overflow) + 1
+	if header.ID != id || endID*v.pageSize > uint64(len(v.content)) {
+		return fmt.Errorf("page %d has the invalid header %+v", id, header)
+	}
+	for reachedID := id; reachedID < endID; reachedID++ {
+		if v.isReached[reachedID] {
+			return fmt.Errorf("page %d is used twice", reachedID)
 		}
-		previous = key
-		return nil
-	})
+		v.isReached[reachedID] = true
+	}
+	return v.verifyPage(slices.Clip(v.content[id*v.pageSize : endID*v.pageSize]))
+}
+
+func (v *treeVerifier) verifyPage(page []byte) (err error) {
+	header, elements := decodeStruct[pageHeader](page)
+	verifyElement := v.verifyLeafElement
+	if header.Flags == branchPageFlag && header.Count > 0 {
+		verifyElement = v.verifyBranchElement
+	} else if header.Flags != leafPageFlag {
+		return fmt.Errorf("a page has the invalid header %+v", header)
+	}
+	for range header.Count {
+		if elements, err = verifyElement(elements); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *treeVerifier) verifyBranchElement(encoded []byte) (rest []byte, err error) {
+	element, rest := decodeStruct[branchElement](encoded)
+	if err := v.verifyKeyOrder(encoded[element.KeyOffset:][:element.KeySize]); err != nil {
+		return nil, err
+	}
+	return rest, v.verifySubtree(element.ChildID)
+}
+
+func (v *treeVerifier) verifyLeafElement(encoded []byte) (rest []byte, err error) {
+	element, rest := decodeStruct[leafElement](encoded)
+	pair := encoded[element.KeyOffset:]
+	key, value := pair[:element.KeySize], pair[element.KeySize:][:element.ValueSize]
+	if err := v.verifyKeyOrder(key); err != nil {
+		return nil, err
+	}
+	v.lastLeafKey = key
+	if element.Flags&bucketLeafFlag == 0 {
+		return rest, nil
+	}
+	bucket, inlinePage := decodeStruct[bucketHeader](slices.Clip(value))
+	nested := treeVerifier{content: v.content, pageSize: v.pageSize, isReached: v.isReached}
+	if bucket.RootID == 0 {
+		return rest, nested.verifyPage(inlinePage)
+	}
+	return rest, nested.verifySubtree(bucket.RootID)
+}
+
+func (v *treeVerifier) verifyKeyOrder(key []byte) error {
+	if bytes.Compare(key, v.lastKey) < 0 || bytes.Equal(key, v.lastLeafKey) {
+		return fmt.Errorf("key %.20q follows key %.20q", key, v.lastKey)
+	}
+	v.lastKey = key
+	return nil
+}
+
+// decodeStruct panics if encoded is too short, as a slice expression does.
+func decodeStruct[T any](encoded []byte) (value T, rest []byte) {
+	size, err := binary.Decode(encoded, binary.NativeEndian, &value)
+	if err != nil {
+		panic(err)
+	}
+	return value, encoded[size:]
 }

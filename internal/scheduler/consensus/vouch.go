@@ -47,7 +47,7 @@ func (n *Node) waitForAnswers() bool {
 	requestPath, grantPath := filepath.Join(n.config.Directory, vouchRequestFileName), filepath.Join(n.config.Directory, vouchGrantFileName)
 	_ = os.Remove(requestPath) // That of an earlier process is void, even if it stays.
 	defer os.Remove(requestPath)
-	if n.recovery.getEvidence().allowsVouching() {
+	if !n.recovery.getEvidence().showsLostData() {
 		// The operation is repeated until it succeeds.
 		_ = n.store.disk.runOperation("writing "+vouchRequestFileName, func() error { return os.WriteFile(requestPath, []byte(n.processID), 0o600) })
 	}

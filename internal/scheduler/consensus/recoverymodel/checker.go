@@ -35,6 +35,9 @@ func (m *model) check() result {
 		c.shards[index].parents = map[uint64]uint64{}
 	}
 	initial := state{budget: m.budget}
+	for index := range initial.nodes {
+		initial.nodes[index].beginIncarnation()
+	}
 	c.insert(&initial, c.computeFingerprint(&initial))
 	var outcome result
 	for frontier := []state{initial}; len(frontier) > 0; frontier = c.expandLevel(frontier) {

@@ -14,15 +14,22 @@ var smallModels = []model{
 	{maxTerm: 2, maxLogLength: 2, budget: budget{diskFaults: 1}},
 	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 1, diskCopies: 1}},
 	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 1, delayedRequests: 1}},
-	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 3, diskFaults: 2}},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 3, diskFaults: 2}, omission: omitMarks},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 1, vouches: 1, diskFaults: 1}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{moves: 1}},
 }
 
 var largeModels = []model{
-	{maxTerm: 2, maxLogLength: 2, budget: budget{restarts: 3, diskFaults: 2}},
-	{maxTerm: 3, maxLogLength: 2, budget: budget{restarts: 1, diskFaults: 2}},
-	{maxTerm: 4, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1}},
-	{maxTerm: 3, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1, delayedRequests: 1}},
-	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 2, diskCopies: 1, delayedRequests: 1}},
+	{maxTerm: 2, maxLogLength: 2, budget: budget{restarts: 3, diskFaults: 2}, omission: omitMarks},
+	{maxTerm: 3, maxLogLength: 2, budget: budget{restarts: 1, diskFaults: 2}, omission: omitMarks},
+	{maxTerm: 4, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1}, omission: omitMarks},
+	{maxTerm: 3, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1, delayedRequests: 1}, omission: omitMarks},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 2, diskCopies: 1, delayedRequests: 1}, omission: omitMarks},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 1, vouches: 1, diskFaults: 1}},
+	{maxTerm: 3, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 1, moves: 1}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 1, moves: 1}},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 2, diskFaults: 1, diskCopies: 1}},
 }
 
 func TestRuleIsSafeAndFreeOfDeadlock(t *testing.T) {
@@ -31,7 +38,7 @@ func TestRuleIsSafeAndFreeOfDeadlock(t *testing.T) {
 		models = largeModels
 	}
 	for _, m := range models {
-		t.Run(fmt.Sprintf("terms=%d,entries=%d,faults=%v", m.maxTerm, m.maxLogLength, m.budget), func(t *testing.T) {
+		t.Run(fmt.Sprintf("marks=%t,terms=%d,entries=%d,faults=%v", m.omission != omitMarks, m.maxTerm, m.maxLogLength, m.budget), func(t *testing.T) {
 			outcome := m.check()
 			require.Equal(t, noViolation, outcome.violation, "%s:\n%s", outcome.violation, outcome.trace)
 			t.Logf("%d states, depth %d", outcome.stateCount, outcome.depth)
@@ -40,7 +47,7 @@ func TestRuleIsSafeAndFreeOfDeadlock(t *testing.T) {
 }
 
 func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
-	oneFault := budget{diskFaults: 1}
+	oneFault, oldDisk := budget{diskFaults: 1}, budget{diskFaults: 1, diskCopies: 1}
 	for _, test := range []struct {
 		name     string
 		model    model
@@ -54,6 +61,13 @@ func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 		{"keep asking", model{1, 1, budget{restarts: 1, diskFaults: 1}, omitRepeatedQueries}, deadlock},
 		{"answer while recovering", model{1, 1, oneFault, omitAnswersWhileAsking}, deadlock},
 		{"lose one disk at a time", model{2, 1, budget{diskFaults: 2}, omitSingleFaultAssumption}, twoLeadersInOneTerm},
+		{"compare the mark's term", model{1, 1, oldDisk, omitMarkTerm}, twoLeadersInOneTerm},
+		{"compare the mark's position", model{2, 1, oldDisk, omitMarkPosition}, committedEntryLost},
+		{"update the mark before each promise", model{1, 1, oldDisk, omitMarkUpdates}, twoLeadersInOneTerm},
+		{"create the mark after the recovery", model{2, 1, budget{restarts: 1, diskFaults: 1}, omitRecoveryBeforeMark}, committedEntryLost},
+		{"keep the mark out of copies", model{1, 1, oldDisk, omitVolatileMark}, twoLeadersInOneTerm},
+		{"have a peer confirm the mark", model{1, 1, budget{moves: 1}, omitConfirmation}, twoLeadersInOneTerm},
+		{"vouch once", model{1, 1, budget{vouches: 1, diskFaults: 1}, omitSingleVouch}, twoLeadersInOneTerm},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			outcome := test.model.check()

@@ -1,5 +1,7 @@
 package recoverymodel
 
+import "slices"
+
 // omission removes one part of the rule, or its assumption.
 type omission uint8
 
@@ -19,6 +21,20 @@ const (
 	omitAnswersWhileAsking
 	// omitSingleFaultAssumption damages a second disk before the first node has caught up.
 	omitSingleFaultAssumption
+	// omitMarks is safe: it is a cluster whose machines reboot before every start.
+	omitMarks
+	omitMarkTerm
+	omitMarkPosition
+	// omitMarkUpdates leaves a mark as it was created.
+	omitMarkUpdates
+	// omitRecoveryBeforeMark creates the mark when Raft starts.
+	omitRecoveryBeforeMark
+	// omitVolatileMark restores the mark together with an old disk.
+	omitVolatileMark
+	// omitConfirmation trusts a mark whatever incarnation the peer knows.
+	omitConfirmation
+	// omitSingleVouch vouches at every start, as a flag in a settings file would.
+	omitSingleVouch
 )
 
 // model bounds the state space.
@@ -33,7 +49,11 @@ func (m *model) recordAnswer(s *state, asker, peer int) {
 	if answer.role == asking && m.omission == omitAnswersWhileAsking {
 		return
 	}
+	m.exchangeIncarnations(s, asker, peer)
 	position := answer.log.getPosition() + 1
+	if n.hasProof && n.role != asking {
+		return
+	}
 	if n.reported[peer] == 0 || (position < n.reported[peer] && m.omission != omitRepeatedQueries) {
 		n.reported[peer] = position
 	}
@@ -48,10 +68,17 @@ func (m *model) startRaft(s *state, index int) {
 	for _, position := range n.reported {
 		answerCount += int(min(position, 1))
 	}
-	if n.role != asking || answerCount == 0 || (answerCount == 1 && m.omission != omitSecondPeer) {
+	requiredCount := nodeCount - 1
+	if n.hasProof || m.omission == omitSecondPeer {
+		requiredCount = 1
+	}
+	if n.role != asking || n.isUnconfirmed || answerCount < requiredCount {
 		return
 	}
 	n.role = follower
+	if n.hasProof {
+		n.reported = [nodeCount]uint8{} // They are unused, and forgetting them merges equivalent states.
+	}
 	if m.omission == omitAbstention {
 		n.observeTerm(n.highestTerm)
 	} else {
@@ -65,7 +92,7 @@ func (m *model) startRaft(s *state, index int) {
 }
 
 func (n *node) allowsCandidate(log entryLog) bool {
-	return log.getPosition()+1 >= max(n.reported[0], n.reported[1], n.reported[2])
+	return n.hasProof || log.getPosition()+1 >= max(n.reported[0], n.reported[1], n.reported[2])
 }
 
 func (n *node) observeTerm(term uint8) {
@@ -149,20 +176,14 @@ func (s *state) commit(index int, length uint8) {
 	}
 }
 
-func (s *state) restart(index int, content disk) {
-	n := &s.nodes[index]
-	*n = node{disk: content, isDamaged: n.isDamaged}
-	if s.delayed.sender == getID(index) {
-		s.delayed.isOrphaned = true
-	}
-}
+// hasRecovered is true earlier than in the implementation, which waits until the node is ready.
+func (n *node) hasRecovered() bool { return n.role != asking && n.allowsCandidate(n.log) }
 
 // updateGhosts runs after every step.
 func (s *state) updateGhosts() {
 	for index := range s.nodes {
 		n := &s.nodes[index]
-		// The implementation reports a node as recovered later than this, when it is ready.
-		if n.role != asking && n.allowsCandidate(n.log) {
+		if n.hasRecovered() {
 			n.isDamaged = false
 		}
 		if n.role == leader && n.term > s.committed.getLastTerm() && !n.log.hasPrefix(s.committed) && s.violation == noViolation {
@@ -171,30 +192,47 @@ func (s *state) updateGhosts() {
 	}
 }
 
-// canProgress reports whether, without further faults or bounds, some node can
-// be elected and replicate and commit a new entry on all three.
+// canProgress reports whether, without further faults or bounds, all three nodes can
+// elect a leader and commit a new entry, and so can any two that have proof of their disks.
 func (m *model) canProgress(s state) bool {
 	s.committed = 0 // A lost entry is a safety violation, which updateGhosts reports.
-	for index := range nodeCount {
-		m.recordAnswer(&s, index, (index+1)%nodeCount)
-		m.recordAnswer(&s, index, (index+2)%nodeCount)
-		m.startRaft(&s, index)
-	}
-	for index := range nodeCount {
-		if m.canLead(s, index) {
-			return true
+	for absent := range nodeCount {
+		// An omission that makes a mark worthless must show as a safety violation.
+		isPairChecked := m.omission == 0 && s.haveProof(absent)
+		if isPairChecked && !m.canCommit(s, (absent+1)%nodeCount, (absent+2)%nodeCount) {
+			return false
 		}
 	}
-	return false
+	return m.canCommit(s, 0, 1, 2)
 }
 
-func (m *model) canLead(s state, index int) bool {
+func (m *model) canCommit(s state, running ...int) bool {
+	for _, index := range running {
+		m.askPeers(&s, index, running)
+		if s.nodes[index].isUnconfirmed {
+			s.nodes[index].beginIncarnation()
+			m.askPeers(&s, index, running)
+		}
+		m.startRaft(&s, index)
+	}
+	return slices.ContainsFunc(running, func(index int) bool { return m.canLead(s, index, running) })
+}
+
+func (m *model) askPeers(s *state, index int, running []int) {
+	for _, peer := range running {
+		if peer != index {
+			m.recordAnswer(s, index, peer)
+		}
+	}
+}
+
+func (m *model) canLead(s state, index int, running []int) bool {
 	n := &s.nodes[index]
 	if n.role == asking {
 		return false
 	}
 	broadcast := func() {
-		for receiver := range nodeCount {
+		for _, receiver := range running {
 			if message, canSend := m.buildRequest(&s, index); canSend {
 				m.deliver(&s, message, receiver)
 			}
@@ -210,5 +248,5 @@ func (m *model) canLead(s state, index int) bool {
 	n.log = n.log.appendEntry(n.term)
 	broadcast()
 	s.commit(index, n.log.getLength())
-	return s.committed == n.log && s.nodes[0].log == s.nodes[1].log && s.nodes[1].log == s.nodes[2].log
+	return s.committed == n.log && !slices.ContainsFunc(running, func(other int) bool { return s.nodes[other].log != n.log })
 }

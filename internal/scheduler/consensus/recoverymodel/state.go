@@ -74,8 +74,12 @@ type disk struct {
 }
 
 type node struct {
-	disk
+	machine
 	role role
+	// incarnation numbers the node's recoveries from 1. peerIncarnations has 0 for an unknown one.
+	incarnation                           uint8
+	peerIncarnations                      [nodeCount]uint8
+	isUnconfirmed, hasProof, isMarkActive bool
 	// reported is the lowest position that each peer has answered plus one, or 0 before its first answer.
 	reported [nodeCount]uint8
 	// highestTerm is the highest term answered while asking.
@@ -86,6 +90,8 @@ type node struct {
 	matchIndex uint8
 	// isDamaged is a ghost variable: the node lost data and has not caught up.
 	isDamaged bool
+	// lastIncarnation is a ghost variable, which stands for the uniqueness of random IDs.
+	lastIncarnation uint8
 }
 
 // request is RequestVote from a candidate or AppendEntries from a leader.
@@ -100,7 +106,9 @@ type request struct {
 
 // budget counts the faults that may still happen.
 type budget struct {
-	restarts, diskFaults, diskCopies, delayedRequests uint8
+	restarts, vouches, diskFaults, diskCopies, delayedRequests uint8
+	// moves are starts on another machine, each of which allows one return.
+	moves uint8
 }
 
 type state struct {
@@ -108,9 +116,12 @@ type state struct {
 	// delayed can be delivered to any node, any number of times.
 	delayed request
 	// copied is an earlier disk of copyOwner.
-	copied    disk
+	copied    machine
 	copyOwner nodeID
-	budget    budget
+	// former is the machine that formerOwner has left.
+	former      machine
+	formerOwner nodeID
+	budget      budget
 
 	// The rest are ghost variables.
 	committed entryLog
@@ -152,15 +163,23 @@ func (s *state) permute(target [nodeCount]int) state {
 		}
 		return getID(target[id-1])
 	}
+	reorder := func(values [nodeCount]uint8) (reordered [nodeCount]uint8) {
+		for index, value := range values {
+			reordered[target[index]] = value
+		}
+		return reordered
+	}
+	renameMachine := func(m machine) machine {
+		m.vote, m.mark.peerIncarnations = rename(m.vote), reorder(m.mark.peerIncarnations)
+		return m
+	}
 	result := *s
 	for index, n := range s.nodes {
-		n.vote = rename(n.vote)
-		for peer, position := range s.nodes[index].reported {
-			n.reported[target[peer]] = position
-		}
+		n.machine, n.reported, n.peerIncarnations = renameMachine(n.machine), reorder(n.reported), reorder(n.peerIncarnations)
 		result.nodes[target[index]] = n
 	}
 	result.delayed.sender = rename(s.delayed.sender)
-	result.copyOwner, result.copied.vote = rename(s.copyOwner), rename(s.copied.vote)
+	result.copyOwner, result.copied = rename(s.copyOwner), renameMachine(s.copied)
+	result.formerOwner, result.former = rename(s.formerOwner), renameMachine(s.former)
 	return result
 }

@@ -1,5 +1,7 @@
 package recoverymodel
 
+import "cmp"
+
 // step names a transition in a counterexample.
 type step struct {
 	node   nodeID
@@ -17,6 +19,9 @@ type expander struct {
 
 func (e *expander) emit(index int, action string) {
 	if e.next != e.current {
+		for index := range e.next.nodes {
+			e.updateMark(&e.next.nodes[index])
+		}
 		e.next.updateGhosts()
 		e.visit(step{node: getID(index), action: action}, &e.next)
 		e.next = e.current
@@ -40,6 +45,11 @@ func (e *expander) expandRecovery(index int) {
 	}
 	e.startRaft(&e.next, index)
 	e.emit(index, "starts Raft")
+	// The implementation does this only after both peers have answered.
+	if e.current.nodes[index].isUnconfirmed {
+		e.next.nodes[index].beginIncarnation()
+		e.emit(index, "abandons its mark")
+	}
 }
 
 func (e *expander) expandRaft(index int) {
@@ -95,35 +105,78 @@ func (e *expander) deliverPrefixes(message request, receiver int, action string)
 
 func (e *expander) expandFaults(index int) {
 	s := &e.current
-	if s.budget.restarts > 0 && s.nodes[index].role != asking {
-		e.next.budget.restarts--
-		e.next.restart(index, s.nodes[index].disk)
-		e.emit(index, "restarts with its disk")
-	}
-	isOtherDamaged := s.nodes[(index+1)%nodeCount].isDamaged || s.nodes[(index+2)%nodeCount].isDamaged
-	if s.budget.diskFaults == 0 {
-		return
-	}
-	if s.budget.diskCopies > 0 {
+	e.expandRestarts(index)
+	if s.budget.diskFaults > 0 && s.budget.diskCopies > 0 {
 		e.next.budget.diskCopies--
-		e.next.copied, e.next.copyOwner = s.nodes[index].disk, getID(index)
+		e.next.copied, e.next.copyOwner = machine{disk: s.nodes[index].disk}, getID(index)
+		if e.omission == omitVolatileMark {
+			e.next.copied.mark = s.nodes[index].mark
+		}
 		e.emit(index, "has its disk copied")
 	}
-	if isOtherDamaged && e.omission != omitSingleFaultAssumption {
-		return
-	}
-	e.replaceDisk(index, disk{}, "restarts with an empty disk")
-	if s.copyOwner == getID(index) {
-		e.replaceDisk(index, s.copied, "restarts with the old disk")
+	isOtherDamaged := s.nodes[(index+1)%nodeCount].isDamaged || s.nodes[(index+2)%nodeCount].isDamaged
+	if !isOtherDamaged || e.omission == omitSingleFaultAssumption {
+		e.expandDiskFaults(index)
+		e.expandMoves(index)
 	}
 }
 
-func (e *expander) replaceDisk(index int, content disk, action string) {
-	e.next.restart(index, content)
+func (e *expander) expandRestarts(index int) {
+	n := &e.current.nodes[index]
+	if e.current.budget.restarts > 0 {
+		e.next.budget.restarts--
+		e.restart(&e.next, index, n.machine)
+		e.emit(index, "restarts with its disk")
+		e.next.budget.restarts--
+		e.restart(&e.next, index, machine{disk: n.disk})
+		e.emit(index, "reboots with its disk")
+	}
+	isWaiting := n.role == asking && !n.hasProof
+	isVouchTrue := !n.isDamaged || e.omission == omitSingleVouch
+	if e.current.budget.vouches > 0 && isWaiting && isVouchTrue {
+		e.next.budget.vouches--
+		e.next.nodes[index].beginIncarnation()
+		e.next.nodes[index].hasProof = true
+		e.emit(index, "is vouched for")
+	}
+}
+
+func (e *expander) expandDiskFaults(index int) {
+	s := &e.current
+	if s.budget.diskFaults == 0 {
+		return
+	}
+	// A reboot at the same time needs no step: a node can always abandon its mark.
+	e.replaceDisk(index, machine{mark: s.nodes[index].mark}, "restarts with an empty disk")
+	if s.copyOwner == getID(index) {
+		e.replaceDisk(index, machine{disk: s.copied.disk, mark: cmp.Or(s.copied.mark, s.nodes[index].mark)}, "restarts with the old disk")
+	}
+}
+
+func (e *expander) replaceDisk(index int, found machine, action string) {
+	e.restart(&e.next, index, found)
 	e.next.nodes[index].isDamaged = true
-	if e.next.budget.diskFaults--; e.next.budget.diskFaults == 0 {
+	e.next.budget.diskFaults--
+	if e.next.budget.diskFaults == 0 {
 		// The copy is now unusable, and forgetting it merges equivalent states.
-		e.next.copied, e.next.copyOwner, e.next.budget.diskCopies = disk{}, noNode, 0
+		e.next.copied, e.next.copyOwner, e.next.budget.diskCopies = machine{}, noNode, 0
 	}
 	e.emit(index, action)
+}
+
+func (e *expander) expandMoves(index int) {
+	s := &e.current
+	if s.budget.moves > 0 {
+		e.next.budget.moves--
+		e.next.former, e.next.formerOwner = s.nodes[index].machine, getID(index)
+		e.restart(&e.next, index, machine{})
+		e.next.nodes[index].isDamaged = true
+		e.emit(index, "moves to an empty machine")
+	}
+	if s.formerOwner == getID(index) {
+		e.next.former, e.next.formerOwner = machine{}, noNode
+		e.restart(&e.next, index, s.former)
+		e.next.nodes[index].isDamaged = true
+		e.emit(index, "returns to its former machine")
+	}
 }

@@ -1,0 +1,136 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// injectFault makes strace apply fault to the system calls of target, until the returned function is called.
+func (w workspace) injectFault(target node, systemCalls, fault string) (repair func()) {
+	path, err := exec.LookPath("strace")
+	if err != nil {
+		w.t.Skip("strace is not installed")
+	}
+	tracer := w.startProcess(path, "-f", "-o", os.DevNull, "-e", "trace="+systemCalls, "-e", "inject="+systemCalls+":"+fault, "-p", fmt.Sprint(target.PID))
+	waitUntil(w.t, "strace has attached", func() bool {
+		output, _ := os.ReadFile(tracer.outputPath)
+		if strings.Contains(string(output), "not permitted") {
+			w.t.Skipf("this user may not trace a process: %s", output)
+		}
+		return strings.Contains(string(output), "attached")
+	})
+	return func() { tracer.stop(w.t, syscall.SIGKILL) }
+}
+
+// getSchedulersByRole returns the leader and both followers.
+func (w workspace) getSchedulersByRole(dev *devCluster) (leader, first, second node) {
+	leader = dev.getNode(w.getStatus().Leader)
+	followers := slices.DeleteFunc(dev.listNodes("scheduler"), func(scheduler node) bool { return scheduler.Name == leader.Name })
+	return leader, followers[0], followers[1]
+}
+
+func TestSchedulerWithAFailedDiskLeavesAndRejoins(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ role, systemCalls, fault string }{
+		{"leader", "fsync,fdatasync", "delay_enter=600s"},
+		{"follower", "fsync,fdatasync", "delay_enter=600s"},
+		{"leader", "fsync,fdatasync", "error=EIO"},
+		{"leader", "pwrite64", "error=ENOSPC"},
+	} {
+		t.Run(test.role+" "+test.fault, func(t *testing.T) {
+			w := newWorkspace(t)
+			dev := w.startWithRows(4, 4, "heartbeat_interval=2s")
+			stopReaders := startReaders(t, dev)
+			faulty, follower, other := w.getSchedulersByRole(dev)
+			if test.role == "follower" {
+				faulty = follower
+			}
+			repair := w.injectFault(faulty, test.systemCalls, test.fault)
+			startedAt := time.Now()
+			w.putRows(100, 1)
+			t.Logf("the correction was served after %s", time.Since(startedAt))
+			waitUntilNotReady(t, faulty, "its disk has failed")
+			assert.Contains(t, w.runCommand("status"), faulty.Name+": its disk has failed")
+
+			repair()
+			w.waitUntilSchedulersRecover()
+			killNode(t, other)
+			w.putRows(100, 2)
+			stopReaders()
+		})
+	}
+}
+
+func TestSchedulersWithSlowDisksPublishAndElect(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	for _, scheduler := range dev.listNodes("scheduler") {
+		defer w.injectFault(scheduler, "fsync,fdatasync", "delay_enter=250ms")()
+	}
+	w.putRows(100, 1)
+	killNode(t, dev.getNode(w.getStatus().Leader))
+	w.putRows(100, 2)
+}
+
+func TestTwoSchedulersContinueThroughRestartsAndAReboot(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	lost, first, second := w.getSchedulersByRole(dev)
+	gateway := dev.getNode("gateway-1")
+	killNode(t, lost)
+	for round, restarted := range [][]*node{{&first}, {&first, &second, &gateway}} {
+		for _, target := range restarted {
+			killNode(t, *target)
+		}
+		for _, target := range restarted {
+			w.startNode(target)
+		}
+		for _, target := range restarted {
+			waitUntilNodeIsReady(t, *target)
+		}
+		snapshot := w.putRows(100, round+1)
+		assert.Equal(t, buildRows(0, 100, round+1), w.runCommand("query events --from 0 --to 100 --min-snapshot %d", snapshot))
+		assert.Regexp(t, first.Name+" .* process only", w.runCommand("status"))
+	}
+
+	// An empty runtime directory is what a reboot leaves.
+	killNode(t, first)
+	w.environment = []string{"RUNTIME_DIRECTORY=" + w.getPath("run")}
+	w.startNode(&first)
+	stdout, stderr, err := w.tryCommand("status --json")
+	require.Error(t, err)
+	var outage struct{ Leader, Cause, Remedy string }
+	require.NoError(t, json.Unmarshal([]byte(stdout), &outage), stderr)
+	assert.Contains(t, outage.Cause, lost.Name+": it is unreachable")
+	assert.Contains(t, outage.Cause, "reboot")
+	assert.Contains(t, stderr, outage.Remedy)
+	vouchCommand := "scheduler vouch --data-dir " + first.DataDirectory
+	assert.Contains(t, outage.Remedy, vouchCommand)
+	t.Log(stderr)
+	w.runCommand("%s", vouchCommand)
+	w.putRows(100, 3)
+	assert.Contains(t, w.runFailingCommand("%s", vouchCommand), "no scheduler is waiting")
+}
+
+func TestSchedulerWithADamagedLogNamesTheRecoveryStep(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	damaged := dev.getNode("scheduler-1")
+	killNode(t, damaged)
+	require.NoError(t, os.Truncate(filepath.Join(damaged.DataDirectory, "raft.db"), int64(3*os.Getpagesize())))
+	assert.Regexp(t, "raft.db.*empty the data directory", w.runFailingNode(damaged))
+	require.NoError(t, os.RemoveAll(damaged.DataDirectory))
+	w.startNode(&damaged)
+	w.waitUntilSchedulersRecover()
+}

@@ -1,0 +1,140 @@
+package consensus
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startAllWithMarks runs all three nodes on one machine.
+func (c *testCluster) startAllWithMarks() (leader *testProcess, first, second string) {
+	c.markDirectory = c.t.TempDir()
+	leader, first, second = c.startAll()
+	c.commit(leader, "first")
+	c.requireCommands("first")
+	synctest.Wait()
+	return leader, first, second
+}
+
+// reboot stops a node, and gives its mark the ID of another boot.
+func (c *testCluster) reboot(name string) {
+	file := c.processes[name].store.mark
+	c.stop(name)
+	require.NoError(c.t, file.update(func(content *mark) { content.BootID = "earlier" }))
+}
+
+func TestTwoNodesContinueThroughRestarts(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		lost, first, second := c.startAllWithMarks()
+		c.stop(lost.name)
+		expected := []string{"first"}
+		for _, restarted := range [][]string{{first}, {second}, {first, second}} {
+			for _, member := range c.processes[first].ListMembers(t.Context()) {
+				require.True(t, member.SafeToRestartProcess)
+				require.Equal(t, member.Name == lost.name, member.SafeToRestart)
+			}
+			c.stop(restarted...)
+			c.start(restarted...)
+			c.waitUntilReady(first, second)
+			expected = append(expected, strings.Join(restarted, ","))
+			c.commit(c.waitForLeader(first, second), expected[len(expected)-1])
+		}
+		c.wipeDisk(lost.name)
+		c.start(lost.name)
+		c.requireCommands(expected...)
+	})
+}
+
+// commitWithout commits "second" on two nodes, and stops both.
+func (c *testCluster) commitWithout(holder *testProcess, lagging string) {
+	c.network.isolate(lagging)
+	c.commit(holder, "second")
+	c.stop(testNames...)
+	c.network.healAll()
+	c.start(lagging)
+}
+
+func TestOldDiskIsBehindItsMark(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		holder, damaged, lagging := c.startAllWithMarks()
+		oldDisk := c.copyDisk(damaged)
+		c.commitWithout(holder, lagging)
+		c.restoreDisk(damaged, oldDisk)
+		for range 2 {
+			c.stop(damaged)
+			c.start(damaged)
+			c.requireNoLeader(damaged, lagging)
+			require.ErrorContains(t, VouchForDisk(t.Context(), c.directories[damaged]), "empty or old")
+		}
+		cause, remedy := DiagnoseOutage(c.processes[lagging].ListMembers(t.Context()))
+		require.Contains(t, cause, string(evidenceOld))
+		require.Equal(t, "start or reconnect "+holder.name+", or replace it by one with an empty data directory", remedy)
+		c.start(holder.name)
+		c.requireCommands("first", "second")
+	})
+}
+
+func TestMarkIsVoidAfterTheNameRanOnAnotherDisk(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *testCluster) {
+		holder, moved, lagging := c.startAllWithMarks()
+		formerDisk := c.directories[moved]
+		c.stop(moved)
+		c.wipeDisk(moved)
+		c.start(moved)
+		c.waitUntilReady(moved)
+		c.commitWithout(holder, lagging)
+		c.directories[moved] = formerDisk
+		c.start(moved)
+		c.requireNoLeader(moved, lagging)
+		require.Equal(c.t, evidenceMark, c.processes[moved].recovery.getEvidence())
+		c.start(holder.name)
+		c.requireCommands("first", "second")
+	})
+}
+
+func TestDelayedAnnouncementDoesNotRestoreAnIncarnation(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.start("a")
+		node := c.processes["a"]
+		for _, id := range []string{"former", "current", "former"} {
+			require.NoError(t, node.recordIncarnation(node.peers["b"], incarnation{ID: id}))
+		}
+		require.Equal(t, "current", node.buildStatus().PeerIncarnations["b"])
+	})
+}
+
+func TestVouchAppliesToOneStart(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		lost, rebooted, survivor := c.startAllWithMarks()
+		c.stop(lost.name)
+		c.reboot(rebooted)
+		c.start(rebooted)
+		c.requireNoLeader(rebooted, survivor)
+		require.NoError(t, VouchForDisk(t.Context(), c.directories[rebooted]))
+		c.commit(c.waitForLeader(rebooted, survivor), "second")
+		c.requireCommands("first", "second")
+
+		grant := []byte(c.processes[rebooted].processID)
+		c.reboot(rebooted)
+		require.NoError(t, os.WriteFile(filepath.Join(c.directories[rebooted], vouchGrantFileName), grant, 0o600))
+		c.start(rebooted)
+		time.Sleep(settleTime)
+		require.False(t, c.processes[rebooted].IsReady())
+	})
+}
+
+func TestMarkDirectoryThatOthersCanWriteIsUnused(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		_, restarted, _ := c.startAllWithMarks()
+		c.stop(restarted)
+		require.NoError(t, os.Chmod(c.markDirectory, 0o777))
+		c.start(restarted)
+		require.Equal(t, evidenceNoMark, c.processes[restarted].recovery.getEvidence())
+		c.requireCommands("first")
+	})
+}
