@@ -2,10 +2,8 @@ package consensus
 
 import (
 	"errors"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -67,46 +65,6 @@ func TestVanishedFilesFailTheDiskUntilTheyReturn(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestDamagedLogOpensWholeOrNamesTheRecoveryStep(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		leader, _, _ := c.startAll()
-		proposeAll(leader, buildCommands("command", 60))
-		c.commit(leader, "next to last", "last")
-		c.stop(testNames...)
-		last := leader.store.getLastPosition()
-		path := filepath.Join(c.directories[leader.name], logFileName)
-		original, err := os.ReadFile(path)
-		require.NoError(t, err)
-		requireOutcome := func(content []byte) {
-			require.NoError(t, os.WriteFile(path, content, 0o600))
-			node, err := Open(c.buildConfig(leader.name))
-			if err != nil {
-				require.ErrorContains(t, err, "empty the data directory")
-				return
-			}
-			// With a damaged meta page, Bolt opens the previous transaction: an old disk.
-			require.GreaterOrEqual(t, node.store.getLastPosition().Index, last.Index-1)
-			require.NoError(t, node.Close())
-		}
-		random, pageSize := rand.NewChaCha8([32]byte{}), os.Getpagesize()
-		for offset := 0; offset < len(original); offset += pageSize {
-			requireOutcome(original[:offset+1])
-			damaged := slices.Clone(original)
-			_, _ = random.Read(damaged[offset : offset+pageSize])
-			requireOutcome(damaged)
-			const headerSize = 32 // The page's header and its first element.
-			if !slices.ContainsFunc(original[offset:offset+headerSize], func(value byte) bool { return value != 0 }) {
-				continue
-			}
-			for index := range headerSize {
-				damaged = slices.Clone(original)
-				damaged[offset+index] ^= 1 << (random.Uint64() % 8)
-				requireOutcome(damaged)
-			}
-		}
-	})
 }
 
 func TestDamagedCheckpointNamesTheRecoveryStep(t *testing.T) {

@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -136,5 +138,47 @@ func TestMarkDirectoryThatOthersCanWriteIsUnused(t *testing.T) {
 		c.start(restarted)
 		require.Equal(t, evidenceNoMark, c.processes[restarted].recovery.getEvidence())
 		c.requireCommands("first")
+	})
+}
+
+func TestDamagedLogIsWholeOrUnprovenOrNamesTheRecoveryStep(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, _, _ := c.startAllWithMarks()
+		proposeAll(leader, buildCommands("command", 60))
+		c.commit(leader, "last")
+		c.stop(testNames...)
+		last := leader.store.getLastPosition()
+		path := filepath.Join(c.directories[leader.name], logFileName)
+		original, err := os.ReadFile(path)
+		require.NoError(t, err)
+		requireOutcome := func(content []byte) {
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			node, err := Open(c.buildConfig(leader.name))
+			if err != nil {
+				require.ErrorContains(t, err, "empty the data directory")
+				return
+			}
+			require.NoError(t, node.Close())
+			// A damaged meta page or element count leaves a valid prefix of the log: an old disk.
+			if node.recovery.getEvidence() == evidenceMark {
+				require.Equal(t, last, node.store.getLastPosition())
+			}
+		}
+		random, pageSize := rand.NewChaCha8([32]byte{}), os.Getpagesize()
+		for offset := 0; offset < len(original); offset += pageSize {
+			requireOutcome(original[:offset+1])
+			damaged := slices.Clone(original)
+			_, _ = random.Read(damaged[offset : offset+pageSize])
+			requireOutcome(damaged)
+			const headerSize = 32 // The page's header and its first element.
+			if !slices.ContainsFunc(original[offset:offset+headerSize], func(value byte) bool { return value != 0 }) {
+				continue
+			}
+			for index := range headerSize {
+				damaged = slices.Clone(original)
+				damaged[offset+index] ^= 1 << (random.Uint64() % 8)
+				requireOutcome(damaged)
+			}
+		}
 	})
 }

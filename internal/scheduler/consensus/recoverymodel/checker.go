@@ -34,10 +34,7 @@ func (m *model) check() result {
 	for index := range c.shards {
 		c.shards[index].parents = map[uint64]uint64{}
 	}
-	initial := state{budget: m.budget}
-	for index := range initial.nodes {
-		initial.nodes[index].beginIncarnation()
-	}
+	initial := m.buildInitialState()
 	c.insert(&initial, c.computeFingerprint(&initial))
 	var outcome result
 	for frontier := []state{initial}; len(frontier) > 0; frontier = c.expandLevel(frontier) {

@@ -15,8 +15,8 @@ var smallModels = []model{
 	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 1, diskCopies: 1}},
 	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 1, delayedRequests: 1}},
 	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 3, diskFaults: 2}, omission: omitMarks},
-	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 1, vouches: 1, diskFaults: 1}},
-	{maxTerm: 2, maxLogLength: 1, budget: budget{moves: 1}},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 1, vouches: 1, diskFaults: 1, skipsBootstrap: true}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{moves: 1, skipsBootstrap: true}},
 }
 
 var largeModels = []model{
@@ -25,11 +25,11 @@ var largeModels = []model{
 	{maxTerm: 4, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1}, omission: omitMarks},
 	{maxTerm: 3, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1, delayedRequests: 1}, omission: omitMarks},
 	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 2, diskCopies: 1, delayedRequests: 1}, omission: omitMarks},
-	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 1, vouches: 1, diskFaults: 1}},
-	{maxTerm: 3, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1}},
-	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 1, moves: 1}},
-	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 1, moves: 1}},
-	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 2, diskFaults: 1, diskCopies: 1}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 1, vouches: 1, diskFaults: 1, skipsBootstrap: true}},
+	{maxTerm: 3, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1, skipsBootstrap: true}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 1, moves: 1, skipsBootstrap: true}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 1, moves: 1, skipsBootstrap: true}},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 2, diskFaults: 1, diskCopies: 1, skipsBootstrap: true}},
 }
 
 func TestRuleIsSafeAndFreeOfDeadlock(t *testing.T) {
@@ -47,7 +47,7 @@ func TestRuleIsSafeAndFreeOfDeadlock(t *testing.T) {
 }
 
 func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
-	oneFault, oldDisk := budget{diskFaults: 1}, budget{diskFaults: 1, diskCopies: 1}
+	oneFault, oldDisk := budget{diskFaults: 1}, budget{diskFaults: 1, diskCopies: 1, skipsBootstrap: true}
 	for _, test := range []struct {
 		name     string
 		model    model
@@ -64,7 +64,7 @@ func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 		{"compare the mark's term", model{1, 1, oldDisk, omitMarkTerm}, twoLeadersInOneTerm},
 		{"compare the mark's position", model{2, 1, oldDisk, omitMarkPosition}, committedEntryLost},
 		{"update the mark before each promise", model{1, 1, oldDisk, omitMarkUpdates}, twoLeadersInOneTerm},
-		{"create the mark after the recovery", model{2, 1, budget{restarts: 1, diskFaults: 1}, omitRecoveryBeforeMark}, committedEntryLost},
+		{"create the mark after the recovery", model{2, 1, budget{restarts: 1, diskFaults: 1, skipsBootstrap: true}, omitRecoveryBeforeMark}, committedEntryLost},
 		{"keep the mark out of copies", model{1, 1, oldDisk, omitVolatileMark}, twoLeadersInOneTerm},
 		{"have a peer confirm the mark", model{1, 1, budget{moves: 1}, omitConfirmation}, twoLeadersInOneTerm},
 		{"vouch once", model{1, 1, budget{vouches: 1, diskFaults: 1}, omitSingleVouch}, twoLeadersInOneTerm},

@@ -44,6 +44,21 @@ type model struct {
 	omission              omission
 }
 
+func (m *model) buildInitialState() state {
+	s := state{budget: m.budget}
+	for index := range s.nodes {
+		s.nodes[index].beginIncarnation()
+	}
+	if m.budget.skipsBootstrap {
+		for index := range s.nodes {
+			m.askPeers(&s, index, []int{0, 1, 2})
+			m.startRaft(&s, index)
+			m.updateMark(&s.nodes[index])
+		}
+	}
+	return s
+}
+
 func (m *model) recordAnswer(s *state, asker, peer int) {
 	n, answer := &s.nodes[asker], &s.nodes[peer]
 	if answer.role == asking && m.omission == omitAnswersWhileAsking {

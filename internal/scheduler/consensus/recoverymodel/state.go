@@ -109,6 +109,8 @@ type budget struct {
 	restarts, vouches, diskFaults, diskCopies, delayedRequests uint8
 	// moves are starts on another machine, each of which allows one return.
 	moves uint8
+	// skipsBootstrap begins with three nodes that have started Raft, which saves most states.
+	skipsBootstrap bool
 }
 
 type state struct {

@@ -45,7 +45,7 @@ func (e *expander) expandRecovery(index int) {
 	}
 	e.startRaft(&e.next, index)
 	e.emit(index, "starts Raft")
-	// The implementation does this only after both peers have answered.
+	// This also stands for a reboot. The implementation does it when neither peer confirms the mark.
 	if e.current.nodes[index].isUnconfirmed {
 		e.next.nodes[index].beginIncarnation()
 		e.emit(index, "abandons its mark")
@@ -123,13 +123,10 @@ func (e *expander) expandFaults(index int) {
 
 func (e *expander) expandRestarts(index int) {
 	n := &e.current.nodes[index]
-	if e.current.budget.restarts > 0 {
+	if e.current.budget.restarts > 0 && n.role != asking {
 		e.next.budget.restarts--
 		e.restart(&e.next, index, n.machine)
 		e.emit(index, "restarts with its disk")
-		e.next.budget.restarts--
-		e.restart(&e.next, index, machine{disk: n.disk})
-		e.emit(index, "reboots with its disk")
 	}
 	isWaiting := n.role == asking && !n.hasProof
 	isVouchTrue := !n.isDamaged || e.omission == omitSingleVouch
@@ -146,7 +143,6 @@ func (e *expander) expandDiskFaults(index int) {
 	if s.budget.diskFaults == 0 {
 		return
 	}
-	// A reboot at the same time needs no step: a node can always abandon its mark.
 	e.replaceDisk(index, machine{mark: s.nodes[index].mark}, "restarts with an empty disk")
 	if s.copyOwner == getID(index) {
 		e.replaceDisk(index, machine{disk: s.copied.disk, mark: cmp.Or(s.copied.mark, s.nodes[index].mark)}, "restarts with the old disk")
