@@ -71,7 +71,8 @@ func (a *attempt) receiveResponse(awaitHeader func(*workerclient.Connection) err
 	if a.response != nil {
 		return nil
 	}
-	if err = awaitHeader(a.connection); err == nil {
+	err = awaitHeader(a.connection)
+	if err == nil {
 		a.response, err = a.connection.ReadResponse()
 	}
 	return err

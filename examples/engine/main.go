@@ -57,7 +57,8 @@ func (e engine) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	path := parameters.Get("path")
-	if relative, err := filepath.Rel(e.dataDirectory, path); err != nil || !filepath.IsLocal(relative) {
+	relative, err := filepath.Rel(e.dataDirectory, path)
+	if err != nil || !filepath.IsLocal(relative) {
 		http.Error(writer, fmt.Sprintf("path %q is outside --data-dir %s", path, e.dataDirectory), http.StatusForbidden)
 		return
 	}
@@ -82,7 +83,8 @@ func (e engine) sumField(rows io.Reader, field string, from, to int64) (result, 
 	total := result{From: from, To: to}
 	for decoder := json.NewDecoder(rows); ; {
 		var row map[string]json.RawMessage
-		if err := decoder.Decode(&row); errors.Is(err, io.EOF) {
+		err := decoder.Decode(&row)
+		if errors.Is(err, io.EOF) {
 			return total, nil
 		} else if err != nil {
 			return total, err

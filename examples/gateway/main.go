@@ -23,7 +23,7 @@ import (
 func main() {
 	address := flag.String("listen", "127.0.0.1:8090", "`HOST:PORT` for clients")
 	flag.Parse()
-	routing, err := router.New(router.Config{JoinToken: os.Getenv("CHUNKSCHED_JOIN")})
+	routing, err := router.New(router.Config{JoinToken: os.Getenv("CHUNKSCHED_JOIN"), Site: os.Getenv("CHUNKSCHED_SITE")})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -99,7 +99,8 @@ func (x *Index) findFirstRow(file io.ReaderAt, key int64) (Position, error) {
 func (x *Index) bisectSpan(file io.ReaderAt, span Span, key int64, buffer []byte) (Span, error) {
 	for span.Size() >= 2*int64(len(buffer)) {
 		middle := span.Start.FileOffset + span.Size()/2
-		if count, err := file.ReadAt(buffer, middle); count < len(buffer) {
+		count, err := file.ReadAt(buffer, middle)
+		if count < len(buffer) {
 			return span, err
 		}
 		previous, remaining, _ := bytes.Cut(buffer, []byte{'\n'})
@@ -153,7 +154,8 @@ func scanRows(file io.ReaderAt, span Span, buffer []byte, visit func(Position, [
 	})
 	for scanner.Scan() {
 		if row := trimLine(scanner.Bytes()); len(row) > 0 {
-			if proceed, err := visit(position, row); err != nil || !proceed {
+			proceed, err := visit(position, row)
+			if err != nil || !proceed {
 				return err
 			}
 			position.RowOffset += int64(len(row)) + 1

@@ -63,7 +63,8 @@ func trimLine(line []byte) []byte {
 
 // validateRow checks that a trimmed, non-empty line is a JSON object, and returns its key.
 func validateRow(row []byte, keyField string) (int64, error) {
-	if key, isAccepted := scanRow(row, keyField); isAccepted {
+	key, isAccepted := scanRow(row, keyField)
+	if isAccepted {
 		return key, nil
 	}
 	return parseRow(row, keyField)

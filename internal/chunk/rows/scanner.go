@@ -83,7 +83,8 @@ func (s *rowScanner) skipContainer(offset, depth int, closer byte) int {
 	if depth > maxScanDepth {
 		return rejected
 	}
-	if offset = s.skipSpace(offset + 1); s.getByte(offset) == closer {
+	offset = s.skipSpace(offset + 1)
+	if s.getByte(offset) == closer {
 		return offset + 1
 	}
 	for {
@@ -92,7 +93,8 @@ func (s *rowScanner) skipContainer(offset, depth int, closer byte) int {
 		} else {
 			offset = s.skipValue(offset, depth)
 		}
-		switch offset = s.skipSpace(offset); s.getByte(offset) {
+		offset = s.skipSpace(offset)
+		switch s.getByte(offset) {
 		case ',':
 			offset = s.skipSpace(offset + 1)
 		case closer:
@@ -125,7 +127,8 @@ func (s *rowScanner) skipMember(offset, depth int) int {
 
 func (s *rowScanner) skipString(offset int) (end int, hasEscape bool) {
 	for offset++; ; hasEscape = true {
-		switch offset = skipUnescaped(s.row, offset); s.getByte(offset) {
+		offset = skipUnescaped(s.row, offset)
+		switch s.getByte(offset) {
 		case '"':
 			return offset + 1, hasEscape
 		case '\\':
@@ -142,7 +145,8 @@ func skipUnescaped(row []byte, offset int) int {
 	for ; offset+8 <= len(row); offset += 8 {
 		word := binary.LittleEndian.Uint64(row[offset : offset+8])
 		// A subtraction sets the high bit of a matching byte. Its borrow affects later bytes only.
-		if matches := ((word - ones*' ') | ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones)) &^ word & highBits; matches != 0 {
+		matches := ((word - ones*' ') | ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones)) &^ word & highBits
+		if matches != 0 {
 			return offset + bits.TrailingZeros64(matches)/8
 		}
 	}
@@ -180,7 +184,8 @@ func (s *rowScanner) skipNumber(offset int) int {
 		offset = s.skipDigits(offset + 1)
 	}
 	if exponent := s.getByte(offset); exponent == 'e' || exponent == 'E' {
-		if offset++; s.getByte(offset) == '+' || s.getByte(offset) == '-' {
+		offset++
+		if s.getByte(offset) == '+' || s.getByte(offset) == '-' {
 			offset++
 		}
 		offset = s.skipDigits(offset)

@@ -134,7 +134,8 @@ func (v *Validator) consumeBytes(data []byte) {
 // consumeLine takes a line with its line feed, if it has one.
 func (v *Validator) consumeLine(line []byte) {
 	index := &v.index
-	if v.lineCount++; v.lineCount == 1 && bytes.HasPrefix(line, byteOrderMark) {
+	v.lineCount++
+	if v.lineCount == 1 && bytes.HasPrefix(line, byteOrderMark) {
 		line = line[len(byteOrderMark):]
 		index.End.FileOffset += int64(len(byteOrderMark))
 		index.Normalized = false

@@ -9,7 +9,8 @@ import (
 const (
 	// The histogram has 2^subBucketBits buckets for each power of two, in microseconds.
 	subBucketBits = 3
-	bucketCount   = 26 << subBucketBits
+	// The last bucket starts above four minutes, beyond any attempt timeout in practice.
+	bucketCount = 26 << subBucketBits
 	// The quantiles are recomputed every refreshSamples samples. The counts are
 	// halved at windowSamples, so they follow the last few thousand reads.
 	refreshSamples = 16

@@ -33,7 +33,8 @@ func (b *dialBudget) creditExchange(now time.Time) { b.addDebt(-dialInterval/exc
 func (b *dialBudget) addDebt(change time.Duration, now time.Time) {
 	debt := min(max(b.fullAt.Sub(now), 0)+change, dialBurst*dialInterval)
 	b.fullAt = now.Add(debt)
-	if isLow := debt > dialBurst/2*dialInterval; isLow != b.isLow.Load() {
+	isLow := debt > dialBurst/2*dialInterval
+	if isLow != b.isLow.Load() {
 		b.isLow.Store(isLow)
 	}
 }

@@ -180,7 +180,8 @@ func (c *Connection) Abort() { _ = c.socket.Close() }
 // Release returns the connection to its pool if the exchange is complete, and
 // otherwise closes it.
 func (c *Connection) Release() {
-	isReusable := c.StopWatching() && c.codec != nil && c.codec.IsReusable() && c.socket.Buffered() == 0
+	isOpen := c.StopWatching()
+	isReusable := isOpen && c.codec != nil && c.codec.IsReusable() && c.socket.Buffered() == 0
 	if c.bodySent != nil {
 		isReusable = isReusable && len(c.bodySent) > 0 && <-c.bodySent == nil
 	}

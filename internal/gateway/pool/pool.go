@@ -80,7 +80,8 @@ func (p *Pool) popIdle(worker *workerPool) *Connection {
 
 func (w *workerPool) markBusy(connection *Connection) {
 	connection.busySince = time.Now()
-	if w.busyCount++; w.busyCount == 1 {
+	w.busyCount++
+	if w.busyCount == 1 {
 		w.progressAt = connection.busySince
 	}
 }

@@ -22,7 +22,8 @@ func setAcknowledgementTimeout(connection *net.TCPConn, timeout time.Duration) {
 func (c *Connection) getRoundTrip() time.Duration {
 	roundTrip := c.handshakeDuration
 	socket.ControlDescriptor(c.plain, func(descriptor int) {
-		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
 			roundTrip = min(roundTrip, time.Duration(info.Min_rtt)*time.Microsecond)
 		}
 	})

@@ -59,7 +59,8 @@ func (p *Pool) AddWaiter(target Target, waiter *Waiter) {
 	defer p.mutex.Unlock()
 	worker := p.getWorker(target)
 	worker.pushWaiter(waiter)
-	if connection := p.popIdle(worker); connection != nil {
+	connection := p.popIdle(worker)
+	if connection != nil {
 		p.putLocked(connection, connection.idleSince)
 	}
 	p.startDials(worker)

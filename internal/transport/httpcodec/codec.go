@@ -90,7 +90,8 @@ func (c *Codec) AwaitHeader() error {
 		if bytes.Contains(buffered, []byte("\r\n\r\n")) {
 			return nil
 		}
-		if _, err := c.reader.Peek(len(buffered) + 1); errors.Is(err, bufio.ErrBufferFull) {
+		_, err := c.reader.Peek(len(buffered) + 1)
+		if errors.Is(err, bufio.ErrBufferFull) {
 			return fmt.Errorf("the response header exceeds %d bytes", maxHeaderSize)
 		} else if err != nil {
 			return err
@@ -143,7 +144,8 @@ func (c *Codec) Read(buffer []byte) (count int, err error) {
 	case c.isComplete:
 		return 0, io.EOF
 	case c.chunks != nil:
-		if count, err = c.chunks.Read(buffer); errors.Is(err, io.EOF) {
+		count, err = c.chunks.Read(buffer)
+		if errors.Is(err, io.EOF) {
 			err = c.responseHeader.ReadTrailer(c.reader)
 			c.isComplete = err == nil
 		}

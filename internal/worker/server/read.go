@@ -23,7 +23,8 @@ func serveBytes(response *response, pin *chunkstore.Pin) error {
 	start, end := int64(0), pin.Size()
 	if text := response.request.Header.Get("Range"); text != "" {
 		var ok bool
-		if start, end, ok = parseByteRange(text, pin.Size()); !ok {
+		start, end, ok = parseByteRange(text, pin.Size())
+		if !ok {
 			return newStatusError(http.StatusBadRequest, "invalid Range %q: expected one byte range", text)
 		}
 		header, size := response.writer.Header(), strconv.FormatInt(pin.Size(), 10)
@@ -85,9 +86,11 @@ func serveRows(response *response, pin *chunkstore.Pin, version uint64) error {
 	}
 	index, from, to, skip := request.index, request.from, request.to, request.resumeOffset
 	// A short answer takes one read of the file.
-	if window := index.FindWindow(from, to); index.Normalized && skip == 0 && window.Size() <= chunkstore.MaxViewSize {
+	window := index.FindWindow(from, to)
+	if index.Normalized && skip == 0 && window.Size() <= chunkstore.MaxViewSize {
 		return pin.View(window.Start.FileOffset, window.End.FileOffset, func(data []byte) (err error) {
-			if data, err = index.TrimWindow(data, from, to); err == nil && response.describeBody(rowsContentType, int64(len(data))) {
+			data, err = index.TrimWindow(data, from, to)
+			if err == nil && response.describeBody(rowsContentType, int64(len(data))) {
 				_, err = response.Write(data)
 			}
 			return err

@@ -52,7 +52,8 @@ func (w *verifiedWriter) sendDelayedBatch() {
 	if len(w.batch) == 0 {
 		return
 	}
-	if w.sendBatch(); w.err == nil {
+	w.sendBatch()
+	if w.err == nil {
 		w.err = http.NewResponseController(w.response.writer).Flush()
 	}
 }
