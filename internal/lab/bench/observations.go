@@ -15,12 +15,13 @@ func (r *run) observeDownload(download httporigin.Download) {
 		Worker: download.Worker, Object: int64(download.Object), Offset: download.Offset, Bytes: download.Bytes, Patch: download.IsPatch,
 	}})
 	r.recorder.AddOriginBytes(download.Bytes)
-	r.transfers.AddBytes(download.Worker, r.store.GetByContent(download.Object), download.Bytes)
+	object := r.store.GetByContent(download.Object)
+	r.transfers.AddBytes(download.Worker, object, download.Bytes)
 	if tracer := r.tracer.Load(); tracer != nil {
 		tracer.AddResponse(measure.DownloadTrace{
 			Worker: download.Worker, Site: r.observer.GetWorker(download.Worker).GetSite(), Object: download.Object, IsPatch: download.IsPatch,
 			Bytes: download.Bytes, FirstRequest: started.Seconds(), LastByte: r.log.GetElapsed().Seconds(),
-		})
+		}, object.Size)
 	}
 }
 

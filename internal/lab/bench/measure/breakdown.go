@@ -121,12 +121,13 @@ func (t *Tracer) AddQuery(site string, latency time.Duration, hasFailed, isRemot
 }
 
 // AddResponse adds one response of the origin, with times of the history, to its download.
-func (t *Tracer) AddResponse(response DownloadTrace) {
+// A response that follows objectSize bytes starts another download.
+func (t *Tracer) AddResponse(response DownloadTrace, objectSize int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	downloads := t.downloads[response.Object]
 	index := slices.IndexFunc(downloads, func(other *DownloadTrace) bool {
-		return other.Worker == response.Worker && other.IsPatch == response.IsPatch
+		return other.Worker == response.Worker && other.IsPatch == response.IsPatch && other.Bytes < objectSize
 	})
 	if index < 0 {
 		t.downloads[response.Object] = append(downloads, &response)
