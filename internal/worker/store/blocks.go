@@ -10,42 +10,58 @@ import (
 const (
 	// streamBlockSize takes each stage a few milliseconds at most, after which a query can
 	// have its core.
-	streamBlockSize  = 2 << 20
-	streamBlockCount = 4
+	streamBlockSize = 2 << 20
+	// streamBlockCount is one block for each stage of a build, and a few to absorb jitter.
+	streamBlockCount = 8
 )
 
-// streamBlocks passes exactly size bytes of source to consume, in slices that are valid
-// during the call only. It reads ahead in another goroutine.
-func streamBlocks(ctx context.Context, source io.Reader, size int64, consume func(data []byte) error) error {
-	empty, filled := make(chan []byte, streamBlockCount), make(chan []byte, streamBlockCount)
-	for offset := int64(0); offset < size && len(empty) < cap(empty); offset += streamBlockSize {
-		empty <- make([]byte, min(size, streamBlockSize))
+// stage consumes the next bytes, which are valid during the call only.
+type stage func(data []byte) error
+
+// streamBlocks passes exactly size bytes of source through a pipeline, in which the source
+// and each stage have their own goroutine.
+func streamBlocks(ctx context.Context, source io.Reader, size int64, stages ...stage) error {
+	// Stage i takes from queues[i]. The last queue holds the free blocks.
+	queues := make([]chan []byte, len(stages)+1)
+	for index := range queues {
+		queues[index] = make(chan []byte, streamBlockCount)
+	}
+	free := queues[len(stages)]
+	for range min(streamBlockCount, (size+streamBlockSize-1)/streamBlockSize) {
+		free <- make([]byte, min(size, streamBlockSize))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		defer close(filled)
-		for remaining := size; remaining > 0; remaining -= streamBlockSize {
-			select {
-			case <-ctx.Done():
-				return ctx.Err()
-			case block := <-empty:
-				count, err := io.ReadFull(source, block[:min(remaining, streamBlockSize)])
-				if err != nil {
-					return err
-				}
-				filled <- block[:count]
-			}
-		}
-		return nil
-	})
-	group.Go(func() error {
-		for block := range filled {
-			if err := consume(block); err != nil {
-				return err
-			}
-			empty <- block
-		}
-		return nil
-	})
+	group.Go(func() error { return readBlocks(ctx, source, size, free, queues[0]) })
+	for index, consume := range stages {
+		group.Go(func() error { return runStage(consume, queues[index], queues[index+1]) })
+	}
 	return group.Wait()
+}
+
+func readBlocks(ctx context.Context, source io.Reader, size int64, free <-chan []byte, output chan<- []byte) error {
+	defer close(output)
+	for remaining := size; remaining > 0; remaining -= streamBlockSize {
+		block, isOpen := <-free
+		if !isOpen || ctx.Err() != nil {
+			// A closed queue means that a stage has failed, and returns its own error.
+			return ctx.Err()
+		}
+		count, err := io.ReadFull(source, block[:min(remaining, streamBlockSize)])
+		if err != nil {
+			return err
+		}
+		output <- block[:count]
+	}
+	return nil
+}
+
+func runStage(consume stage, input <-chan []byte, output chan<- []byte) error {
+	defer close(output)
+	for block := range input {
+		if err := consume(block); err != nil {
+			return err
+		}
+		output <- block
+	}
+	return nil
 }

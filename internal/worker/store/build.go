@@ -73,12 +73,16 @@ func (s *Store) BuildCopy(ctx context.Context, build Build) error {
 // hash, the validation and the flush all run concurrently.
 func (p *Partial) writeAll(ctx context.Context, source io.Reader, onProgress func(byteCount int64)) error {
 	p.writeback.flush = func(int64) error { return p.file.Sync() }
-	written := io.TeeReader(source, io.NewOffsetWriter(p.file, 0))
-	return classifyError(streamBlocks(ctx, written, p.digest.order.Chunk.Size, func(data []byte) error {
-		p.digest.consumeBytes(data)
-		onProgress(p.digest.size)
-		return p.writeback.advance(p.digest.size)
-	}))
+	var size int64
+	writeBlock := func(data []byte) error {
+		if _, err := p.file.WriteAt(data, size); err != nil {
+			return err
+		}
+		size += int64(len(data))
+		onProgress(size)
+		return p.writeback.advance(size)
+	}
+	return classifyError(p.digest.consumeStream(ctx, source, p.digest.order.Chunk.Size, writeBlock))
 }
 
 // pinContents pins a copy that must have the given SHA-256.

@@ -11,15 +11,11 @@ import (
 	"hash/crc32"
 	"io"
 	"strings"
-	"sync"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// minParallelSize is the smallest write whose hashing takes much longer than waking a thread.
-const minParallelSize = 256 << 10
 
 // digest computes the SHA-256, the Merkle tree, the block checksums and the index in one pass.
 type digest struct {
@@ -41,19 +37,29 @@ func newDigest(order *pb.DownloadOrder) *digest {
 	}
 }
 
-func (d *digest) consumeBytes(data []byte) {
-	if len(data) < minParallelSize {
-		d.sha256.Write(data)
-		d.hashBlocks(data)
-		d.validateRows(data)
-		return
-	}
-	var stages sync.WaitGroup
-	stages.Go(func() { d.validateRows(data) })
-	stages.Go(func() { d.hashBlocks(data) })
-	d.sha256.Write(data)
-	stages.Wait()
+// getConsumers returns the parts of the digest, which share no state.
+func (d *digest) getConsumers() [3]func(data []byte) {
+	return [...]func([]byte){d.hashObject, d.hashBlocks, d.validateRows}
 }
+
+func (d *digest) consumeBytes(data []byte) {
+	for _, consume := range d.getConsumers() {
+		consume(data)
+	}
+}
+
+// consumeStream passes size bytes of source through stages and the digest, concurrently.
+func (d *digest) consumeStream(ctx context.Context, source io.Reader, size int64, stages ...stage) error {
+	for _, consume := range d.getConsumers() {
+		stages = append(stages, func(data []byte) error {
+			consume(data)
+			return nil
+		})
+	}
+	return streamBlocks(ctx, source, size, stages...)
+}
+
+func (d *digest) hashObject(data []byte) { d.sha256.Write(data) }
 
 // validateRows leaves its error to finish, which reports it only if the hash is right: a
 // damaged transfer must not be reported as a fault of the publisher's rows.
@@ -76,10 +82,7 @@ func (d *digest) hashBlocks(data []byte) {
 // consumeFile reads file from the current size up to the offset end.
 func (d *digest) consumeFile(ctx context.Context, file io.ReaderAt, end int64) error {
 	length := max(0, end-d.size)
-	return streamBlocks(ctx, io.NewSectionReader(file, d.size, length), length, func(data []byte) error {
-		d.consumeBytes(data)
-		return nil
-	})
+	return d.consumeStream(ctx, io.NewSectionReader(file, d.size, length), length)
 }
 
 func (d *digest) getSHA256() string { return hex.EncodeToString(d.sha256.Sum(nil)) }
