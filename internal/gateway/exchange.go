@@ -147,7 +147,7 @@ func (e *exchange) sendHeader() {
 	}
 	e.headerSent = true
 	if e.isAdmitted {
-		e.server.gate.RecordFirstByte(e.class)
+		e.server.gate.RecordProgress(e.class)
 	}
 	// The deadline ends the query of a client that stops reading. Every writer of net/http supports it.
 	_ = http.NewResponseController(e.writer).SetWriteDeadline(getWriteDeadline(e.query.Deadline(), time.Now()))

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -189,4 +190,33 @@ func TestAnswerThatIsReadyAfterTheDeadlineIsSent(t *testing.T) {
 	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "1ms"})
 	cluster.PutChunks(buildBounds(chunkCount, 1)...)
 	assert.Len(t, startGateway(t, cluster).listChunks("limit=5000").Chunks, chunkCount)
+}
+
+func TestBlockedQueriesDoNotFailThoseOfOtherChunks(t *testing.T) {
+	t.Parallel()
+	// That is above the initial concurrency limit of up to 32 cores.
+	const blockedCount = 300
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "5s"})
+	cluster.PutChunks(0, 10, 20)
+	g := startGateway(t, cluster)
+	release := make(chan struct{})
+	cluster.SetFaults(func(_ *fakecluster.Worker, version uint64) fakecluster.Fault {
+		if version == 1 {
+			<-release
+		}
+		return fakecluster.Fault{}
+	})
+	answers := make(chan answer, blockedCount)
+	for range blockedCount {
+		go func() { answers <- g.send(http.MethodPost, datasetPath+"/query?to=10", nil) }()
+	}
+	g.waitUntil(func() bool {
+		return g.hasMetric(fmt.Sprint("queries_in_flight ", blockedCount)) && g.hasMetric("queries_queued 0")
+	})
+	other := g.getRows(10, 20)
+	close(release)
+	requireBody(t, other, http.StatusOK, cluster.FormatAnswer(10, 20))
+	for range blockedCount {
+		requireBody(t, <-answers, http.StatusOK, []byte("1 0 10 \n"))
+	}
 }

@@ -60,7 +60,7 @@ func (s *rowStream) copyAnswer(reader *router.Reader, isSingleChunk bool) error 
 	defer copyBuffers.Put(buffer)
 	for {
 		byteCount, readErr := reader.Read(buffer[:])
-		isComplete := readErr == io.EOF
+		isComplete := readErr == io.EOF //nolint:errorlint // A wrapped EOF is a broken connection.
 		if readErr != nil && !isComplete {
 			return readErr
 		}

@@ -14,7 +14,7 @@ const (
 	// when answers are fewer. It reaches each of the most connections in about 10 s.
 	responseRatePerProcessor = 3600
 	// minBudgetPerProcessor takes about a tenth of a processor.
-	minBudgetPerProcessor = 1000
+	minBudgetPerProcessor = 800
 	// refusalShare leaves a part of the budget to connections, so that a new client is served too.
 	// Further expired queries keep waiting, and so their connections send no other request.
 	refusalShare = 0.6

@@ -141,8 +141,9 @@ func (g *Gate) Release(class Class) {
 	g.limiters[class].releaseSlot()
 }
 
-// RecordFirstByte reports that an admitted query has started its answer.
-func (g *Gate) RecordFirstByte(class Class) {
+// RecordProgress reports that an admitted query has started its answer, or waits for
+// another reason than an outage. That lets the limit rise while CPU time is idle.
+func (g *Gate) RecordProgress(class Class) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.limiters[class].progressCount++

@@ -25,7 +25,7 @@ type limiter struct {
 	minLimit, limit int
 	// runningCount is at least limit while the queue is not empty.
 	runningCount int
-	// progressCount counts the answers that have started since observeUtilization,
+	// progressCount counts the calls of Gate.RecordProgress since observeUtilization,
 	// and admissionCount the queries that have left the queue to run.
 	progressCount, admissionCount int
 	queue                         fairQueue

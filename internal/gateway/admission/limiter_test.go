@@ -149,7 +149,7 @@ func TestLimitDoublesWithIdleTimeAndProgressAndFallsWithout(t *testing.T) {
 	s.addQueries(repeatHeavyClient(10_000))
 	for range 4 {
 		for range s.runningCount {
-			s.gate.RecordFirstByte(ClassSmall)
+			s.gate.RecordProgress(ClassSmall)
 			s.releaseSlot()
 		}
 		s.observeUtilization(0, s.now)
