@@ -269,3 +269,20 @@ func TestFollowerThatCannotDialDoesNotDelayElections(t *testing.T) {
 		require.Less(t, totalDuration/electionCount, 1200*time.Millisecond)
 	})
 }
+
+func TestLeaderIsStableAtIntercontinentalRoundTrips(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.network.setRoundTrip(220 * time.Millisecond)
+		c.startAll()
+		time.Sleep(2 * settleTime)
+		leader := c.waitForLeader(testNames...)
+		leadership := c.getLeadership(leader)
+		for _, command := range buildCommands("command", 30) {
+			c.commit(leader, command)
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, leadership, c.getLeadership(leader))
+		c.stop(leader.name)
+		c.commit(c.waitForLeader(testNames...), "after failover")
+	})
+}

@@ -27,7 +27,8 @@ type peer struct {
 
 	mutex sync.Mutex
 	// status is the answer to the latest poll, or nil if that failed.
-	status *nodeStatus
+	status     *nodeStatus
+	heartbeats *heartbeatPipeline
 }
 
 func newPeer(n *Node, name, configuredAddress string) (*peer, error) {

@@ -12,12 +12,13 @@ import (
 // node leads the request's term. Each error that Raft sees doubles its backoff,
 // up to 10 s, for which a returning follower would then wait. Heartbeats have a
 // short backoff of their own.
-func (t *transport) AppendEntries(id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) (err error) {
 	if t.node.hasDiskFailed.Load() {
 		return errDiskFailed
 	}
 	if request.PrevLogEntry == 0 && len(request.Entries) == 0 {
-		return t.NetworkTransport.AppendEntries(id, target, request, response)
+		*response, err = t.exchangeHeartbeat(id, *request)
+		return err
 	}
 	for {
 		err := t.sendAppendRequest(id, request, response)

@@ -9,7 +9,7 @@ import (
 )
 
 // pooledConnectionCount covers a peer's heartbeats, entries and commit notices.
-const pooledConnectionCount = 3
+const pooledConnectionCount = maxHeartbeatsInFlight + 2
 
 // The text of this error must not contain "unexpected command", which Raft counts as a granted pre-vote.
 var errLogTooShort = errors.New("the candidate's log is shorter than one that a peer reported during recovery")

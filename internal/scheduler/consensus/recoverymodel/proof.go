@@ -73,7 +73,10 @@ func (m *model) updateMark(n *node) {
 func (s *state) haveProof(absent int) bool {
 	isConfirmed := func(index, peer int) bool {
 		n := &s.nodes[index]
-		return n.isMarkActive && s.nodes[peer].peerIncarnations[index] == n.incarnation
+		// The model creates marks early, so a truncation can leave one on a log that is shorter
+		// than a reported one. A ready node has a committed entry beyond every reported log.
+		mayBeReady := n.role == asking || n.hasRecovered()
+		return n.isMarkActive && mayBeReady && s.nodes[peer].peerIncarnations[index] == n.incarnation
 	}
 	first, second := (absent+1)%nodeCount, (absent+2)%nodeCount
 	return isConfirmed(first, second) && isConfirmed(second, first)
