@@ -13,6 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/protocol/describe"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -36,7 +37,7 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
-// reportOutage prints why there is no leader. It returns statusErr if no scheduler can say.
+// reportOutage prints why no leader answers. It returns statusErr if no scheduler can say.
 func reportOutage(call invocation, statusErr error) error {
 	// The timeout covers two silent addresses, and a scheduler's own queries of its peers.
 	ctx, cancel := context.WithTimeout(call.Context(), client.DefaultAttemptTimeout)
@@ -45,14 +46,20 @@ func reportOutage(call invocation, statusErr error) error {
 	if err != nil {
 		return fmt.Errorf("%w; start the schedulers, or check their addresses in the client configuration", statusErr)
 	}
+	leader, summary := "", "the cluster has no leader"
+	for _, scheduler := range outage.Schedulers {
+		if scheduler.State == string(consensus.StateLeader) {
+			leader, summary = scheduler.Name, "the leader has not committed in time"
+		}
+	}
 	result := convertMessage(outage)
-	result["leader"] = ""
+	result["leader"] = leader
 	err = call.print(result, func(output table) {
-		output.addField("leader", "none")
+		output.addField("leader", "%s", cmp.Or(leader, "none"))
 		output.addLine("")
 		writeSchedulers(output, outage.Schedulers)
 	})
-	return errors.Join(err, fmt.Errorf("the cluster has no leader\ncause: %s\nremedy: %s", outage.Cause, outage.Remedy))
+	return errors.Join(err, fmt.Errorf("%s\ncause: %s\nremedy: %s", summary, outage.Cause, outage.Remedy))
 }
 
 func writeStatus(output table, status *pb.GetStatusResponse) {

@@ -27,7 +27,7 @@ func (n *Node) describeRemedy() string {
 	latency, _ := n.store.disk.getLatency()
 	switch {
 	case latency > n.timeouts.minDisk:
-		return fmt.Sprintf("repair the disk of %s, or start it with an empty data directory on another disk", n.config.Name)
+		return fmt.Sprintf("repair the disk of %s, or move its data directory to another disk", n.config.Name)
 	case !isClosed(n.recovery.answered) && !n.recovery.getEvidence().showsLostData():
 		return fmt.Sprintf("if %s last ran on this very disk, and not on a copy, run 'chunksched scheduler vouch --data-dir %s' on its machine", n.config.Name, n.config.Directory)
 	}
@@ -39,7 +39,11 @@ func DiagnoseOutage(members []Member) (cause, remedy string) {
 	var causes, remedies []string
 	// A vouched scheduler needs a peer that can start without the third.
 	isVouchingFutile := slices.ContainsFunc(members, func(member Member) bool { return member.needsBothPeers })
+	missingLogCount := 0
 	for _, member := range members {
+		if member.State == StateUnreachable || member.needsBothPeers {
+			missingLogCount++
+		}
 		if member.Problem != "" {
 			causes = append(causes, member.Name+": "+member.Problem)
 		}
@@ -52,5 +56,9 @@ func DiagnoseOutage(members []Member) (cause, remedy string) {
 		causes = append(causes, "all three schedulers run, but none has completed an election and a commit")
 		remedies = append(remedies, "check the network between the schedulers in both directions, and their CPU load")
 	}
-	return strings.Join(causes, "; "), strings.Join(remedies, "; or ")
+	remedy = strings.Join(remedies, "; or ")
+	if missingLogCount > 1 {
+		remedy += ". Replacing a second disk can lose the newest acknowledged changes"
+	}
+	return strings.Join(causes, "; "), remedy
 }

@@ -12,7 +12,7 @@ import (
 
 // delayWrite adds a slow write to the monitor. The tests in e2e/ delay real system calls.
 func (p *testProcess) delayWrite(duration time.Duration) {
-	go p.store.disk.runWrite("a delayed write", func() error { time.Sleep(duration); return nil }) //nolint:errcheck // It cannot fail.
+	go p.store.disk.runWrite("a delayed write", func() error { time.Sleep(duration); return nil }) //nolint:errcheck,unparam // It cannot fail.
 }
 
 func TestLeaderWithAStalledWriteIsReplacedAndRejoins(t *testing.T) {

@@ -75,7 +75,7 @@ func TestOldDiskIsBehindItsMark(t *testing.T) {
 		}
 		cause, remedy := DiagnoseOutage(c.processes[lagging].ListMembers(t.Context()))
 		require.Contains(t, cause, string(evidenceOld))
-		require.Equal(t, "start or reconnect "+holder.name+", or replace it by one with an empty data directory", remedy)
+		require.Equal(t, "start or reconnect "+holder.name+", or replace it by one with an empty data directory. Replacing a second disk can lose the newest acknowledged changes", remedy)
 		c.start(holder.name)
 		c.requireCommands("first", "second")
 	})
