@@ -1,7 +1,7 @@
 package origin
 
 import (
-	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -9,12 +9,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
-	"sync"
 	"syscall"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/fathom-archive/chunksched/internal/base/directio"
+	"github.com/fathom-archive/chunksched/internal/base/pipeline"
 )
 
 // Subdirectories of a file origin's data directory. Objects are stored as plain
@@ -123,31 +124,22 @@ func (s *objectStore) writeUpload(path, digest string, content io.Reader) error 
 	return file.Sync()
 }
 
-// copyAndHash returns the SHA-256 of content. It receives, hashes and flushes at the same
-// time, because an upload is on the path of every correction.
+// copyAndHash returns the SHA-256 of content. It receives, hashes and writes to the disk at
+// the same time, because an upload is on the path of every correction.
 func copyAndHash(file *os.File, content io.Reader) (string, error) {
-	const blockSize, blocksPerFlush = 1 << 20, 32
-	hash, blocks := sha256.New(), [2]bytes.Buffer{}
-	var hashing sync.WaitGroup
-	var flushing errgroup.Group
-	flushing.SetLimit(1)
-	for index := 1; ; index++ {
-		block := &blocks[index%len(blocks)]
-		block.Reset()
-		size, err := block.ReadFrom(io.LimitReader(content, blockSize))
-		if err == nil {
-			_, err = file.Write(block.Bytes())
-		}
-		hashing.Wait()
-		if err != nil || size == 0 {
-			// Only one call of Sync learns of a failed write.
-			return hex.EncodeToString(hash.Sum(nil)), errors.Join(err, flushing.Wait())
-		}
-		hashing.Go(func() { hash.Write(block.Bytes()) })
-		if index%blocksPerFlush == 0 {
-			flushing.TryGo(file.Sync)
-		}
+	hash := sha256.New()
+	hashBlock := func(block []byte) error {
+		_, err := hash.Write(block)
+		return err
 	}
+	var size int64
+	writeBlock := func(block []byte) error {
+		count, err := directio.WriteAt(file, block, size)
+		size += int64(count)
+		return err
+	}
+	_, err := pipeline.Run(context.Background(), content, math.MaxInt64, writeBlock, hashBlock)
+	return hex.EncodeToString(hash.Sum(nil)), err
 }
 
 func (s *objectStore) verifyExisting(key, digest string) error {

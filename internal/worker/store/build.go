@@ -13,6 +13,10 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
+// minHotReadCount is the number of queries of the bases, in the second or two of a build,
+// from which the new copy's would take a large share of a hard disk's seeks.
+const minHotReadCount = 32
+
 // ScratchFile is a file without a name, so a crash leaves nothing of it.
 type ScratchFile interface {
 	io.ReaderAt
@@ -57,6 +61,7 @@ func (s *Store) BuildCopy(ctx context.Context, build Build) error {
 		defer pin.Release()
 		bases[index] = &baseReader{ctx: ctx, pin: pin}
 	}
+	earlierReadCount := s.countReads(build.Bases)
 	partial, err := s.OpenDownload(build.Version, build.Order)
 	if err != nil {
 		return err
@@ -66,7 +71,33 @@ func (s *Store) BuildCopy(ctx context.Context, build Build) error {
 	if err := partial.writeAll(ctx, output, build.OnProgress); err != nil {
 		return errors.Join(fmt.Errorf("apply the patch: %w", err), partial.Discard())
 	}
-	return partial.Commit()
+	if err := partial.Commit(); err != nil {
+		return err
+	}
+	if s.countReads(build.Bases)-earlierReadCount >= minHotReadCount {
+		go s.loadPageCache(build.Version)
+	}
+	return nil
+}
+
+// countReads returns how often the pinned copies of versions have been pinned.
+func (s *Store) countReads(versions []uint64) (readCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, version := range versions {
+		readCount += s.entries[version].totalPinCount
+	}
+	return readCount
+}
+
+// loadPageCache reads a copy sequentially, before its queries read it at random. An error
+// recurs in those queries.
+func (s *Store) loadPageCache(version uint64) {
+	pin, err := s.Pin(version)
+	if err == nil {
+		_ = pin.WriteRange(io.Discard, 0, pin.Size())
+		pin.Release()
+	}
 }
 
 // writeAll fills an empty Partial that no other goroutine uses. Reading and writing, each
@@ -75,7 +106,7 @@ func (p *Partial) writeAll(ctx context.Context, source io.Reader, onProgress fun
 	p.writeback.flush = func(int64) error { return p.file.Sync() }
 	var size int64
 	writeBlock := func(data []byte) error {
-		if _, err := p.file.WriteAt(data, size); err != nil {
+		if _, err := p.file.writeDirect(data, size); err != nil {
 			return err
 		}
 		size += int64(len(data))

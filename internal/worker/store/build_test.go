@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"os"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -66,7 +65,7 @@ func TestFailedBuildLeavesNothing(t *testing.T) {
 }
 
 func TestBuildEndsWithItsContext(t *testing.T) {
-	store, base := openStore(t, t.TempDir()), generateRows(2*streamBlockCount*streamBlockSize)
+	store, base := openStore(t, t.TempDir()), generateRows(24<<20)
 	putCopy(t, store, 1, base)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -109,14 +108,6 @@ func TestLinkIsCheckedAgainstItsOwnOrder(t *testing.T) {
 		order := newOrder(describeChunk(data))
 		edit(order)
 		assert.ErrorIs(t, store.LinkCopy(t.Context(), 2, order, 1), ErrInvalidObject, name)
-	}
-}
-
-func TestPipelineReturnsErrorOfAnyStage(t *testing.T) {
-	data := make([]byte, 2*streamBlockCount*streamBlockSize)
-	succeed, fail := func([]byte) error { return nil }, func([]byte) error { return syscall.ENOSPC }
-	for _, stages := range [][]stage{{fail, succeed}, {succeed, fail}} {
-		assert.ErrorIs(t, streamBlocks(t.Context(), bytes.NewReader(data), int64(len(data)), stages...), syscall.ENOSPC)
 	}
 }
 

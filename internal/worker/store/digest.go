@@ -12,6 +12,7 @@ import (
 	"io"
 	"strings"
 
+	"github.com/fathom-archive/chunksched/internal/base/pipeline"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -49,14 +50,18 @@ func (d *digest) consumeBytes(data []byte) {
 }
 
 // consumeStream passes size bytes of source through stages and the digest, concurrently.
-func (d *digest) consumeStream(ctx context.Context, source io.Reader, size int64, stages ...stage) error {
+func (d *digest) consumeStream(ctx context.Context, source io.Reader, size int64, stages ...pipeline.Stage) error {
 	for _, consume := range d.getConsumers() {
 		stages = append(stages, func(data []byte) error {
 			consume(data)
 			return nil
 		})
 	}
-	return streamBlocks(ctx, source, size, stages...)
+	readSize, err := pipeline.Run(ctx, source, size, stages...)
+	if err == nil && readSize < size {
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }
 
 func (d *digest) hashObject(data []byte) { d.sha256.Write(data) }

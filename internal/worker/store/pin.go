@@ -24,9 +24,10 @@ type entry struct {
 	sha256 [sha256.Size]byte
 
 	// Guarded by Store.mutex.
-	pinCount    int
-	reader      *reader
-	idleElement *list.Element
+	pinCount      int
+	totalPinCount uint64
+	reader        *reader
+	idleElement   *list.Element
 	// corruption is the first sign that the copy is corrupt.
 	corruption error
 	// unpinned is set once a delete has begun, and closed when no pin is left.
@@ -79,6 +80,7 @@ func (s *Store) addPin(version uint64) (*Pin, error) {
 		return nil, entry.corruption
 	}
 	entry.pinCount++
+	entry.totalPinCount++
 	s.removeFromIdleList(entry)
 	return &Pin{store: s, entry: entry, reader: entry.reader}, nil
 }
