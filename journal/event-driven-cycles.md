@@ -18,6 +18,17 @@ URLs in the assignment save one round trip to the scheduler, up to 220 ms; that 
 
 A confirmation starts a cycle only if it completes the floor. An earlier one would cost a commit, and that cycle could still be in flight when the last report arrives. Ordinary repairs wait for the periodic cycle: at about four confirmations a second they would multiply the deltas to every gateway.
 
-**Not built: preferring a near scheduler.** It gains at most 0.3 s, and the worst attachment meets 2 s without it. Choosing at connection time only would collect all nodes on the central scheduler after one rolling restart. Returning to the nearest needs periodic probes, and keeps sending nodes to a scheduler that accepts connections but is cut off from the leader.
+**Not built: preferring a near scheduler.** It gains about 0.3 s, and the worst attachment meets 2 s without it: 1,490 / 1,590 ms in 8 changes with the leader at C. Choosing at connection time only would collect all nodes on the central scheduler after one rolling restart. Returning to the nearest needs periodic probes, and keeps sending nodes to a scheduler that accepts connections but is cut off from the leader.
 
 **Left.** Raft has one request in flight to each follower, so a barrier can delay a cycle by a round trip. That is the likely cause of the difference between p50 and max.
+
+**Cost.** `soak.yaml` for 60 s on seven idle cores, three runs alternating with b376605. The difference includes the larger snapshot, the new planner and the removal of the GC tuner.
+
+| | b376605 | now |
+| --- | --- | --- |
+| cycles | 216-223 | 495-508 |
+| leader cores | 0.23-0.24 | 0.28-0.30 |
+| commit to last gateway, p99 | 17-21 ms | 16-18 ms |
+| gateway cold start | 0.15-0.46 s | 0.25-0.28 s |
+| all gateways restart | 1.3-2.8 s | 3.1-3.2 s |
+| gateway memory at the end | 81-88 MB | 116-127 MB |

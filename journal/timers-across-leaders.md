@@ -27,3 +27,5 @@ Each term loses the time after its last barrier, so terms shorter than one heart
 **What failed.** With a follower's period equal to the grace period, each grace ended at the instant at which the next began. Its age restarted, and no cycle ran in between, so deletions still starved. A gap now ends a grace period only if a cycle fits into it.
 
 **Returning workers.** Gateways probed a dead worker every 32 s and reported it unreachable meanwhile. Dropping such reports would let a worker that only gateways cannot reach alternate between dead and alive. Instead, evidence counts only from a gateway that has applied the commit of the worker's return, at which the gateway forgets what it knew. The release from quarantine uses the same rule.
+
+**A site lost with its scheduler.** On separate machines its workers became suspect after 13.3 s, because of the grace period, and a rewrite took 87.9 s. Making every worker overdue after 6 s of silence failed `TestSchedulerFaultCausesNoRepair`: a paused follower started last-copy repairs. Only workers with downloads now become overdue then, so that those get a spare.

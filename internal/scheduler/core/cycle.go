@@ -47,6 +47,7 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 		l.foreignNumber = 0
 	}
 	l.expireSilentWorkers(now)
+	l.markPostponedSuspects(now)
 	step.MassFailure = l.isMassFailure(now)
 	l.addWorkerOperations(step)
 	if l.state.CommandVersion() >= proofsCommandVersion {

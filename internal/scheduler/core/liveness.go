@@ -47,7 +47,7 @@ type workerTracker struct {
 	// jitter is a decaying maximum of how late its reports have been.
 	jitter    time.Duration
 	isOverdue bool
-	// queue is source.reporting or workerTable.overdue. It is nil unless the worker is alive and has a source.
+	// queue is source.reporting or workerTable.overdue. It is nil unless the worker is alive, and overdue or heard in this term.
 	queue        *list.List
 	queueElement *list.Element
 	// isRemovable means that it has been dead for removalDelays.

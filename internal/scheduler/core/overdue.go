@@ -67,6 +67,24 @@ func (l *leader) markOverdueWorkers(now time.Duration) {
 	}
 }
 
+// markPostponedSuspects makes each downloading worker overdue that only the grace period
+// keeps from being suspect, as when a site is lost together with its scheduler. No change
+// waits for an idle one, and marking those too would start repairs after a scheduler's fault.
+func (l *leader) markPostponedSuspects(now time.Duration) {
+	if now < l.grace.overloadEndsAt {
+		return
+	}
+	for tracker := range l.workers.iterateTrackers(state.Alive) {
+		if now-tracker.heardAt < l.settings.SilenceTimeout() {
+			return
+		}
+		if tracker.worker.Usage.Count[state.Assigned] > 0 {
+			tracker.moveToQueue(&l.workers.overdue)
+			l.setOverdue(tracker, true)
+		}
+	}
+}
+
 // moveToQueue makes the tracker the last element of queue.
 func (t *workerTracker) moveToQueue(queue *list.List) {
 	if t.queue == queue {

@@ -129,3 +129,16 @@ func TestWorkerWithJitterDoesNotDelayTheDetectionOfAnother(t *testing.T) {
 	h.silenceWorkers(3500*time.Millisecond, h.workers[0], h.workers[1])
 	assert.Equal(t, []string{"worker-1"}, h.overdueNames)
 }
+
+func TestDownloadingWorkerOfALostSchedulerIsOverdueBeforeItIsSuspect(t *testing.T) {
+	h := newHarness(t, 4)
+	h.submitChunk(4, nil)
+	remote := h.workers[0]
+	reports := []*pb.WorkerReport{{Name: remote.name, Session: remote.session, Sequence: remote.sequence + 1}}
+	h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Workers: reports}, h.now)
+	h.silenceWorkers(5900*time.Millisecond, remote)
+	assert.Empty(t, h.overdueNames)
+	h.silenceWorkers(1100*time.Millisecond, remote)
+	assert.Equal(t, []string{"worker-0"}, h.overdueNames)
+	assert.Equal(t, state.Alive, h.getRecord(0).Liveness)
+}
