@@ -54,12 +54,19 @@ func (l *replicatedLog) canStore(host *schedulerHost) bool {
 }
 
 // hangDisk stalls the scheduler's log writes. Once one has been outstanding for
-// diskTimeout, the scheduler leaves the group until its disk works again.
+// diskTimeout, the scheduler releases its nodes, and leaves the group until its disk works again.
 func (l *replicatedLog) hangDisk(host *schedulerHost, until time.Duration) {
 	host.diskHangsUntil = max(host.diskHangsUntil, until)
 	l.s.runAfter(diskTimeout, func() {
+		if l.s.now >= until {
+			return
+		}
 		host.partitionedUntil = max(host.partitionedUntil, until)
 		l.updateMembership()
+		if p := host.process; p != nil {
+			p.isServing = false
+			p.runAfter(0, p.scheduler.ReleaseNodes)
+		}
 	})
 }
 
