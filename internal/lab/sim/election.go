@@ -165,6 +165,8 @@ func (l *replicatedLog) startScheduler(host *schedulerHost) {
 	switch {
 	case l.shared != nil:
 		p.replica, p.appliedCount = *l.shared, l.committedCount
+	case l.preloaded != nil:
+		p.replica, l.preloaded = *l.preloaded, nil
 	case host.isDiskEmpty:
 		p.replica = newReplica(state.New())
 	default:

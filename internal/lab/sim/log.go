@@ -39,6 +39,8 @@ type replicatedLog struct {
 	// base is the checkpoint of the preloaded state, which precedes entries.
 	base    []byte
 	entries []*logEntry
+	// preloaded is the decoded form of base, until the first scheduler takes it.
+	preloaded *replica
 	// committedCount is the length of the log.
 	committedCount int
 

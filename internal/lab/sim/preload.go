@@ -66,7 +66,7 @@ func (s *simulation) preloadCluster() error {
 	if s.canShareState() {
 		s.log.shared = &preloaded
 	} else {
-		s.log.base = s.log.encodeState(p.state)
+		s.log.base, s.log.preloaded = s.log.encodeState(p.state), &preloaded
 	}
 	s.checker.newestState = p.state
 	s.checker.addPublication(preloaded.machine.Snapshot())
