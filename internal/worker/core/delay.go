@@ -15,7 +15,7 @@ const (
 	delaySampleCount = 16
 	spreadFactor     = 4
 	// A source without jitter may still become faster by 1/delayMarginDivisor.
-	delayMarginDivisor = 16
+	delayMarginDivisor = 32
 	// A delay below cycle/negligibleDelayDivisor costs under 1% of the budget without a lead.
 	negligibleDelayDivisor = 100
 )

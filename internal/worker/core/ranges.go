@@ -19,7 +19,11 @@ const (
 	// TCP spreads a range over about half a round trip. So the ranges are half as long
 	// for a source whose delay exceeds cycle/distantDelayDivisor. An unknown source counts
 	// as distant, so that all of its connections go through slow start at the same time.
-	distantDelayDivisor = 6
+	distantDelayDivisor = 8
+	// Free budget is never split below efficientRangeSize, and a cycle has at most
+	// shortRangesPerCycle ranges below it. So a low budget needs few requests and connections.
+	efficientRangeSize  = 256 << 10
+	shortRangesPerCycle = 8
 	// A range is short enough to arrive within cycle/windowsPerCycle at one
 	// Config.ConnectionWindow per round trip.
 	windowsPerCycle = 32
@@ -40,26 +44,34 @@ func (c *Core) isProven(d *download) bool {
 	return d.isFromPeer() && d.order.Chunk.Root != "" && c.getCycleBudget() >= minProvenBudget
 }
 
-// getChargeLimits returns the least and the most budget that one range of d takes.
-func (c *Core) getChargeLimits(d *download) (minCharge, maxCharge int64) {
-	minCharge = max(1, min(c.getCycleBudget(), maxOutstandingBytes)/rangesPerCycle)
-	delay := c.getDelays(d).getLowest()
+// getMinCharge returns how much budget must be free for a range of d.
+func (c *Core) getMinCharge(d *download) int64 {
+	budget, delay := min(c.getCycleBudget(), maxOutstandingBytes), c.getDelays(d).getLowest()
+	charge := budget / rangesPerCycle
 	if delay == 0 || delay > c.settings.Cycle/distantDelayDivisor {
-		minCharge = max(1, minCharge/2)
+		charge /= 2
 	}
 	if c.isProven(d) {
-		minCharge = max(minCharge, min(minProvenCharge, c.getCycleBudget()/2))
+		charge = max(charge, min(minProvenCharge, budget/2))
 	}
+	return max(1, charge, min(efficientRangeSize, budget/shortRangesPerCycle))
+}
+
+// getMaxCharge returns the most budget that one range of d takes. It is a multiple of
+// minCharge, so that no unusable remainder is left.
+func (c *Core) getMaxCharge(d *download, minCharge int64) int64 {
+	charge, delay := c.connectionWindow, c.getDelays(d).getLowest()
 	switch {
-	case d.source.needsProbe, c.needsDelaySamples(d):
+	case d.source.needsProbe:
+		return minCharge
+	case c.needsDelaySamples(d):
+		charge = efficientRangeSize
 	case c.connectionWindow == 0:
-		maxCharge = maxOutstandingBytes
-	case delay == 0:
-		maxCharge = c.connectionWindow
-	default:
-		maxCharge = c.connectionWindow * max(1, int64(c.settings.Cycle/windowsPerCycle/delay))
+		return maxOutstandingBytes
+	case delay > 0:
+		charge *= max(1, int64(c.settings.Cycle/windowsPerCycle/delay))
 	}
-	return minCharge, max(minCharge, maxCharge)
+	return (charge + minCharge - 1) / minCharge * minCharge
 }
 
 // getOpenWindow returns how many more bytes may be in flight, whatever the budget.
@@ -83,7 +95,8 @@ func (c *Core) canStartRange(d *download) bool {
 // startRanges requests as much of d as the allowance has beyond reserved.
 func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
 	lead := c.getLead(d)
-	minCharge, maxCharge := c.getChargeLimits(d)
+	minCharge := c.getMinCharge(d)
+	maxCharge := c.getMaxCharge(d, minCharge)
 	for c.canStartRange(d) {
 		next := d.getNextExtent()
 		available := min(c.getAllowance(lead, now)-reserved, maxCharge)

@@ -39,17 +39,29 @@ func newPeerOrder(version uint64, size int64) *pb.DownloadOrder {
 }
 
 func TestDownloadUsesWholeBudgetAtAnyDistance(t *testing.T) {
+	const budget = 14_000_000
 	for _, milliseconds := range []time.Duration{2, 90, 180, 380} {
-		for _, linkRate := range []float64{0, 10 * testRate, 1.5 * testRate} {
+		for _, linkRate := range []float64{0, 10 * budget, 1.5 * budget} {
 			t.Run(fmt.Sprint(milliseconds*time.Millisecond, linkRate), func(t *testing.T) {
-				h := startIdleWorker(t)
+				h := newHarness(t, 1<<40, budget).startWorker()
+				h.advanceTime(2 * h.settings.Cycle)
 				h.roundTrip, h.linkRate = milliseconds*time.Millisecond, linkRate
-				duration := h.measureDownload(1, newOrder(1, 36*testRate, reasonChange))
+				duration := h.measureDownload(1, newOrder(1, 36*budget, reasonChange))
 				t.Logf("%s, %d requests", duration, len(h.requests))
 				assert.Less(t, duration, 40*time.Second)
 			})
 		}
 	}
+}
+
+func TestLowBudgetNeedsOneConnection(t *testing.T) {
+	h := newHarness(t, 1<<40, 55_000)
+	h.roundTrip, h.config.ConnectionWindow = 300*time.Millisecond, efficientRangeSize
+	h.startWorker().assignVersion(1, 1_000_000, reasonChange)
+	h.advanceUntil(func() bool {
+		require.LessOrEqual(t, len(h.fetches), 1)
+		return h.completedAt[1] != 0
+	})
 }
 
 func TestPlannedPeerSuppliesWholeCopyAtFullRate(t *testing.T) {
