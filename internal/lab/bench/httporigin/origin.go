@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,6 +26,9 @@ import (
 const (
 	userAgentPrefix = "chunksched-worker/"
 	patchSuffix     = "/patch"
+	// Above maxKeptConnections, each response closes its connection. The idle ones of a
+	// large fleet would otherwise use up the process's file descriptors.
+	maxKeptConnections = 4096
 	// writeSize is the granularity at which faults affect a response.
 	writeSize = 16 << 10
 	// partitionPollInterval is how soon a held response notices the end of a partition.
@@ -70,6 +74,8 @@ type Origin struct {
 	server  *http.Server
 	url     string
 
+	connectionCount atomic.Int64
+
 	mutex       sync.Mutex
 	links       map[string]link
 	outageCount int
@@ -88,7 +94,10 @@ func Start(address string, store *chunkdata.Store, firstByteDelay time.Duration,
 	}
 	origin.routes.HandleFunc("GET /objects/{seed}/{id}", origin.serveObject)
 	origin.routes.HandleFunc("GET /objects/{seed}/{id}"+patchSuffix, origin.serveObject)
-	origin.server = &http.Server{Handler: http.HandlerFunc(origin.routeRequest), ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
+	origin.server = &http.Server{
+		Handler: http.HandlerFunc(origin.routeRequest), ConnState: origin.countConnection,
+		ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0),
+	}
 	go func() { _ = origin.server.Serve(listener) }() // It returns after Close.
 	return origin, nil
 }
@@ -114,7 +123,19 @@ func (o *Origin) SetTunnelHandler(handler http.Handler) {
 	o.tunnels = handler
 }
 
+func (o *Origin) countConnection(_ net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		o.connectionCount.Add(1)
+	case http.StateClosed, http.StateHijacked:
+		o.connectionCount.Add(-1)
+	}
+}
+
 func (o *Origin) routeRequest(response http.ResponseWriter, request *http.Request) {
+	if o.connectionCount.Load() > maxKeptConnections {
+		response.Header().Set("Connection", "close")
+	}
 	var handler http.Handler = o.routes
 	if request.Method == http.MethodConnect {
 		o.mutex.Lock()
