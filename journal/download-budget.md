@@ -1,5 +1,7 @@
 # Download budget
 
+[ranges-in-flight.md](ranges-in-flight.md) has since replaced the single range and the sizes chosen here.
+
 ## Problem
 
 Bytes requested but not yet received, plus bytes received in the last cycle, must never exceed
