@@ -114,16 +114,16 @@ type testCluster struct {
 	// planners holds the newest planner of each copy of the state.
 	planners map[*state.State]*planner.Planner
 	edits    editModel
-	// isSatisfiable means that the report may count no avoidable failure but delayedScans.
+	// isSatisfiable means that the report may count no avoidable failure but delayedQueries.
 	isSatisfiable bool
-	// delayedScans reached their deadline because of an outage.
-	delayedScans map[*query]bool
+	// delayedQueries reached their deadline because of an outage.
+	delayedQueries map[*query]bool
 	// commitChecks are a test's own checks of each commit.
 	commitChecks []func(commit *schedulercore.Commit) error
 }
 
 func newTestCluster(spec *scenario.Scenario, options Options) *testCluster {
-	c := &testCluster{planners: map[*state.State]*planner.Planner{}, delayedScans: map[*query]bool{}}
+	c := &testCluster{planners: map[*state.State]*planner.Planner{}, delayedQueries: map[*query]bool{}}
 	options.MaxQueries = int(sampledQueryRate * (spec.Duration + spec.Settle).Seconds())
 	options.NewPlanner = func(current *state.State, now time.Duration) schedulercore.Planner {
 		c.planners[current] = planner.New(current, now)
@@ -131,35 +131,35 @@ func newTestCluster(spec *scenario.Scenario, options Options) *testCluster {
 	}
 	options.AfterCommit = c.observeCommit
 	c.simulation = newSimulation(spec, options)
-	c.checker.gappedDataset, c.checkAvoidableFailure, c.observeScan = editedDataset, c.checkFailedRead, c.measureOutage
+	c.checker.gappedDataset, c.checkAvoidableFailure, c.observeQuery = editedDataset, c.checkFailedRead, c.measureOutage
 	return c
 }
 
 // measureOutage counts each sampling interval that both starts and ends in an outage.
-func (c *testCluster) measureOutage(scan *query) {
-	interval, wasInOutage := scan.snapshot.Settings().HeartbeatInterval/4, c.isInOutage(scan)
+func (c *testCluster) measureOutage(q *query) {
+	interval, wasInOutage := q.snapshot.Settings().HeartbeatInterval/4, c.isInOutage(q)
 	c.runAfter(interval, func() {
-		if scan.hasEnded || c.now > scan.deadline {
+		if q.hasEnded || c.now > q.deadline {
 			return
 		}
-		if wasInOutage && c.isInOutage(scan) {
-			scan.outageTime += interval
+		if wasInOutage && c.isInOutage(q) {
+			q.outageTime += interval
 		}
-		c.measureOutage(scan)
+		c.measureOutage(q)
 	})
 }
 
-// isInOutage reports whether the scan waits for a chunk that no replica in its
+// isInOutage reports whether the query waits for a chunk that no replica in its
 // pinned snapshot or its gateway's newest can serve.
-func (c *testCluster) isInOutage(scan *query) bool {
-	if scan.read.NextDeadline() == timeline.Never {
+func (c *testCluster) isInOutage(q *query) bool {
+	if q.read.NextDeadline() == timeline.Never {
 		return false
 	}
-	version := scan.chunks[scan.chunkIndex].Version
-	for _, source := range []*snapshot.Snapshot{scan.snapshot, scan.gateway.gateway.Selector().Snapshot()} {
+	version := q.chunks[q.chunkIndex].Version
+	for _, source := range []*snapshot.Snapshot{q.snapshot, q.gateway.gateway.Selector().Snapshot()} {
 		if chunk := source.Version(version); chunk != nil && slices.ContainsFunc(chunk.Replicas, func(id uint32) bool {
 			host := c.workersByName[source.Worker(id).Name]
-			return host.isServingSite(scan.gateway.site) && c.now >= host.getReadFaultEnd() && host.disk.files[version].isIntact()
+			return host.isServingSite(q.gateway.site) && c.now >= host.getReadFaultEnd() && host.disk.files[version].isIntact()
 		}) {
 			return false
 		}
@@ -170,7 +170,7 @@ func (c *testCluster) isInOutage(scan *query) bool {
 // checkFailedRead accepts only failures that no choice of the gateway avoids.
 // The report counts these too, because it sees the replica only as the read ends.
 // With satisfiable limits it accepts only a read that lacks the time which the
-// outage of every replica of a chunk has taken from its scan.
+// outage of every replica of a chunk has taken from its query.
 func (c *testCluster) checkFailedRead(failed *query, healthy *workerHost, cause error) error {
 	var attempts []string
 	// A read gets past a hung replica within the silence timeout, and past one that
@@ -195,7 +195,7 @@ func (c *testCluster) checkFailedRead(failed *query, healthy *workerHost, cause 
 	missingTime := max(failed.readStartedAt, failed.resumedAt) + requiredTime - failed.deadline
 	isLate := errors.Is(cause, gatewaycore.ErrDeadline) && missingTime >= 0
 	if isLate && failed.outageTime > missingTime {
-		c.delayedScans[failed] = true
+		c.delayedQueries[failed] = true
 		return nil
 	}
 	if (isExcused || isLate) && !c.isSatisfiable {
@@ -290,7 +290,7 @@ func (c *testCluster) finish() error {
 	switch {
 	case len(result.ViolationExamples) > 0:
 		return errors.New(result.ViolationExamples[0])
-	case c.isSatisfiable && result.Queries.FailedAvoidable > int64(len(c.delayedScans)):
+	case c.isSatisfiable && result.Queries.FailedAvoidable > int64(len(c.delayedQueries)):
 		return fmt.Errorf("the report counts %d avoidable failures", result.Queries.FailedAvoidable)
 	case result.UnfinishedChanges > 0:
 		return fmt.Errorf("%d changes of the scenario are not served by every gateway", result.UnfinishedChanges)

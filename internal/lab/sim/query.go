@@ -24,7 +24,7 @@ type query struct {
 	// hasBytes is true once the client has received any.
 	hasBytes     bool
 	restartCount int
-	// outageTime is how long the query has waited while no replica could answer. Only observeScan measures it.
+	// outageTime is how long the query has waited while no replica could answer. Only observeQuery measures it.
 	outageTime time.Duration
 
 	dataset  string
@@ -92,8 +92,8 @@ func (m *loadModel) startQuery(isLong bool) {
 		q.deadline = s.now + maxDuration
 	}
 	q.pinSnapshot()
-	if isLong && q.read != nil && s.observeScan != nil {
-		s.observeScan(q)
+	if q.read != nil && s.observeQuery != nil {
+		s.observeQuery(q)
 	}
 }
 

@@ -18,10 +18,10 @@ queries: {rate: 20/s, long_fraction: 1, long_chunks: 3, long_duration: 1s}
 // interceptScan calls inject as a scan starts whose first two chunks are on different workers.
 func (c *testCluster) interceptScan(inject func(scan *query, first *workerHost)) {
 	c.isSatisfiable = true
-	c.observeScan = func(scan *query) {
+	c.observeQuery = func(scan *query) {
 		c.measureOutage(scan)
 		if len(scan.chunks) > 1 && scan.chunks[0].Replicas[0] != scan.chunks[1].Replicas[0] {
-			c.observeScan = c.measureOutage
+			c.observeQuery = c.measureOutage
 			inject(scan, scan.attempts[0].host)
 		}
 	}
@@ -52,7 +52,7 @@ func TestOnlyAnOutageExcusesALateScan(t *testing.T) {
 			})
 			if err := c.finish(); isOutage {
 				require.NoError(t, err)
-				assert.Len(t, c.delayedScans, 1)
+				assert.Len(t, c.delayedQueries, 1)
 			} else {
 				assert.ErrorContains(t, err, "could have answered")
 			}

@@ -61,8 +61,8 @@ type simulation struct {
 	load      *loadModel
 	// checkAvoidableFailure, if set, sees each healthy listed replica of a failed read.
 	checkAvoidableFailure func(failed *query, healthy *workerHost, cause error) error
-	// observeScan, if set, sees each long query once it has started.
-	observeScan func(scan *query)
+	// observeQuery, if set, sees each query once it has started.
+	observeQuery func(scan *query)
 }
 
 var errFinished = errors.New("the simulation has finished")
