@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -69,4 +70,16 @@ func TestStatusNamesSilentGatewaysAndChunksBelowTheirFloor(t *testing.T) {
 	})
 	w.runCommand("node mark-dead %s", gateway.Name)
 	assert.NotContains(t, w.runCommand("node list"), gateway.Name)
+}
+
+func TestMissingObjectFailsAChangeWhoseBytesWorkersHold(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(3, 3, "heartbeat_interval=500ms")
+	w.runCommand("dataset create copy")
+	held := w.listChunks()[0]
+	w.writeFile("manifest.csv", fmt.Sprintf("start,end,url,size,sha256\n0,100,%s/missing.jsonl,%d,%s\n", dev.listNodes("origin")[0].URL, held.Size, held.SHA256))
+	for _, dataset := range []string{"copy", "events"} {
+		assert.Contains(t, w.runFailingCommand("chunk import %s manifest.csv --wait", dataset), "failed")
+	}
+	assert.Equal(t, held.Version, w.listChunks()[0].Version)
 }

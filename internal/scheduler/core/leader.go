@@ -160,7 +160,8 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 			l.grace = gracePeriod{}
 		}
 	}
-	if commit.Command.GetCycle() != nil {
+	// A fenced cycle of an earlier term is not the one in flight.
+	if cycle := commit.Command.GetCycle(); cycle != nil && cycle.GetTerm() == l.term {
 		l.isCycleInFlight = false
 		l.workers.finishCycle(commit.Err != nil)
 	}

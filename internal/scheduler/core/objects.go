@@ -14,7 +14,7 @@ import (
 )
 
 // This file schedules the leader's own reads of the origin: for an object that no worker
-// may ever read because its version has a patch, for one that workers are refused, and for
+// may ever read because they patch or link its version, for one that workers are refused, and for
 // a root on which the holders do not agree. A new leader finds the unchecked objects in
 // the state. A check outlives the term that started it, and its result goes to the
 // current leader, so that frequent failovers cannot starve a long one.

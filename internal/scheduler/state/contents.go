@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/base/enumname"
@@ -81,6 +82,27 @@ func (s *State) setRoot(version *Version, root []byte, format pb.ChunkFormat) bo
 	return true
 }
 
+// requireObjectCheck makes the schedulers check the object of a new version that workers
+// can link from a former one, since none of them may then read it.
+func (s *State) requireObjectCheck(version *Version) {
+	isKnownToExist := s.isOwnUpload(version.URL) && s.wasObjectVerified(version)
+	if s.hasVersion2() && len(s.listFormerVersions(version.SHA256)) > 0 && !isKnownToExist {
+		version.Object = ObjectUnchecked
+	}
+}
+
+// wasObjectVerified reports whether a former version has shown that the URL has these bytes.
+func (s *State) wasObjectVerified(version *Version) bool {
+	return slices.ContainsFunc(s.listFormerVersions(version.SHA256), func(former *Version) bool {
+		return former.URL == version.URL && former.VisibleFrom != 0 && former.Object == ObjectVerified
+	})
+}
+
+// needsObjectRead reports whether only a worker's download can show that the object exists.
+func (s *State) needsObjectRead(version *Version) bool {
+	return version.Phase == Pending && version.Object == ObjectVerified && len(s.listFormerVersions(version.SHA256)) == 0
+}
+
 func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
 	isBackward := next == ObjectUnchecked || (next == ObjectPresent && version.Object == ObjectVerified)
 	if !version.IsLive() || version.Object == next || isBackward {
@@ -88,6 +110,10 @@ func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
 	}
 	s.touchVersion(version)
 	version.Object = next
+	if next == ObjectPresent && s.wasObjectVerified(version) {
+		// The bytes of a URL never change.
+		version.Object = ObjectVerified
+	}
 	if next == ObjectWrong && version.Phase == Pending {
 		s.abortChange(version.Change, pb.ChangeState_CHANGE_STATE_FAILED,
 			fmt.Sprintf("chunk %d:%d: the object %s is missing, or has another size or SHA-256", version.Start, version.End, version.URL))

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -15,8 +16,7 @@ import (
 
 // This file finds the workers that can build a version from copies they already hold:
 // one with the same bytes, or every base of its patch. Such copies belong to former
-// versions, which a pending or visible change has removed from the catalog. Apply
-// maintains that index and never reads it.
+// versions, which a pending or visible change has removed from the catalog.
 
 const (
 	maxPatchBases = 64
@@ -82,24 +82,31 @@ func (s *State) leaveHead(version *Version) {
 	s.former.Set(version)
 }
 
+// listFormerVersions returns the newest former versions that have this hash.
+func (s *State) listFormerVersions(digest [sha256.Size]byte) []*Version {
+	var versions []*Version
+	s.former.Descend(&Version{SHA256: digest, ID: math.MaxUint64}, func(version *Version) bool {
+		if version.SHA256 != digest {
+			return false
+		}
+		versions = append(versions, version)
+		return len(versions) < maxSameContents
+	})
+	return versions
+}
+
 // iterateHolders yields the workers with a complete copy of a former version that has
-// this hash, newest version first. A copy that is being dropped does not count.
+// this hash. A copy that is being dropped does not count.
 func (s *State) iterateHolders(digest [sha256.Size]byte) iter.Seq[*Worker] {
 	return func(yield func(*Worker) bool) {
-		remaining := maxSameContents
-		s.former.Descend(&Version{SHA256: digest, ID: s.lastVersion}, func(version *Version) bool {
-			if version.SHA256 != digest {
-				return false
-			}
+		for _, version := range s.listFormerVersions(digest) {
 			for _, replica := range version.Replicas {
 				isComplete := replica.State == Confirmed || replica.State == Listed || replica.State == Retired
 				if isComplete && !yield(replica.Worker) {
-					return false
+					return
 				}
 			}
-			remaining--
-			return remaining > 0
-		})
+		}
 	}
 }
 

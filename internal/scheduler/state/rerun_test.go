@@ -38,6 +38,7 @@ func (f rerunFixture) publishRequest(request *pb.ChangeRequest) *pb.Change {
 		f.Start(change)
 		for _, version := range change.Adds {
 			f.Place(version, f.workers...)
+			f.TryCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectPresent})
 		}
 		require.True(f.T, f.TryPublish(change))
 	}

@@ -162,6 +162,7 @@ func (s *State) acceptChange(change *Change, requestReceipt *receipt, recordsDel
 		version.ID = s.lastVersion
 		s.versions.Set(version.ID, version)
 		s.enterHead(version)
+		s.requireObjectCheck(version)
 		s.addUploadReferences(version, +1)
 	}
 	if recordsDeletion {

@@ -62,6 +62,12 @@ func (s *State) FindUpload(contentURL string) string {
 	return found
 }
 
+// isOwnUpload reports whether this history would know if the object had been collected.
+func (s *State) isOwnUpload(objectURL string) bool {
+	entry, found := s.uploads.Get(getObjectName(objectURL))
+	return found && entry.url == objectURL && entry.epoch == nodeprotocol.GetEpoch(s.number)
+}
+
 func (s *State) applyRegisterUpload(command *pb.RegisterUpload) {
 	entry, found := s.uploads.Get(getObjectName(s.FindUpload(command.GetContentUrl())))
 	if !found {

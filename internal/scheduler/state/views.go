@@ -156,6 +156,7 @@ func (s *State) BuildAssignment(worker *Worker, versions []*Version) *pb.Assignm
 			entry.State, entry.Replaced, entry.NeedsRoot = replica.State, !version.IsLive(), s.NeedsRoot(version)
 			if replica.State == Assigned {
 				entry.Download = version.ToDownloadOrder(replica.Reason, replica.Since)
+				entry.Download.NeedsObjectRead = s.needsObjectRead(version)
 				if source := s.Worker(replica.Source); source != nil {
 					entry.Download.Source = source.ToRouting()
 				}

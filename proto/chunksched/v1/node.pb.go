@@ -855,9 +855,11 @@ type DownloadOrder struct {
 	Sources *GetChunkSourcesResponse `protobuf:"bytes,7,opt,name=sources,proto3" json:"sources,omitempty"`
 	// The version is or has been visible, so a worker accepts an invalid Parquet footer,
 	// which earlier releases did not check.
-	Published     bool `protobuf:"varint,8,opt,name=published,proto3" json:"published,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Published bool `protobuf:"varint,8,opt,name=published,proto3" json:"published,omitempty"`
+	// No scheduler checks that the object exists, so the worker must not link another copy.
+	NeedsObjectRead bool `protobuf:"varint,9,opt,name=needs_object_read,json=needsObjectRead,proto3" json:"needs_object_read,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DownloadOrder) Reset() {
@@ -942,6 +944,13 @@ func (x *DownloadOrder) GetSources() *GetChunkSourcesResponse {
 func (x *DownloadOrder) GetPublished() bool {
 	if x != nil {
 		return x.Published
+	}
+	return false
+}
+
+func (x *DownloadOrder) GetNeedsObjectRead() bool {
+	if x != nil {
+		return x.NeedsObjectRead
 	}
 	return false
 }
@@ -3080,7 +3089,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\breplaced\x18\x03 \x01(\bR\breplaced\x128\n" +
 	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownload\x12\x1d\n" +
 	"\n" +
-	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\xd3\x02\n" +
+	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\xff\x02\n" +
 	"\rDownloadOrder\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12.\n" +
@@ -3089,7 +3098,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x124\n" +
 	"\x06source\x18\x06 \x01(\v2\x1c.chunksched.v1.RoutingWorkerR\x06source\x12@\n" +
 	"\asources\x18\a \x01(\v2&.chunksched.v1.GetChunkSourcesResponseR\asources\x12\x1c\n" +
-	"\tpublished\x18\b \x01(\bR\tpublished\"\xfc\x05\n" +
+	"\tpublished\x18\b \x01(\bR\tpublished\x12*\n" +
+	"\x11needs_object_read\x18\t \x01(\bR\x0fneedsObjectRead\"\xfc\x05\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +

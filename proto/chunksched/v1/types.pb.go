@@ -80,7 +80,7 @@ func (ChunkFormat) EnumDescriptor() ([]byte, []int) {
 }
 
 // ObjectState is what the schedulers know of an object that no worker may ever
-// read, because its version has a patch.
+// read, because they patch or link its version.
 type ObjectState int32
 
 const (
