@@ -61,7 +61,7 @@ func (c *Core) findCopies(hashes ...string) []uint64 {
 func (c *Core) selectMethod(d *download) (Method, []uint64) {
 	chunk := d.order.Chunk
 	identical := c.findCopies(chunk.Sha256)
-	if identical != nil && !d.failedMethods[VerifyLink] {
+	if identical != nil && !d.order.GetNeedsObjectRead() && !d.failedMethods[VerifyLink] {
 		return VerifyLink, identical
 	}
 	if !d.failedMethods[VerifyAdopted] && c.hasLocalFile != nil && c.hasLocalFile(chunk) {
