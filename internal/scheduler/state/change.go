@@ -29,6 +29,8 @@ type Change struct {
 	// skippedCount additions of the request were outdated, the first for skipReason.
 	skippedCount uint32
 	skipReason   string
+	// needsRows makes workers refuse an addition that has bytes but no row.
+	needsRows bool
 	// revertTargets describes what the request replaced, if Removes differs from that
 	// because the change superseded another. A revert must not undo that one too.
 	revertTargets []*pb.VersionRecord

@@ -175,7 +175,7 @@ func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*p
 func (c *Change) toRecord() *pb.PendingChangeRecord {
 	record := &pb.PendingChangeRecord{
 		Id: c.ID, Dataset: c.Dataset.Name, Priority: c.Priority, Started: c.Started,
-		SkippedCount: c.skippedCount, SkipReason: c.skipReason, NewObjects: c.NewObjects,
+		SkippedCount: c.skippedCount, SkipReason: c.skipReason, NewObjects: c.NewObjects, NeedsRows: c.needsRows,
 		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts, RevertTargets: c.revertTargets,
 	}
 	for _, version := range c.Adds {

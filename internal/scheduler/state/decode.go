@@ -219,7 +219,7 @@ func (s *State) loadVersion(record *pb.VersionRecord) (err error) {
 func (s *State) loadPendingChange(record *pb.PendingChangeRecord) (err error) {
 	change := &Change{
 		ID: record.GetId(), Priority: record.GetPriority(), Started: record.GetStarted(), State: pb.ChangeState_CHANGE_STATE_PENDING,
-		skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(), NewObjects: record.GetNewObjects(),
+		skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(), NewObjects: record.GetNewObjects(), needsRows: record.GetNeedsRows(),
 		author: record.GetAuthor(), submittedAt: record.GetSubmittedAtUnixMilliseconds(), reverts: record.GetReverts(), revertTargets: record.GetRevertTargets(),
 	}
 	if change.Dataset, err = s.RequireDataset(record.GetDataset()); err != nil {

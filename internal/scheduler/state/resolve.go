@@ -46,6 +46,7 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 		s.inheritFormats(adds)
 	}
 	change := &Change{Dataset: dataset, Priority: request.GetPriority(), NewObjects: request.GetNewObjects(), State: pb.ChangeState_CHANGE_STATE_PENDING}
+	change.needsRows = s.hasVersion2() && !request.GetAllowEmpty()
 	if len(request.GetReplace()) > 0 {
 		change.replacementKey = new(getReplacementKey(dataset, adds, request.GetReplace()))
 		change.replacedRanges = request.GetReplace()

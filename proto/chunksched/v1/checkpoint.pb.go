@@ -913,6 +913,7 @@ type PendingChangeRecord struct {
 	Reverts                     uint64                 `protobuf:"varint,13,opt,name=reverts,proto3" json:"reverts,omitempty"`
 	// Set if it superseded another change: the versions that its request replaced.
 	RevertTargets []*VersionRecord `protobuf:"bytes,14,rep,name=revert_targets,json=revertTargets,proto3" json:"revert_targets,omitempty"`
+	NeedsRows     bool             `protobuf:"varint,15,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1043,6 +1044,13 @@ func (x *PendingChangeRecord) GetRevertTargets() []*VersionRecord {
 		return x.RevertTargets
 	}
 	return nil
+}
+
+func (x *PendingChangeRecord) GetNeedsRows() bool {
+	if x != nil {
+		return x.NeedsRows
+	}
+	return false
 }
 
 // TombstoneRecord lets the state recognize a request that repeats earlier contents.
@@ -1543,7 +1551,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12#\n" +
-	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\x89\x04\n" +
+	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\xa8\x04\n" +
 	"\x13PendingChangeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
@@ -1561,7 +1569,9 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x06author\x18\v \x01(\tR\x06author\x12C\n" +
 	"\x1esubmitted_at_unix_milliseconds\x18\f \x01(\x03R\x1bsubmittedAtUnixMilliseconds\x12\x18\n" +
 	"\areverts\x18\r \x01(\x04R\areverts\x12C\n" +
-	"\x0erevert_targets\x18\x0e \x03(\v2\x1c.chunksched.v1.VersionRecordR\rrevertTargets\"U\n" +
+	"\x0erevert_targets\x18\x0e \x03(\v2\x1c.chunksched.v1.VersionRecordR\rrevertTargets\x12\x1d\n" +
+	"\n" +
+	"needs_rows\x18\x0f \x01(\bR\tneedsRows\"U\n" +
 	"\x0fTombstoneRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +

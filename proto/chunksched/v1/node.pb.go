@@ -858,8 +858,10 @@ type DownloadOrder struct {
 	Published bool `protobuf:"varint,8,opt,name=published,proto3" json:"published,omitempty"`
 	// No scheduler checks that the object exists, so the worker must not link another copy.
 	NeedsObjectRead bool `protobuf:"varint,9,opt,name=needs_object_read,json=needsObjectRead,proto3" json:"needs_object_read,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The publisher has not allowed an empty chunk, so JSON Lines or Parquet without a row is invalid.
+	NeedsRows     bool `protobuf:"varint,10,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DownloadOrder) Reset() {
@@ -951,6 +953,13 @@ func (x *DownloadOrder) GetPublished() bool {
 func (x *DownloadOrder) GetNeedsObjectRead() bool {
 	if x != nil {
 		return x.NeedsObjectRead
+	}
+	return false
+}
+
+func (x *DownloadOrder) GetNeedsRows() bool {
+	if x != nil {
+		return x.NeedsRows
 	}
 	return false
 }
@@ -3089,7 +3098,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\breplaced\x18\x03 \x01(\bR\breplaced\x128\n" +
 	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownload\x12\x1d\n" +
 	"\n" +
-	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\xff\x02\n" +
+	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\x9e\x03\n" +
 	"\rDownloadOrder\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12.\n" +
@@ -3099,7 +3108,10 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06source\x18\x06 \x01(\v2\x1c.chunksched.v1.RoutingWorkerR\x06source\x12@\n" +
 	"\asources\x18\a \x01(\v2&.chunksched.v1.GetChunkSourcesResponseR\asources\x12\x1c\n" +
 	"\tpublished\x18\b \x01(\bR\tpublished\x12*\n" +
-	"\x11needs_object_read\x18\t \x01(\bR\x0fneedsObjectRead\"\xfc\x05\n" +
+	"\x11needs_object_read\x18\t \x01(\bR\x0fneedsObjectRead\x12\x1d\n" +
+	"\n" +
+	"needs_rows\x18\n" +
+	" \x01(\bR\tneedsRows\"\xfc\x05\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +

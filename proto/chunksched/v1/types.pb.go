@@ -1077,7 +1077,7 @@ type ChangeRequest struct {
 	SkipOutdated bool `protobuf:"varint,8,opt,name=skip_outdated,json=skipOutdated,proto3" json:"skip_outdated,omitempty"`
 	// No worker can have the objects yet, so a migration does not hold their downloads.
 	NewObjects bool `protobuf:"varint,9,opt,name=new_objects,json=newObjects,proto3" json:"new_objects,omitempty"`
-	// Permits additions of size zero.
+	// Permits additions without bytes or rows.
 	AllowEmpty bool `protobuf:"varint,10,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
 	// Restores what this visible change removed, and removes what it added. Not valid
 	// with add or replace. It is refused if later changes overlap, unless skip_outdated
