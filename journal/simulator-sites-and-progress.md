@@ -36,7 +36,21 @@ A report holds 64 versions and breaks ties at random, so the model now passes ev
 ## Memory
 
 With its own state, each scheduler builds its own deltas. `applyDelta` compared their addresses, so every gateway of a
-follower built its own snapshots. It now compares checksums.
+follower built its own snapshots. It now compares checksums. tenfold.yaml, cut to 12 minutes and with a paused leader,
+finishes with a peak of 29 GB; each of the three schedulers still needs its own state.
+
+## Speed
+
+CPU seconds of side-by-side runs on a busy machine:
+
+| input | b376605 | e05ec58: sites in the model, earlier worker core and planner | 53a4a63: all new cores |
+| --- | --- | --- | --- |
+| fathom.yaml cut to 12 minutes | 22, 23 | 25, 28 | |
+| cut to 66 minutes | 62, 60, 58 | | 102, 104 |
+
+The profile is flat. A download now takes 2.4 ranges for each cycle's budget, and a range from a peer takes two cores
+and an extra event. The largest single item is `proof.GetEncodedSize`, at 6%. An estimate would be cheaper, but P5 would
+no longer check that a worker reserves enough for the proof.
 
 ## What the property tests found
 
@@ -47,5 +61,6 @@ follower built its own snapshots. It now compares checksums.
 | a patched version with one holder never got its root | P11 |
 | a cancelled change's deletion took effect through a successor that inherited it | the oracle of overlapping changes |
 | three workers without a route to the origin passed one download among themselves | the fixed bound |
-| a suspended change waited out its backoff after it had come to fit | convergence |
+| balance moves took the space that a started change needed, and gave it back once it was suspended, for ever. The first diagnosis, a long backoff, was wrong | convergence |
+| a fenced cycle of an earlier term was taken for the one in flight, which lost a worker's probe | convergence |
 | under `origin_budget`, small chunks were downloaded one at a time | P11 |
