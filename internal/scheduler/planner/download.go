@@ -12,7 +12,9 @@ import (
 
 // download is the planner's bookkeeping for one assigned replica.
 type download struct {
-	version     *state.Version
+	version *state.Version
+	// size repeats the version's, which spares each report a cache miss.
+	size        int64
 	destination *node
 	// source is the peer that uploads it, or nil.
 	source *node
@@ -44,7 +46,7 @@ type download struct {
 }
 
 func (d *download) getRemainingShare() float64 {
-	return 1 - float64(d.written)/float64(max(d.version.Size, 1))
+	return 1 - float64(d.written)/float64(max(d.size, 1))
 }
 
 func (d *download) getRemainingBytes() float64 {
@@ -62,7 +64,7 @@ func (d *download) getRate() float64 {
 // getDuration returns the seconds that the whole download takes once it has started.
 func (d *download) getDuration(model *costModel) float64 {
 	if d.isLocal {
-		return max(d.buildSeconds, model.getBuildDuration(d.version.Size, d.transferSize, d.getRate()))
+		return max(d.buildSeconds, model.getBuildDuration(d.size, d.transferSize, d.getRate()))
 	}
 	return model.getDuration(float64(d.transferSize), d.getRate())
 }
@@ -78,7 +80,7 @@ func isExpedited(size, transferSize int64) bool {
 }
 
 func (d *download) isExpedited() bool {
-	return d.isLocal && isExpedited(d.version.Size, d.transferSize)
+	return d.isLocal && isExpedited(d.size, d.transferSize)
 }
 
 // compareDownloads orders downloads as a worker does.
@@ -126,7 +128,7 @@ func (p *Planner) addDownload(version *state.Version, reason pb.Reason, accepted
 		current.health.completedAt = p.now
 	}
 	entry := &download{
-		version: version, destination: current, reason: reason, firstReason: reason, number: p.state.Number() + 1,
+		version: version, size: version.Size, destination: current, reason: reason, firstReason: reason, number: p.state.Number() + 1,
 		assignedAt: p.now, comparedAt: p.now, isLocal: accepted.isLocal, transferSize: accepted.transferSize,
 	}
 	if replica := version.FindReplica(current.worker); replica != nil {
