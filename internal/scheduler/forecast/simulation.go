@@ -92,7 +92,7 @@ func (s *simulation) getIdleTimeout() time.Duration {
 		fillSeconds = max(fillSeconds, float64(record.Spec.GetCapacity())/record.Spec.GetDownloadBudget())
 	}
 	values := s.state.Settings()
-	return convertSeconds(2*fillSeconds+8*s.state.Retention().Seconds()+10*values.RepairDelay.Seconds()+100*values.Cycle.Seconds(), maxDuration/2)
+	return convertSeconds(3*fillSeconds+8*s.state.Retention().Seconds()+10*values.RepairDelay.Seconds()+100*values.Cycle.Seconds(), maxDuration/2)
 }
 
 // getTargetBytes returns the size of all replicas that the live versions should have.

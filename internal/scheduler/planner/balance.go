@@ -22,11 +22,10 @@ const (
 )
 
 const (
-	// fillHorizon is the time within which repairs and changes must be expected to
-	// fill the underfilled workers, and maxUnderfilledTime the time after which one
-	// is filled regardless. Both are multiples of the time to fill an empty worker.
-	fillHorizon        = 1.5
-	maxUnderfilledTime = 1.75
+	// fillHorizon is the time within which repairs and changes must be expected to fill
+	// the underfilled workers, and after which one is filled regardless. It is a multiple
+	// of the time to fill an empty worker.
+	fillHorizon = 2
 
 	maxMovesPerStep  = 256
 	maxSourcesTried  = 4
@@ -139,7 +138,7 @@ func (p *Planner) needsFilling(current *node) bool {
 	if current.underfilledAt != p.balancer.inflowAt {
 		return false
 	}
-	isOverdue := current.underfilledSince != 0 && (p.now-current.underfilledSince).Seconds() > maxUnderfilledTime*fillTime
+	isOverdue := current.underfilledSince != 0 && (p.now-current.underfilledSince).Seconds() > fillHorizon*fillTime
 	return current.isBelowBand && current.entry.fill < meanFill*filledRatio && (p.balancer.isFilling || isOverdue)
 }
 

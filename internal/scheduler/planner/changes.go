@@ -73,8 +73,8 @@ type admission struct {
 	reservedBytes int64
 	// waitingBytes sums the footprints of the unstarted changes that could fit.
 	waitingBytes int64
-	// pendingBytes and pendingReplicaCount sum over all pending changes.
-	pendingBytes, pendingReplicaCount int64
+	// pendingBytes and pendingReplicaCount sum over all pending changes, and appendBytes over the appends.
+	pendingBytes, pendingReplicaCount, appendBytes int64
 	// starved is the oldest change that has waited too long for disk space. No
 	// younger change of its priority or below starts before it has its space.
 	starved *changeTask
@@ -97,6 +97,9 @@ func (p *Planner) updateSums(current *changeTask) {
 	}
 	a.pendingReplicaCount += replicaCount - current.replicaCount
 	a.pendingBytes += footprint - current.footprint
+	if current.isAppend {
+		a.appendBytes += footprint - current.footprint
+	}
 	a.waitingBytes += waitingBytes - current.waitingBytes
 	current.replicaCount, current.footprint, current.waitingBytes = replicaCount, footprint, waitingBytes
 }
@@ -146,8 +149,8 @@ func (p *Planner) observeChange(change *state.Change) {
 		if current != nil {
 			p.setStarted(current, false)
 			a.getWaiting(current).Delete(change.ID)
-			setCountedFlag(&current.isAppend, &a.appendCount, false)
 			p.updateSums(current)
+			setCountedFlag(&current.isAppend, &a.appendCount, false)
 			delete(a.changes, change)
 			a.clearStarved(current)
 		}

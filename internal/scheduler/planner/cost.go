@@ -41,9 +41,9 @@ var policies = [reasonCount]policy{
 	unavailable: {delayWeight: 1, freeShare: 1},
 	lastCopy:    {delayWeight: 1, freeShare: 1},
 	smallChange: {delayWeight: 1, freeShare: 1, sitePrice: 0.5, maxQueue: 6},
-	repair:      {delayWeight: 0.25, fillWeight: 1, freeShare: 1, sitePrice: 4, maxQueue: 6, peerTimeout: 1.25},
+	repair:      {delayWeight: 0.25, fillWeight: 1, freeShare: 0.6, sitePrice: 4, maxQueue: 6, peerTimeout: 1.25},
 	largeChange: {delayWeight: 0.25, freeShare: 0.8, sitePrice: 1, maxQueue: 2},
-	drain:       {delayWeight: 0.1, fillWeight: 4, freeShare: 1, sitePrice: 16, maxQueue: 6, peerTimeout: 30},
+	drain:       {delayWeight: 0.1, fillWeight: 8, freeShare: 1, sitePrice: 32, maxQueue: 6, peerTimeout: 30},
 	hot:         {delayWeight: 0.1, freeShare: 1, sitePrice: 4, maxQueue: 2},
 	bulkChange:  {delayWeight: 0.1, freeShare: 0.25, sitePrice: 4, maxQueue: 1},
 	balance:     {fillWeight: 4, freeShare: 1, sitePrice: 16, peerTimeout: 30},
@@ -79,6 +79,9 @@ type costModel struct {
 	// typicalFill is the median fill, kept within the band. finalFill is what the median
 	// or the mean, whichever is higher, will be once the pending changes are placed.
 	typicalFill, finalFill, fillStep float64
+	// isLoading means that most pending bytes are a large burst of appends. They then leave as much space
+	// as a bulk change, or the fastest workers would have none for corrections.
+	isLoading bool
 }
 
 func (p *Planner) buildCostModel() costModel {
@@ -98,6 +101,7 @@ func (p *Planner) buildCostModel() costModel {
 		slackSeconds:    3 * cycle,
 		typicalFill:     min(max(median.key, meanFill), meanFill*shedRatio),
 		finalFill:       max(median.key, meanFill) + float64(p.admission.getUnplacedBytes())/capacity,
+		isLoading:       2*p.admission.appendBytes > max(p.admission.pendingBytes, int64(meanSize*memberCount)),
 		fillStep:        max(fillStepShare*meanFill, minFillStep),
 	}
 }
@@ -108,7 +112,7 @@ func (m *costModel) isCloseTo(other *costModel) bool {
 	isNear := func(a, b, scale float64) bool { return math.Abs(a-b) <= tolerance*scale }
 	hasSameTimes := isNear(m.meanSize, other.meanSize, m.meanSize) && isNear(m.transferSeconds, other.transferSeconds, m.transferSeconds)
 	hasSameFills := isNear(m.typicalFill, other.typicalFill, m.fillStep) && isNear(m.finalFill, other.finalFill, 4*m.fillStep)
-	return hasSameTimes && hasSameFills && m.slackSeconds == other.slackSeconds
+	return hasSameTimes && hasSameFills && m.isLoading == other.isLoading && m.slackSeconds == other.slackSeconds
 }
 
 // getRampPrice is typicalFillPrice at the fill pivot, and zero from one step below it.
@@ -120,8 +124,12 @@ func (m *costModel) getRampPrice(fill, pivot float64) float64 {
 func (m *costModel) getFillPrice(reason pb.Reason, fill, age float64) float64 {
 	weights := &policies[reason]
 	price := weights.fillWeight * m.getRampPrice(fill, m.typicalFill)
-	if weights.freeShare < 1 {
-		fullFill := m.finalFill + weights.freeShare*(1-m.finalFill)
+	freeShare := weights.freeShare
+	if reason == largeChange && m.isLoading {
+		freeShare = policies[bulkChange].freeShare
+	}
+	if freeShare < 1 {
+		fullFill := m.finalFill + freeShare*(1-m.finalFill)
 		price += fullWeight * m.getRampPrice(fill, fullFill+m.fillStep)
 	}
 	return max(price*m.transferSeconds-age, 0) + tieWeight*fill*m.transferSeconds

@@ -185,7 +185,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason, freeSeconds float64)
 func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demandOutcome {
 	isFeasible := p.relaxUntilFeasible(r)
 	var selected offer
-	if isFeasible && len(task.objectFailures) >= minObjectFailures {
+	if isFeasible && task.drawsAtRandom {
 		selected = p.drawOffer(r)
 	}
 	if isFeasible && selected.node == nil {

@@ -40,6 +40,8 @@ type download struct {
 	comparedAt time.Duration
 	// isStraggler means that another worker was found to finish much sooner.
 	isStraggler bool
+	// isInherited means that an earlier leader assigned it.
+	isInherited bool
 	// lastError is the transient error that the worker is retrying.
 	lastError string
 	hasFailed bool
@@ -179,14 +181,14 @@ func (p *Planner) observeDownload(version *state.Version, replica *state.Replica
 		p.addDownload(version, replica.Reason, &quoted, nil)
 		return
 	}
-	// An earlier leader assigned it.
 	var source *node
 	if worker := p.state.Worker(replica.Source); worker != nil {
 		source = p.fleet.getNode(worker)
 	}
 	// If it is a local build, the worker's first report says so.
 	quoted := p.fleet.model.quoteDownload(replica.Reason, current, float64(version.Size))
-	p.addDownload(version, replica.Reason, &quoted, source).dueAt = p.now.Seconds()
+	entry := p.addDownload(version, replica.Reason, &quoted, source)
+	entry.dueAt, entry.isInherited = p.now.Seconds(), true
 }
 
 func (p *Planner) setSource(entry *download, source *node) {

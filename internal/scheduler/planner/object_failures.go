@@ -25,6 +25,7 @@ func (t *task) recordObjectFailure(worker *state.Worker, message string) {
 	if len(t.objectFailures) < minObjectFailures || !slices.Contains(t.objectFailures, worker) {
 		t.objectFailures = append(t.objectFailures, worker)
 	}
+	t.drawsAtRandom = t.drawsAtRandom || len(t.objectFailures) >= minObjectFailures
 }
 
 // getFailureQuorum returns a majority of the operators that could try the version, and

@@ -98,6 +98,9 @@ type task struct {
 	// failedOn holds the workers whose download failed. objectFailures holds those that
 	// found the object at fault, one for each attempt.
 	failedOn, objectFailures []*state.Worker
+	// drawsAtRandom means that the cheapest workers may be failing without a penalty:
+	// they blame the object, or only an earlier leader saw them fail.
+	drawsAtRandom bool
 	// failedRoundCount is the number of times that only workers of failedOn were left to try.
 	failedRoundCount int
 	failureMessage   string

@@ -98,6 +98,7 @@ func (p *Planner) markStragglers(task *task, c *replicaSummary) {
 		entry.isStraggler = p.hasCheaperReplacement(task, *c, entry)
 		if entry.isStraggler && entry.destination.isUnderperforming() {
 			task.failedOn = append(task.failedOn, worker)
+			task.drawsAtRandom = task.drawsAtRandom || entry.isInherited
 		}
 		hasMarked = hasMarked || entry.isStraggler
 	}
