@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
@@ -76,16 +77,15 @@ func (w *worker) createCopy(t *transfer, request workercore.VerifyRequest) error
 	switch request.Method {
 	case workercore.VerifyAdopted:
 		return w.adoptFile(request.Version, request.Order)
+	case workercore.VerifyLink:
+		return w.runBuild(w.store.LinkCopy, request, nil)
 	case workercore.VerifyPatch:
-		return w.buildCopy(t, request)
+		return w.applyPatch(t, request)
 	}
 	if err := w.verifySlots.Acquire(w.ctx, 1); err != nil {
 		return err
 	}
 	defer w.verifySlots.Release(1)
-	if request.Method == workercore.VerifyLink {
-		return w.store.LinkCopy(w.ctx, request.Version, request.Order, request.Bases[0])
-	}
 	partial, err := t.openPartial(request.Order)
 	if err != nil {
 		return err
@@ -93,12 +93,16 @@ func (w *worker) createCopy(t *transfer, request workercore.VerifyRequest) error
 	return partial.Commit()
 }
 
-func (w *worker) buildCopy(t *transfer, request workercore.VerifyRequest) error {
+func (w *worker) applyPatch(t *transfer, request workercore.VerifyRequest) error {
 	patch, err := t.openPatch()
 	if err != nil {
 		return err
 	}
 	defer patch.Close()
+	return w.runBuild(w.store.BuildCopy, request, patch)
+}
+
+func (w *worker) runBuild(build func(context.Context, chunkstore.Build) error, request workercore.VerifyRequest, patch io.ReaderAt) error {
 	if err := w.buildSlot.Acquire(w.ctx, 1); err != nil {
 		return err
 	}
@@ -108,7 +112,7 @@ func (w *worker) buildCopy(t *transfer, request workercore.VerifyRequest) error 
 	timeout := time.Duration(min(downloadSeconds, maxBuildTimeout.Seconds())) * time.Second
 	ctx, cancel := context.WithTimeout(w.ctx, max(timeout, minBuildTimeout))
 	defer cancel()
-	return w.store.BuildCopy(ctx, chunkstore.Build{
+	return build(ctx, chunkstore.Build{
 		Version: request.Version, Order: request.Order, Patch: patch, Bases: request.Bases,
 		OnProgress: func(byteCount int64) {
 			w.runEvent(func(time.Duration) { w.core.VerifyProgressed(request.Version, byteCount) })

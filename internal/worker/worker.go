@@ -52,7 +52,7 @@ type worker struct {
 	fetchLog, diskLog rate.Sometimes
 
 	verifySlots *semaphore.Weighted
-	// buildSlot runs one build from a patch at a time, which bounds their memory. One
+	// buildSlot runs one patch or link at a time, which bounds their memory. One
 	// build already saturates the disk.
 	buildSlot *semaphore.Weighted
 	tasks     sync.WaitGroup

@@ -1,5 +1,5 @@
-// Package directio writes large files past the page cache. Filling the cache evicts what
-// readers need, and on virtual machines can be slower than the disk (journal/patch-build.md).
+// Package directio reads and writes large files past the page cache. Filling it evicts what
+// queries need, and on virtual machines can be slower than the disk (journal/patch-build.md).
 package directio
 
 import (
@@ -15,19 +15,28 @@ const alignment = 4096
 // of data and offset allow. The bytes still need an fsync. No other read or write of file
 // may run concurrently.
 func WriteAt(file *os.File, data []byte, offset int64) (int, error) {
+	return transferBytes((*os.File).WriteAt, file, data, offset)
+}
+
+// ReadAt is the counterpart of WriteAt, with the same conditions.
+func ReadAt(file *os.File, data []byte, offset int64) (int, error) {
+	return transferBytes((*os.File).ReadAt, file, data, offset)
+}
+
+func transferBytes(transfer func(*os.File, []byte, int64) (int, error), file *os.File, data []byte, offset int64) (int, error) {
 	if len(data)%alignment != 0 || offset%alignment != 0 {
-		return file.WriteAt(data, offset)
+		return transfer(file, data, offset)
 	}
 	if err := setDirect(file, true); err != nil {
-		return file.WriteAt(data, offset)
+		return transfer(file, data, offset)
 	}
-	count, writeErr := file.WriteAt(data, offset)
+	count, transferErr := transfer(file, data, offset)
 	if err := setDirect(file, false); err != nil {
 		return count, err
 	}
-	if errors.Is(writeErr, syscall.EINVAL) {
+	if errors.Is(transferErr, syscall.EINVAL) {
 		// The disk needs a larger alignment, or another address of data.
-		return file.WriteAt(data, offset)
+		return transfer(file, data, offset)
 	}
-	return count, writeErr
+	return count, transferErr
 }

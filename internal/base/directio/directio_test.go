@@ -21,6 +21,10 @@ func TestWritesOfAnyAlignmentAreReadBack(t *testing.T) {
 	for _, part := range [][]byte{data, data[1 : 1+alignment], data, data[:100], data} {
 		_, err := WriteAt(file, part, int64(len(expected)))
 		require.NoError(t, err)
+		actual := make([]byte, len(part))
+		_, err = ReadAt(file, actual, int64(len(expected)))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(part, actual))
 		expected = append(expected, part...)
 	}
 	actual, err := io.ReadAll(file)

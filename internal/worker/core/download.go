@@ -31,7 +31,7 @@ type download struct {
 	received, nextOffset int64
 	fetches              []*fetch
 	gaps                 []extent
-	// written is the progress of a build from a patch.
+	// written is the progress of a patch or a link.
 	written int64
 
 	queued, verifying bool
@@ -165,7 +165,7 @@ func (c *Core) beginVerify(d *download) {
 	c.output.Verify(VerifyRequest{Version: d.version, Order: d.order, Method: d.method, Bases: d.bases, NeedsRoot: c.replicas[d.version].needsRoot})
 }
 
-// VerifyProgressed says that a build from a patch has written byteCount bytes in total.
+// VerifyProgressed says that a patch has written, or a link has read, byteCount bytes in total.
 func (c *Core) VerifyProgressed(version uint64, byteCount int64) {
 	if d := c.downloads[version]; d != nil && d.verifying {
 		d.written = byteCount
@@ -186,6 +186,8 @@ func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now t
 		held.file, held.fingerprint = fileComplete, nodeprotocol.ComputeFingerprint(d.order.Chunk.Sha256)
 		c.contents.insert(held.fingerprint, version)
 		c.setPatchCharge(d, 0)
+	case d.restarting:
+		// The order lost its patch during the build, so d.method is not the one that failed.
 	case d.method != VerifyDownload:
 		d.abandonMethod()
 	case fault == FaultDisk:

@@ -94,3 +94,14 @@ func TestIdenticalCopyIsLinkedUnlessDropping(t *testing.T) {
 		assert.EqualValues(t, 2*baseSize, h.core.GetStatus().UsedBytes)
 	}
 }
+
+func TestFailedBuildOfWithdrawnPatchDoesNotBlameObject(t *testing.T) {
+	h := startHolder(t, 1<<40)
+	h.getVerifyFault = func(request VerifyRequest) Fault { return map[Method]Fault{VerifyPatch: FaultObject}[request.Method] }
+	h.assignOrder(2, newPatchOrder())
+	h.advanceUntil(func() bool { return len(h.verifications) == 1 })
+	h.assignVersion(2, baseSize, reasonChange)
+	h.advanceTime(time.Minute)
+	assert.Empty(t, h.report.Failures)
+	assert.Equal(t, []uint64{2}, h.report.Complete)
+}

@@ -37,14 +37,15 @@ func (s *Store) CreatePatchFile(version uint64) (ScratchFile, error) {
 	return file, nil
 }
 
-// Build describes a copy to build from a patch.
+// Build describes a copy to make from other copies, by a patch or a link.
 type Build struct {
 	Version uint64
 	Order   *pb.DownloadOrder
-	Patch   io.ReaderAt
-	// Bases holds a copy for each hash that the order's patch names.
+	// Patch is nil for a link.
+	Patch io.ReaderAt
+	// Bases holds the copy to link, or one for each hash that the order's patch names.
 	Bases []uint64
-	// OnProgress receives the total number of bytes written.
+	// OnProgress receives the total number of bytes written or, for a link, read.
 	OnProgress func(byteCount int64)
 }
 

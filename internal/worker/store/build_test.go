@@ -75,6 +75,33 @@ func TestBuildEndsWithItsContext(t *testing.T) {
 	assert.Equal(t, []string{"chunks/1", "metadata/1", "trees/1"}, listFiles(t, store))
 }
 
+// newLink describes version 2 as a link to version 1.
+func newLink(order *pb.DownloadOrder) Build {
+	return Build{Version: 2, Order: order, Bases: []uint64{1}, OnProgress: func(int64) {}}
+}
+
+func TestDamagedBaseIsNotLinked(t *testing.T) {
+	data := generateRows(directReadSize + 100_000)
+	for name, damage := range map[string]func(path string){
+		"first block": func(path string) { flipBit(t, path, 0) },
+		"second read": func(path string) { flipBit(t, path, directReadSize+50_000) },
+		"truncated":   func(path string) { require.NoError(t, os.Truncate(path, directReadSize)) },
+		"replaced": func(path string) {
+			require.NoError(t, os.Remove(path))
+			require.NoError(t, os.WriteFile(path, make([]byte, len(data)), fileMode))
+		},
+	} {
+		store := openStore(t, t.TempDir())
+		putCopy(t, store, 1, data)
+		// This leaves the base's files open.
+		requireProvable(t, store, 1, data)
+		damage(store.getPath(chunksDirectory, 1))
+		assert.ErrorIs(t, store.LinkCopy(t.Context(), newLink(newOrder(describeChunk(data)))), ErrCorrupt, name)
+		assert.True(t, store.IsCorrupt(1), name)
+		assert.Equal(t, []string{"chunks/1", "metadata/1", "trees/1"}, listFiles(t, store), name)
+	}
+}
+
 func TestLinkSharesFileAndOutlivesBase(t *testing.T) {
 	for declared, data := range map[pb.ChunkFormat][]byte{
 		format.JSONLines: generateRows(100_000), format.Parquet: []byte(formattest.BuildParquet(t, 0, 500)),
@@ -83,7 +110,7 @@ func TestLinkSharesFileAndOutlivesBase(t *testing.T) {
 		store, order := openStore(t, t.TempDir()), newOrder(describeChunk(data))
 		order.Chunk.Format = declared
 		putCopy(t, store, 1, data)
-		require.NoError(t, store.LinkCopy(t.Context(), 2, order, 1))
+		require.NoError(t, store.LinkCopy(t.Context(), newLink(order)))
 		base, err := os.Stat(store.getPath(chunksDirectory, 1))
 		require.NoError(t, err)
 		linked, err := os.Stat(store.getPath(chunksDirectory, 2))
@@ -107,7 +134,7 @@ func TestLinkIsCheckedAgainstItsOwnOrder(t *testing.T) {
 	} {
 		order := newOrder(describeChunk(data))
 		edit(order)
-		assert.ErrorIs(t, store.LinkCopy(t.Context(), 2, order, 1), ErrInvalidObject, name)
+		assert.ErrorIs(t, store.LinkCopy(t.Context(), newLink(order)), ErrInvalidObject, name)
 	}
 }
 

@@ -32,6 +32,10 @@ func (f *trackedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.transferBytes((*os.File).WriteAt, data, offset)
 }
 
+func (f *trackedFile) readDirect(data []byte, offset int64) (int, error) {
+	return f.transferBytes(directio.ReadAt, data, offset)
+}
+
 func (f *trackedFile) writeDirect(data []byte, offset int64) (int, error) {
 	return f.transferBytes(directio.WriteAt, data, offset)
 }

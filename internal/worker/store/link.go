@@ -13,10 +13,14 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// LinkCopy makes version a hard link to the copy of base, which has the order's bytes.
-// It reads them only if the order needs a validation that the base has not passed.
-func (s *Store) LinkCopy(ctx context.Context, version uint64, order *pb.DownloadOrder, base uint64) error {
-	pin, err := s.pinContents(base, order.Chunk.Sha256)
+// directReadSize is large enough for one read at a time to saturate a disk.
+const directReadSize = 4 << 20
+
+// LinkCopy makes a hard link to the only base of build, which has the order's bytes. It reads
+// them all, because the new copy counts toward a floor and the base may have been damaged.
+func (s *Store) LinkCopy(ctx context.Context, build Build) error {
+	order := build.Order
+	pin, err := s.pinContents(build.Bases[0], order.Chunk.Sha256)
 	if err != nil {
 		return err
 	}
@@ -24,15 +28,39 @@ func (s *Store) LinkCopy(ctx context.Context, version uint64, order *pb.Download
 	if pin.Size() != order.Chunk.Size {
 		return fmt.Errorf("%w: it has %d bytes, expected %d", ErrInvalidObject, pin.Size(), order.Chunk.Size)
 	}
+	if err := pin.verifyOnDisk(ctx, build.OnProgress); err != nil {
+		return s.recordCorruption(pin.entry, err)
+	}
 	describe := pin.recomputeMetadata
 	if pin.isValidFor(order) {
 		describe = pin.cloneMetadata
 	}
-	described, tree, err := describe(ctx, version, order)
+	described, tree, err := describe(ctx, build.Version, order)
 	if err != nil {
 		return err
 	}
 	return s.publishCopy(described, tree, func() error { return nil }, func(path string) error { return os.Link(pin.Path(), path) })
+}
+
+// verifyOnDisk checks every block of the file that Path now names, past the page cache.
+func (p *Pin) verifyOnDisk(ctx context.Context, onProgress func(byteCount int64)) error {
+	reader, err := p.store.openReader(p.entry.Version)
+	if err != nil {
+		return err
+	}
+	defer reader.closeFiles()
+	buffer := make([]byte, min(directReadSize, reader.Size))
+	for offset := int64(0); offset < reader.Size && ctx.Err() == nil; offset += directReadSize {
+		data := buffer[:min(directReadSize, reader.Size-offset)]
+		if _, err := reader.file.readDirect(data, offset); err != nil {
+			return classifyReadError(reader.Version, err)
+		}
+		if err := reader.verifyBlocks(data, offset); err != nil {
+			return err
+		}
+		onProgress(offset + int64(len(data)))
+	}
+	return ctx.Err()
 }
 
 // isValidFor reports whether the copy's metadata shows that it has the order's format and range.

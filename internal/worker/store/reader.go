@@ -95,6 +95,10 @@ func (r *reader) readBlocks(data []byte, offset int64) error {
 	if _, err := r.file.ReadAt(data, offset); err != nil {
 		return classifyReadError(r.Version, err)
 	}
+	return r.verifyBlocks(data, offset)
+}
+
+func (r *reader) verifyBlocks(data []byte, offset int64) error {
 	for index := offset / r.blockSize; len(data) > 0; index++ {
 		size := min(int64(len(data)), r.blockSize)
 		if crc32.Checksum(data[:size], castagnoli) != binary.LittleEndian.Uint32(r.checksums[index*checksumSize:]) {
