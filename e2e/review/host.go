@@ -1,0 +1,256 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// process is a node on this machine. One goroutine starts it and injects its faults.
+type process struct {
+	*run
+	node
+	directory string
+	command   *exec.Cmd
+	exited    chan struct{}
+	// isStopping means that an exit is expected.
+	isStopping atomic.Bool
+	// proxyFault holds the kind of fault that the worker's proxies inject, as a string.
+	proxyFault      atomic.Value
+	downloadedBytes atomic.Int64
+}
+
+func (r *run) runHost(ctx context.Context, host, dataDirectory string) {
+	const shutdownDelay = 10 * time.Second
+	ctx, cancel := context.WithDeadline(ctx, r.startedAt.Add(r.Duration+settleDuration+shutdownDelay))
+	defer cancel()
+	var tasks sync.WaitGroup
+	for _, n := range r.Nodes {
+		if n.Host != host {
+			continue
+		}
+		p := &process{run: r, node: n, directory: filepath.Join(dataDirectory, n.Name)}
+		p.proxyFault.Store("")
+		if n.Role == "worker" {
+			p.startProxies()
+		}
+		tasks.Go(func() { p.watchFiles(ctx) })
+		tasks.Go(func() { p.runFaults(ctx) })
+	}
+	tasks.Wait()
+}
+
+func (p *process) buildArguments() []string {
+	arguments := []string{p.Role, "--data-dir", p.directory, "--listen", p.getListenAddress(0)}
+	switch p.Role {
+	case "scheduler":
+		return append(arguments, "--credentials", p.getClusterPath(p.Name), "--advertise-address", p.getAddress(0),
+			"--peers", p.formatSchedulers(), "--origin", "https://"+p.listNodes("origin")[0].getAddress(0),
+			"--set", "cycle="+cycle.String(), "--set", "heartbeat_interval=1s", "--set", "repair_delay=8s",
+			"--set", "grace_window="+graceWindow.String(), "--set", "max_query_duration="+maxQueryDuration.String())
+	case "worker":
+		arguments = append(arguments, "--capacity", fmt.Sprint(workerCapacity, "B"), "--download-budget", fmt.Sprint(downloadBudget, "B/s"),
+			"--advertise-address", p.getAddress(answerProxyOffset))
+	}
+	return append(arguments, "--join", p.Token)
+}
+
+func (p *process) getListenAddress(portOffset int) string {
+	if p.Host == "127.0.0.1" {
+		return p.getAddress(portOffset)
+	}
+	return fmt.Sprint("0.0.0.0:", p.Port+portOffset)
+}
+
+func (p *process) startProcess() error {
+	binary, arguments := p.Binary, p.buildArguments()
+	switch {
+	case p.OldBinary != "" && p.getTime() < p.UpgradeAt:
+		binary = p.OldBinary
+	case p.Role == "worker":
+		arguments = append(arguments, "--site", p.Site, "--download-proxy", fmt.Sprint("http://127.0.0.1:", p.Port+downloadProxyOffset))
+	case p.Role == "gateway":
+		arguments = append(arguments, "--site", p.Site)
+	}
+	logFile, err := os.OpenFile(filepath.Join(p.outputDirectory, p.Name+".log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command, exited := exec.Command(binary, arguments...), make(chan struct{})
+	command.Stderr = logFile
+	if err := command.Start(); err != nil {
+		return err
+	}
+	p.command, p.exited = command, exited
+	p.isStopping.Store(false)
+	go func() {
+		defer close(exited)
+		_ = command.Wait() // ProcessState has the result.
+		if !p.isStopping.Load() {
+			p.recordFailure(p.Name, errors.New(command.ProcessState.String()))
+		}
+	}()
+	return nil
+}
+
+func (p *process) stopProcess(signal syscall.Signal) {
+	p.isStopping.Store(true)
+	_ = p.command.Process.Signal(signal) // An earlier exit is already recorded.
+	<-p.exited
+}
+
+func (p *process) runFaults(ctx context.Context) {
+	if err := p.startProcess(); err != nil {
+		p.recordFailure(p.Name, err)
+		return
+	}
+	launchedAt := p.getTime()
+	for _, f := range p.Faults {
+		if f.Node != p.Name || f.At < launchedAt {
+			continue
+		}
+		if !sleepFor(ctx, f.At-p.getTime()) {
+			break
+		}
+		// The first event survives a power loss, and the second has the real duration.
+		p.writeEvent(event{Fault: &f, Counters: map[string]int{"fault " + p.Role + " " + f.Kind: 1}})
+		p.recordFailure(f.Kind+" of "+p.Name, p.injectFault(ctx, f))
+		f.Duration = p.getTime() - f.At
+		p.writeEvent(event{Fault: &f})
+	}
+	<-ctx.Done()
+	p.stopProcess(syscall.SIGKILL)
+}
+
+func (p *process) injectFault(ctx context.Context, f fault) error {
+	ctx, cancel := context.WithTimeout(ctx, f.Duration)
+	defer cancel()
+	signal, oldDirectory := syscall.SIGKILL, p.directory+".old"
+	var err error
+	switch f.Kind {
+	case "kill":
+	case "terminate":
+		signal = syscall.SIGTERM
+	case "kill-in-build":
+		p.waitForPartialFile(ctx)
+	case "empty-disk":
+		p.stopProcess(signal)
+		err = os.RemoveAll(p.directory)
+	case "old-disk":
+		p.stopProcess(signal)
+		err = errors.Join(exec.Command("cp", "-a", p.directory, oldDirectory).Run(), p.startProcess())
+		<-ctx.Done()
+		p.stopProcess(signal)
+		err = errors.Join(err, os.RemoveAll(p.directory), os.Rename(oldDirectory, p.directory), exec.Command("sync", "-f", p.directory).Run())
+	case "vanish-disk":
+		for _, name := range []string{"chunks", "metadata", "trees", "partial", "resume"} {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(p.directory, name)))
+		}
+		<-ctx.Done()
+	case "pause":
+		err = p.command.Process.Signal(syscall.SIGSTOP)
+		<-ctx.Done()
+		return errors.Join(err, p.command.Process.Signal(syscall.SIGCONT))
+	case "hang-disk":
+		return p.injectSystemCalls(ctx, "fsync,fdatasync", "delay_enter=600s")
+	case "fail-disk":
+		return p.injectSystemCalls(ctx, "fsync,fdatasync,pread64,pwrite64", "error=EIO")
+	case "corrupt-copies":
+		return p.corruptFiles("chunks")
+	case "corrupt-trees":
+		return p.corruptFiles("trees")
+	default:
+		p.proxyFault.Store(f.Kind)
+		<-ctx.Done()
+		p.proxyFault.Store("")
+		return nil
+	}
+	p.stopProcess(signal)
+	<-ctx.Done()
+	return errors.Join(err, p.startProcess())
+}
+
+func (p *process) injectSystemCalls(ctx context.Context, calls, effect string) error {
+	tracer := exec.CommandContext(ctx, "strace", "-f", "-qq", "-o", os.DevNull, "-p", strconv.Itoa(p.command.Process.Pid),
+		"-e", "trace="+calls, "-e", "inject="+calls+":"+effect)
+	output, err := tracer.CombinedOutput()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return errors.Join(err, fmt.Errorf("strace ended early: %s", output))
+}
+
+func (p *process) listFiles(pattern string) []string {
+	paths, _ := filepath.Glob(filepath.Join(p.directory, pattern))
+	return paths
+}
+
+func (p *process) waitForPartialFile(ctx context.Context) {
+	for sleepFor(ctx, 2*time.Millisecond) {
+		if len(p.listFiles("partial/[0-9]*")) > 0 {
+			p.addCount("kills with a partial file", 1)
+			return
+		}
+	}
+}
+
+func (p *process) corruptFiles(subdirectory string) (err error) {
+	for _, path := range p.listFiles(subdirectory + "/[0-9]*") {
+		file, openErr := os.OpenFile(path, os.O_WRONLY, 0)
+		if openErr != nil {
+			continue
+		}
+		info, _ := file.Stat()
+		_, writeErr := file.WriteAt([]byte("0000"), info.Size()/2)
+		err = errors.Join(err, writeErr, file.Close())
+	}
+	return err
+}
+
+// watchFiles records the copies of a worker, with its usage, and the objects of an origin.
+func (p *process) watchFiles(ctx context.Context) {
+	known, sampledAt := map[string]bool{}, p.getTime()
+	p.addCount("partial files at a host's start", len(p.listFiles("partial/[0-9]*")))
+	for sleepFor(ctx, 200*time.Millisecond) {
+		current, diskBytes := map[string]bool{}, int64(0)
+		for _, path := range append(p.listFiles("chunks/[0-9]*"), p.listFiles("objects/*/*")...) {
+			name := filepath.Base(path)
+			current[name] = known[name] || p.recordFile(path)
+		}
+		for name, isRecorded := range known {
+			if isRecorded && !current[name] {
+				p.writeEvent(event{File: &fileEvent{Node: p.Name, Name: name}})
+			}
+		}
+		known = current
+		for _, path := range append(p.listFiles("chunks/*"), p.listFiles("partial/*")...) {
+			info, err := os.Stat(path)
+			if err == nil && !strings.HasSuffix(path, ".patch") {
+				diskBytes += info.Size()
+			}
+		}
+		if p.Role == "worker" {
+			startedAt := sampledAt
+			sampledAt = p.getTime()
+			p.writeEvent(event{Usage: &usageEvent{p.Name, startedAt, diskBytes, p.downloadedBytes.Swap(0)}})
+		}
+	}
+}
+
+func (p *process) recordFile(path string) bool {
+	data, err := os.ReadFile(path)
+	if err == nil {
+		p.writeEvent(event{File: &fileEvent{p.Name, filepath.Base(path), computeSHA256(data)}})
+	}
+	return err == nil
+}
