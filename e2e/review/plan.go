@@ -127,9 +127,14 @@ func (p *plan) placeNodes(hosts []string) {
 	addNodes("worker", 2*operatorCount, 4, operatorCount)
 }
 
+// scheduleUpgrade follows the documented order for an odd seed, and the reverse for an even one.
 func (p *plan) scheduleUpgrade() {
 	p.UpgradeEnd = warmupDuration
-	for index, n := range p.Nodes {
+	order := slices.All(p.Nodes)
+	if p.Seed%2 == 0 {
+		order = slices.Backward(p.Nodes)
+	}
+	for index, n := range order {
 		p.Nodes[index].UpgradeAt = p.UpgradeEnd
 		p.Faults = append(p.Faults, fault{n.Name, "terminate", p.UpgradeEnd, 0})
 		p.UpgradeEnd += 3 * time.Second
