@@ -149,3 +149,27 @@ func TestClusterOnS3(t *testing.T) {
 	assert.Positive(t, resumedCount, "URLs that expired in mid-download")
 	assert.Less(t, sumMetric(t, worker, "worker_downloaded_bytes_total")-bytesBefore, 1.2*size, "the download resumes at its offset")
 }
+
+func TestLeaderWithWrongS3CredentialsTransfersLeadership(t *testing.T) {
+	w := newWorkspace(t)
+	s3, _ := origintest.StartSeaweedFS(t)
+	const faultyName = "scheduler-1"
+	cluster, gateway := w.openCluster(localcluster.Config{OriginURL: "s3://archive/chunks", GetEnvironment: func(member *localcluster.Node) []string {
+		secret := s3.SecretAccessKey
+		if member.Name == faultyName {
+			secret = "expired"
+		}
+		return []string{"AWS_ACCESS_KEY_ID=" + s3.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + secret, "CHUNKSCHED_S3_ENDPOINT=" + s3.Endpoint}
+	}})
+	addNode(t, cluster, newWorkerSpec())
+	w.runCommand("dataset create events --replicas 1")
+	w.waitUntilSchedulersRecover()
+	if w.getStatus().Leader != faultyName {
+		w.runCommand("leader transfer %s", faultyName)
+	}
+	w.writeFile("rows.jsonl", buildRows(0, 100, 0))
+	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100"), "SignatureDoesNotMatch")
+	waitUntil(t, "another scheduler leads", func() bool { return w.getStatus().Leader != faultyName })
+	w.putRows(100, 0)
+	requireRevision(t, gateway, 0)
+}

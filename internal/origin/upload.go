@@ -146,3 +146,13 @@ func (s *Set) DeleteObject(ctx context.Context, objectURL string) error {
 	}
 	return nil
 }
+
+// ProbeUploads makes the first request of an upload, and changes nothing.
+func (s *Set) ProbeUploads(ctx context.Context) (err error) {
+	for _, origin := range s.origins {
+		if _, err = origin.inspectTarget(ctx, origin.prefix.join("probe")); !errors.Is(err, errReadOnly) {
+			break
+		}
+	}
+	return err
+}

@@ -23,9 +23,13 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
 		return nil, err
 	}
-	return s.origins.CreateUpload(ctx, request, func(contentURL string) (string, bool, error) {
+	response, err := s.origins.CreateUpload(ctx, request, func(contentURL string) (string, bool, error) {
 		return s.registerUpload(ctx, contentURL, request.GetSize())
 	})
+	if err != nil {
+		s.observeOriginFailure(&pb.ProbeOriginRequest{})
+	}
+	return response, err
 }
 
 // registerUpload implements origin.RegisterFunc.

@@ -64,7 +64,7 @@ func (s *server) getLeaderRoute() *leaderRoute {
 	}
 	route := &leaderRoute{name: name, address: address, batches: make(chan *pb.ReportBatch, maxQueuedBatches)}
 	route.ctx, route.cancel = context.WithCancel(s.ctx)
-	route.api = s.newLeaderClient(route)
+	route.api = s.newPeerClient(route.ctx, route.name, route.address)
 	s.tasks.Go(func() { s.sendBatches(route) })
 	s.router.route = route
 	return route
@@ -94,21 +94,22 @@ func (s *server) watchLeader(ctx context.Context) {
 	}
 }
 
-func (s *server) newLeaderClient(route *leaderRoute) *connect.Client {
+// newPeerClient closes its connections when ctx ends.
+func (s *server) newPeerClient(ctx context.Context, name, address string) *connect.Client {
 	timeout := s.getTimeout()
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: timeout}).DialContext,
-		TLSClientConfig:     s.credentials.ClientTLS(pki.RoleScheduler, route.name),
+		TLSClientConfig:     s.credentials.ClientTLS(pki.RoleScheduler, name),
 		TLSHandshakeTimeout: timeout,
 		IdleConnTimeout:     time.Minute,
 		Protocols:           new(http.Protocols),
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: timeout, PingTimeout: timeout},
 	}
 	transport.Protocols.SetHTTP2(true)
-	context.AfterFunc(route.ctx, transport.CloseIdleConnections)
+	context.AfterFunc(ctx, transport.CloseIdleConnections)
 	// The leader is trusted, and its answers are limited by the caller that they are relayed to.
 	options := append(httpserver.ConnectOptions(), connecthttp.WithReadMaxBytes(0))
-	return connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+route.address, options...))
+	return connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+address, options...))
 }
 
 // Forward implements schedulercore.Output. Nodes repeat their reports, so a
@@ -129,7 +130,7 @@ func (s *server) Forward(batch *pb.ReportBatch) {
 func (s *server) sendBatches(route *leaderRoute) {
 	var leader chunkschedv1connect.PeerServiceClient = peerService{s}
 	if route.name != s.name {
-		leader = chunkschedv1connect.NewPeerServiceClient(s.newLeaderClient(route))
+		leader = chunkschedv1connect.NewPeerServiceClient(s.newPeerClient(route.ctx, route.name, route.address))
 	}
 	slots := semaphore.NewWeighted(maxBatchCalls)
 	for {

@@ -54,6 +54,8 @@ func (s *server) checkObject(check schedulercore.ObjectCheck) *pb.ObjectReport {
 	report.State, report.Error = state.ObjectUnchecked, err.Error()
 	if s.isObjectAtFault(check, err) {
 		report.State = state.ObjectWrong
+	} else {
+		s.observeOriginFailure(&pb.ProbeOriginRequest{Object: check.Spec})
 	}
 	return report
 }
@@ -63,10 +65,9 @@ func (s *server) isObjectAtFault(check schedulercore.ObjectCheck, err error) boo
 		return origin.GetKind(err) == origin.KindObject || format.IsInvalid(err) || errors.Is(err, errOtherContents)
 	}
 	if check.Reference == nil {
-		return true
+		return s.findPeerWithOriginAccess(&pb.ProbeOriginRequest{Object: check.Spec}) == ""
 	}
-	err = s.readObject(schedulercore.ObjectCheck{StoredChunk: schedulercore.StoredChunk{Spec: check.Reference}}, &pb.ObjectReport{})
-	return err == nil || origin.GetKind(err) == origin.KindObject
+	return s.probeOrigin(s.ctx, &pb.ProbeOriginRequest{Object: check.Reference}) == nil
 }
 
 // readObject fills in report, unless it fails.

@@ -75,11 +75,13 @@ type server struct {
 	credentials  *pki.Credentials
 	origins      *origin.Set
 	originClient *origin.Client
-	node         *consensus.Node
-	router       leaderRouter
-	metrics      *metrics
-	events       chan event
-	transfers    transferTable
+	// isProbingOrigin admits one run of observeOriginFailure at a time.
+	isProbingOrigin atomic.Bool
+	node            *consensus.Node
+	router          leaderRouter
+	metrics         *metrics
+	events          chan event
+	transfers       transferTable
 
 	// settings and isInitialized follow the committed state.
 	settings      atomic.Pointer[settings.Settings]

@@ -55,7 +55,7 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 			Name: worker.Name, Operator: worker.Operator, Spec: worker.Spec, Status: worker.ToStatus(),
 			Lagging: tracker.isLagging, Applied: tracker.applied, DownloadRate: l.planner.GetDownloadRate(worker),
 			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[state.Listed], RetiredBytes: usage.Bytes[state.Retired] + usage.Bytes[state.Dropping],
-			ReplicaCount: uint32(len(worker.Versions)), DownloadCount: uint32(usage.Count[state.Assigned]), Problem: l.explainWorker(worker),
+			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[state.Assigned]), Problem: l.explainWorker(worker),
 		})
 	}
 	slices.SortFunc(nodes.Workers, func(a, b *pb.WorkerInfo) int { return cmp.Compare(a.GetName(), b.GetName()) })
@@ -113,4 +113,14 @@ func (l *leader) listSites() []*pb.SiteInfo {
 		return nil
 	}
 	return sites.Values()
+}
+
+// countRemainingReplicas lets the drain of a worker with a failed disk end. Such a worker
+// never acknowledges a delete, and no query needs a copy whose delete is ordered.
+func countRemainingReplicas(worker *state.Worker) uint32 {
+	count := int64(len(worker.Versions))
+	if worker.IsQuarantined() {
+		count -= worker.Usage.Count[state.Dropping] + worker.Usage.Count[state.Cancelling]
+	}
+	return uint32(count)
 }

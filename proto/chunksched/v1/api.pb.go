@@ -2959,7 +2959,8 @@ type WorkerInfo struct {
 	UsedBytes    int64                  `protobuf:"varint,7,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	ListedBytes  int64                  `protobuf:"varint,8,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
 	RetiredBytes int64                  `protobuf:"varint,9,opt,name=retired_bytes,json=retiredBytes,proto3" json:"retired_bytes,omitempty"`
-	// Records in every state. A draining worker with none can be switched off.
+	// Records in every state, without the deletes that a quarantined worker leaves undone.
+	// A draining worker with none can be switched off.
 	ReplicaCount  uint32 `protobuf:"varint,10,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	DownloadCount uint32 `protobuf:"varint,11,opt,name=download_count,json=downloadCount,proto3" json:"download_count,omitempty"`
 	// Observed bytes per second while downloading.

@@ -3038,6 +3038,87 @@ func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
+type ProbeOriginRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The object to read. Not set selects the destination of uploads.
+	Object        *ChunkSpec `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeOriginRequest) Reset() {
+	*x = ProbeOriginRequest{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeOriginRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeOriginRequest) ProtoMessage() {}
+
+func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
+func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+type ProbeOriginResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeOriginResponse) Reset() {
+	*x = ProbeOriginResponse{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeOriginResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeOriginResponse) ProtoMessage() {}
+
+func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
+func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+}
+
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
@@ -3292,7 +3373,10 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aBatchID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x18\n" +
-	"\x16ForwardReportsResponse*x\n" +
+	"\x16ForwardReportsResponse\"F\n" +
+	"\x12ProbeOriginRequest\x120\n" +
+	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\"\x15\n" +
+	"\x13ProbeOriginResponse*x\n" +
 	"\x0fWorkerFaultKind\x12!\n" +
 	"\x1dWORKER_FAULT_KIND_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fWORKER_FAULT_KIND_INVALID_PROOF\x10\x01\x12\x1d\n" +
@@ -3306,9 +3390,10 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
 	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse\x12W\n" +
-	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2b\n" +
+	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\xb8\x01\n" +
 	"\vPeerService\x12S\n" +
-	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponse\x12T\n" +
+	"\vProbeOrigin\x12!.chunksched.v1.ProbeOriginRequest\x1a\".chunksched.v1.ProbeOriginResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_node_proto_rawDescOnce sync.Once
@@ -3323,7 +3408,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -3361,23 +3446,25 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*LeaderTimers)(nil),            // 33: chunksched.v1.LeaderTimers
 	(*BatchID)(nil),                 // 34: chunksched.v1.BatchID
 	(*ForwardReportsResponse)(nil),  // 35: chunksched.v1.ForwardReportsResponse
-	nil,                             // 36: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 37: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 38: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 39: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 40: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 41: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 42: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 43: chunksched.v1.WorkerSpec
-	(ChunkFormat)(0),                // 44: chunksched.v1.ChunkFormat
-	(TransferSource)(0),             // 45: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 46: google.protobuf.Duration
-	(*Dataset)(nil),                 // 47: chunksched.v1.Dataset
-	(Liveness)(0),                   // 48: chunksched.v1.Liveness
-	(ObjectState)(0),                // 49: chunksched.v1.ObjectState
+	(*ProbeOriginRequest)(nil),      // 36: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 37: chunksched.v1.ProbeOriginResponse
+	nil,                             // 38: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 39: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 40: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 41: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 42: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 43: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 44: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 45: chunksched.v1.WorkerSpec
+	(ChunkFormat)(0),                // 46: chunksched.v1.ChunkFormat
+	(TransferSource)(0),             // 47: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 48: google.protobuf.Duration
+	(*Dataset)(nil),                 // 49: chunksched.v1.Dataset
+	(Liveness)(0),                   // 50: chunksched.v1.Liveness
+	(ObjectState)(0),                // 51: chunksched.v1.ObjectState
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	38, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	40, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	12, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -3386,24 +3473,24 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	10, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	39, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	38, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	40, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	41, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	40, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	42, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	11, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	41, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	42, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	43, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	44, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
 	29, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	19, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	43, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	45, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	15, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	16, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	17, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
 	13, // 21: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
 	14, // 22: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	44, // 23: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
+	46, // 23: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 24: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,  // 25: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	45, // 26: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	47, // 26: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
 	29, // 27: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	22, // 28: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	11, // 29: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
@@ -3414,39 +3501,42 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	5,  // 34: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	4,  // 35: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	26, // 36: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	46, // 37: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	48, // 37: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	14, // 38: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	38, // 39: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	47, // 40: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	40, // 39: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	49, // 40: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
 	29, // 41: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
 	30, // 42: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
 	28, // 43: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	44, // 44: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	48, // 45: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	44, // 46: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	46, // 44: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	50, // 45: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	46, // 46: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
 	34, // 47: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
 	12, // 48: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
 	25, // 49: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
 	32, // 50: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	49, // 51: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	44, // 52: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	36, // 53: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	37, // 54: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	6,  // 55: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	23, // 56: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	18, // 57: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	20, // 58: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	31, // 59: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	7,  // 60: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	24, // 61: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	19, // 62: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	21, // 63: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	35, // 64: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	60, // [60:65] is the sub-list for method output_type
-	55, // [55:60] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	51, // 51: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	46, // 52: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	38, // 53: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	39, // 54: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	43, // 55: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	6,  // 56: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	23, // 57: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	18, // 58: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	20, // 59: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	31, // 60: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	36, // 61: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	7,  // 62: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	24, // 63: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	19, // 64: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	21, // 65: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	35, // 66: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	37, // 67: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	62, // [62:68] is the sub-list for method output_type
+	56, // [56:62] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -3483,7 +3573,7 @@ func file_chunksched_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

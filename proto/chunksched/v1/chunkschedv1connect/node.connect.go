@@ -37,6 +37,8 @@ const (
 	NodeServiceFindVersionsProcedure = "/chunksched.v1.NodeService/FindVersions"
 	// PeerServiceForwardReportsProcedure is the procedure name of the PeerService's ForwardReports RPC.
 	PeerServiceForwardReportsProcedure = "/chunksched.v1.PeerService/ForwardReports"
+	// PeerServiceProbeOriginProcedure is the procedure name of the PeerService's ProbeOrigin RPC.
+	PeerServiceProbeOriginProcedure = "/chunksched.v1.PeerService/ProbeOrigin"
 )
 
 var (
@@ -329,11 +331,20 @@ var (
 			Procedure:  PeerServiceForwardReportsProcedure,
 		}
 	})
+	peerServiceProbeOriginSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_node_proto.Services().ByName("PeerService").Methods().ByName("ProbeOrigin"),
+			Procedure:  PeerServiceProbeOriginProcedure,
+		}
+	})
 )
 
 // PeerServiceClient is a client for the chunksched.v1.PeerService service.
 type PeerServiceClient interface {
 	ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error)
+	// ProbeOrigin succeeds if this scheduler can use the origin.
+	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
 }
 
 // NewPeerServiceClient constructs a client for the chunksched.v1.PeerService service. Multiple
@@ -345,6 +356,8 @@ func NewPeerServiceClient(client *connect.Client) PeerServiceClient {
 // PeerServiceHandler is an implementation of the chunksched.v1.PeerService service.
 type PeerServiceHandler interface {
 	ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error)
+	// ProbeOrigin succeeds if this scheduler can use the origin.
+	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
 }
 
 // RegisterPeerServiceHandler registers svc as the chunksched.v1.PeerService implementation on
@@ -353,6 +366,7 @@ func RegisterPeerServiceHandler(server *connect.Server, svc PeerServiceHandler) 
 	adapter := peerServiceHandler{svc: svc}
 	server.Register(
 		connect.Method{Spec: peerServiceForwardReportsSpec(), Handler: adapter.forwardReports},
+		connect.Method{Spec: peerServiceProbeOriginSpec(), Handler: adapter.probeOrigin},
 	)
 }
 
@@ -361,6 +375,10 @@ type UnimplementedPeerServiceHandler struct{}
 
 func (UnimplementedPeerServiceHandler) ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.ForwardReports is not implemented")
+}
+
+func (UnimplementedPeerServiceHandler) ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.ProbeOrigin is not implemented")
 }
 
 type peerServiceClient struct {
@@ -375,6 +393,14 @@ func (c *peerServiceClient) ForwardReports(ctx context.Context, req *v1.ReportBa
 	return &res, nil
 }
 
+func (c *peerServiceClient) ProbeOrigin(ctx context.Context, req *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error) {
+	var res v1.ProbeOriginResponse
+	if err := c.client.CallUnary(ctx, peerServiceProbeOriginSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 type peerServiceHandler struct{ svc PeerServiceHandler }
 
 func (h peerServiceHandler) forwardReports(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
@@ -383,6 +409,18 @@ func (h peerServiceHandler) forwardReports(ctx context.Context, _ connect.Spec, 
 		return err
 	}
 	res, err := h.svc.ForwardReports(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h peerServiceHandler) probeOrigin(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ProbeOriginRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ProbeOrigin(ctx, &req)
 	if err != nil {
 		return err
 	}

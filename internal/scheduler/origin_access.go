@@ -1,0 +1,68 @@
+package scheduler
+
+import (
+	"context"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/origin"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+// This file moves leadership away from a scheduler that alone cannot use the origin.
+// Uploads and object checks run on the leader, so its firewall or its expired
+// credentials would otherwise stop them all. An outage of the origin moves nothing.
+
+// observeOriginFailure follows a failure of the access that probe repeats. It does not block.
+func (s *server) observeOriginFailure(probe *pb.ProbeOriginRequest) {
+	leader, _ := s.node.GetLeader()
+	if leader != s.name || s.isProbingOrigin.Swap(true) {
+		return
+	}
+	s.tasks.Go(func() {
+		defer s.isProbingOrigin.Store(false)
+		successor := s.findPeerWithOriginAccess(probe)
+		// The own probe comes last, so that the end of an outage does not look like a local fault.
+		if successor != "" && s.probeOrigin(s.ctx, probe) != nil {
+			err := s.node.TransferLeadership(s.ctx, successor)
+			s.logger.Error("only this scheduler cannot use the origin, so it transfers leadership", "successor", successor, "transfer_error", err)
+		}
+		ctxtime.Sleep(s.ctx, s.getSettings().HeartbeatInterval)
+	})
+}
+
+// findPeerWithOriginAccess returns the name of another scheduler whose probe succeeds, or "".
+func (s *server) findPeerWithOriginAccess(probe *pb.ProbeOriginRequest) string {
+	for _, member := range s.node.ListMembers(s.ctx) {
+		if member.Name == s.name {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, s.getTimeout())
+		peer := chunkschedv1connect.NewPeerServiceClient(s.newPeerClient(ctx, member.Name, member.Address))
+		_, err := peer.ProbeOrigin(ctx, probe)
+		cancel()
+		if err == nil {
+			return member.Name
+		}
+	}
+	return ""
+}
+
+func (s *server) probeOrigin(ctx context.Context, probe *pb.ProbeOriginRequest) error {
+	if probe.GetObject() == nil {
+		ctx, cancel := context.WithTimeout(ctx, s.getTimeout())
+		defer cancel()
+		return s.origins.ProbeUploads(ctx)
+	}
+	err := s.readObject(schedulercore.ObjectCheck{StoredChunk: schedulercore.StoredChunk{Spec: probe.GetObject()}}, &pb.ObjectReport{})
+	if origin.GetKind(err) == origin.KindObject {
+		// An answer about the object shows that the origin admits this scheduler.
+		return nil
+	}
+	return err
+}
+
+func (s peerService) ProbeOrigin(ctx context.Context, probe *pb.ProbeOriginRequest) (*pb.ProbeOriginResponse, error) {
+	return &pb.ProbeOriginResponse{}, s.probeOrigin(ctx, probe)
+}
