@@ -70,6 +70,8 @@ type FetchResult struct {
 	// ResponseDelay is the time from sending the request on an open connection to the
 	// response's header. Zero means unknown.
 	ResponseDelay time.Duration
+	// RoundTrip is the network's part of that delay, which no answer can undercut. Zero means unknown.
+	RoundTrip time.Duration
 	// PeerID is the worker that caused a FaultInvalidProof.
 	PeerID uint32
 }
