@@ -207,7 +207,8 @@ func (p *Planner) countOperators(index nodeIndex, change *state.Change, matches 
 		}
 	}
 	index.Reverse(func(item indexItem) bool {
-		if p.visitsLeft--; matches(item.node) {
+		p.visitsLeft--
+		if matches(item.node) {
 			addOperator(item.node.worker)
 		}
 		return len(operators) < change.Dataset.Replicas

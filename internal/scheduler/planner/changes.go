@@ -216,7 +216,8 @@ func (p *Planner) proposeOnChange(current *changeTask, kind pb.OperationKind, me
 // resynchronizeChanges corrects the bookkeeping for operations that took no effect.
 func (p *Planner) resynchronizeChanges() {
 	for _, current := range p.admission.proposed {
-		if p.observeChange(current.change); current.isStarted {
+		p.observeChange(current.change)
+		if current.isStarted {
 			p.admission.publishable.Set(current.change.ID, current)
 		}
 	}

@@ -65,12 +65,14 @@ func (c *Collector) Plan(step *Step) {
 		return
 	}
 	for entry := range c.retries.popDue(step.Now) {
-		if c.dropCopy(step, entry); step.IsFull() {
+		c.dropCopy(step, entry)
+		if step.IsFull() {
 			return
 		}
 	}
 	for entry := range c.retired.popDue(min(step.ExpiredNumber, c.state.Watermark())) {
-		if c.dropCopy(step, entry); step.IsFull() {
+		c.dropCopy(step, entry)
+		if step.IsFull() {
 			return
 		}
 	}
@@ -85,7 +87,8 @@ func (c *Collector) expireVersions(step *Step) {
 	c.expiryRetries = nil
 	for version := range c.replaced.popDue(step.ExpiredNumber) {
 		step.Add(&pb.Operation{Kind: state.OpExpireVersion, Version: version.ID})
-		if c.expiryRetries = append(c.expiryRetries, version); step.IsFull() {
+		c.expiryRetries = append(c.expiryRetries, version)
+		if step.IsFull() {
 			return
 		}
 	}

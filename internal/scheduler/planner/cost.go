@@ -14,7 +14,8 @@ import (
 // The finish time is the worker's backlog at the download's priority, plus the transfer
 // at the worker's observed rate. A later move is likely if the worker is fuller than
 // most, or is at the wrong site. A policy weighs the last two terms for each reason:
-// a change hardly waits for a better placement, and a drain waits long.
+// a change hardly waits for a better placement, and a drain waits long. The time that
+// a repair or a drain has already waited is deducted from the price of a worker's fill.
 
 // policy holds the weights and limits of one reason. Times are in mean transfers: the
 // time that a chunk of the mean size takes at the fleet's mean budget.
@@ -56,7 +57,8 @@ const (
 	// fillStepShare is the difference in fill, as a share of the mean, that changes the
 	// price by typicalFillPrice.
 	fillStepShare = 0.02
-	// maxFillPrice is below the maxQueue of repairs, so a mass repair uses every worker.
+	// maxFillPrice is below the maxQueue of repairs, so a mass repair uses every
+	// worker that is not nearly full.
 	maxFillPrice = 5
 	// fullWeight multiplies the price of a fill beyond policy.freeShare.
 	fullWeight = 4

@@ -165,5 +165,6 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 func (p *Planner) canBuildLocally(r *request, holder *node) bool {
 	worker := holder.worker
 	isWorking := worker.IsEligible() && holder.isHeard && !p.fleet.overdue[worker] && !holder.health.hasDiskFault()
-	return isWorking && hasCurrentFeatures(worker) && (!worker.Draining || r.reason == smallChange) && r.allows(holder)
+	takesCopies := !worker.Draining || r.reason == smallChange
+	return isWorking && takesCopies && hasCurrentFeatures(worker) && r.allows(holder)
 }

@@ -224,7 +224,8 @@ func (p *Planner) collectConfirmations() {
 		if kind != state.OpRecordComplete && kind != state.OpSetRoot && kind != state.OpSetObjectState {
 			continue
 		}
-		switch version := p.state.Version(operation.GetVersion()); {
+		version := p.state.Version(operation.GetVersion())
+		switch {
 		case version == nil:
 		case kind == state.OpRecordComplete:
 			p.confirming[replicaKey{version.ID, operation.GetWorker()}] = true

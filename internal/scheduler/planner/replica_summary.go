@@ -39,7 +39,8 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 		case state.Confirmed, state.Listed:
 			c.addCopy(version, worker, p.fleet.isReporting(worker))
 		case state.Assigned:
-			switch entry := p.findDownload(version, worker); {
+			entry := p.findDownload(version, worker)
+			switch {
 			case entry == nil || isAbandoned(entry):
 			case p.isStraggling(entry):
 				c.stragglers = append(c.stragglers, worker)

@@ -55,12 +55,14 @@ func (p *Planner) resolveStarvation(current *changeTask) {
 		return
 	}
 	p.suspendDependents(current)
-	if a.setStarved(current); a.starved != current {
+	a.setStarved(current)
+	if a.starved != current {
 		return
 	}
 	// Younger changes that cannot finish by themselves give up what they hold.
 	for _, other := range a.started.Values() {
-		if other.isStarted && current.outranks(other) && other.proposedIn != p.stepCount && (other.noSpaceSince != 0 || other.change.FindPendingDependency() != nil) {
+		isBlocked := other.noSpaceSince != 0 || other.change.FindPendingDependency() != nil
+		if isBlocked && other.isStarted && current.outranks(other) && other.proposedIn != p.stepCount {
 			p.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID))
 		}
 	}

@@ -63,12 +63,15 @@ func (p *Planner) updateListing(version *state.Version, holders []*state.Worker)
 	isListing := false
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
-		switch replicaState, isHolder := p.getState(version, worker), slices.Contains(holders, worker); {
+		replicaState, isHolder := p.getState(version, worker), slices.Contains(holders, worker)
+		switch {
 		case worker.IsEligible() && (replicaState == state.Confirmed || replicaState == state.Retired && isHolder):
 			p.emitOperation(state.OpList, version, worker, noReason)
 			isListing = true
-		case replicaState == state.Listed && !isHolder && canRetire(version, worker) && (surplus == nil || rankSurplus(worker) > rankSurplus(surplus)):
-			surplus = worker
+		case replicaState == state.Listed && !isHolder && canRetire(version, worker):
+			if surplus == nil || rankSurplus(worker) > rankSurplus(surplus) {
+				surplus = worker
+			}
 		}
 	}
 	if !isListing && surplus != nil {
@@ -136,7 +139,8 @@ func (c *coverage) addCopy(worker *state.Worker) {
 
 // getDeficit returns the reason for a copy at one more operator.
 func (c *coverage) getDeficit() pb.Reason {
-	switch count, floor := len(c.operators), c.version.Floor(); {
+	count, floor := len(c.operators), c.version.Floor()
+	switch {
 	case count >= floor:
 		return balance
 	case c.version.Phase == state.Pending && c.version.Change.IsBulk():
@@ -195,7 +199,8 @@ func (p *Planner) reviewDownload(c *coverage, replica state.Replica, isHolder bo
 		p.emitOperation(state.OpCancel, c.version, worker, noReason)
 		return
 	}
-	switch reason := p.addDownload(c, worker); {
+	reason := p.addDownload(c, worker)
+	switch {
 	case reason == balance && !isHolder:
 		p.emitOperation(state.OpCancel, c.version, worker, noReason)
 	case nodeprotocol.Precedes(reason, replica.Reason) && worker.IsEligible():
