@@ -50,7 +50,8 @@ func findDevCluster() (string, error) {
 	if directory, err := getDevRegistryDirectory(); err == nil {
 		entries, _ := os.ReadDir(directory)
 		for _, entry := range entries {
-			if configPath := readRegistryEntry(filepath.Join(directory, entry.Name())); configPath != "" {
+			configPath := readRegistryEntry(filepath.Join(directory, entry.Name()))
+			if configPath != "" {
 				configPaths = append(configPaths, configPath)
 			}
 		}
@@ -73,7 +74,8 @@ func readRegistryEntry(path string) string {
 	}
 	lock := flock.New(path)
 	defer lock.Close()
-	if isAbandoned, _ := lock.TryRLock(); isAbandoned {
+	isAbandoned, _ := lock.TryRLock()
+	if isAbandoned {
 		_ = os.Remove(path)
 		return ""
 	}

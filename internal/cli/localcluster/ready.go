@@ -38,12 +38,14 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, nodes ...*Node) error {
 		}
 		var reason error
 		for len(unprobed) > 0 && reason == nil {
-			if reason = unprobed[0].ProbeReadiness(ctx); reason == nil {
+			reason = unprobed[0].ProbeReadiness(ctx)
+			if reason == nil {
 				unprobed = unprobed[1:]
 			}
 		}
 		if reason == nil {
-			if reason = checkRegistration(ctx, administrator, nodes); reason == nil {
+			reason = checkRegistration(ctx, administrator, nodes)
+			if reason == nil {
 				return nil
 			}
 		}

@@ -54,7 +54,8 @@ type Result struct {
 // answer, no avoidable failure and nothing unfinished.
 func (r *Result) CheckFlawless() error {
 	err := r.Verdict.Err()
-	if figures := r.Report; figures.Queries.FailedAvoidable > 0 || figures.UnfinishedChanges > 0 || figures.ChunksBelowFloor > 0 {
+	figures := r.Report
+	if figures.Queries.FailedAvoidable > 0 || figures.UnfinishedChanges > 0 || figures.ChunksBelowFloor > 0 {
 		err = errors.Join(err, fmt.Errorf("%d avoidable query failures, %d unfinished changes, %d chunks below their floor",
 			figures.Queries.FailedAvoidable, figures.UnfinishedChanges, figures.ChunksBelowFloor))
 	}

@@ -117,7 +117,8 @@ func (d *externalDeployment) recordWorkers(ctx context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, worker := range nodes.GetWorkers() {
-		if spec := worker.GetSpec(); !d.isRecorded[worker.Name] {
+		spec := worker.GetSpec()
+		if !d.isRecorded[worker.Name] {
 			d.addWorker(worker.Name, spec.GetCapacity())
 			d.isRecorded[worker.Name] = true
 			d.run.log.Record(checker.Event{Worker: &checker.Worker{

@@ -111,7 +111,8 @@ func newRun(ctx context.Context, s *scenario.Scenario, options Options) (_ *run,
 	if r.log, err = eventlog.Open(header, options.History); err != nil {
 		return nil, err
 	}
-	if r.deployment = (&localDeployment{run: r}); options.External != nil {
+	r.deployment = &localDeployment{run: r}
+	if options.External != nil {
 		r.deployment = &externalDeployment{run: r, External: *options.External, isRecorded: map[string]bool{}}
 	}
 	r.observer = observer.New(r.log, s.Settings, r.observeUpdate)

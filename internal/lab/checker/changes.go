@@ -164,7 +164,8 @@ func (c *Checker) checkAcknowledgedChange(change *changeState) {
 	if change.outcome == nil {
 		return
 	}
-	switch state := change.outcome.State; state {
+	state := change.outcome.State
+	switch state {
 	case StateUnknown, StateVisible, StateSuperseded:
 		if !c.hasSuccessor(change) {
 			c.report(ruleLostChange, change.outcomeTime, "change %d is %s, no snapshot shows it, and no later change replaces it", change.ack.Change, state)

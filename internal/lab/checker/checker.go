@@ -155,7 +155,8 @@ func (c *Checker) countViolations() {
 	}
 	for _, promise := range Promises {
 		c.result.Violations[promise] = nil
-		if count := counts[promise]; count > 0 || checkable[promise] {
+		count := counts[promise]
+		if count > 0 || checkable[promise] {
 			c.result.Violations[promise] = &count
 		}
 	}

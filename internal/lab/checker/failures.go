@@ -125,7 +125,8 @@ func (c *Checker) inspectFailure(q *query) (isAvoidable, isLimited bool) {
 	}
 	// Queries name only ranges that were visible, so a gap excuses nothing.
 	chunks := c.findChunks(q.Dataset, q.From, q.To, number)
-	if version := c.versions[q.Version]; version != nil && !version.isVisibleIn(number) && version.ReplacedAt != 0 {
+	version := c.versions[q.Version]
+	if version != nil && !version.isVisibleIn(number) && version.ReplacedAt != 0 {
 		// A stale listing can name a URL that expired before the gateway caught up.
 		if q.Sent > c.findPublication(version.ReplacedAt).before+c.header.GraceWindow+c.header.MaxQueryDuration {
 			return false, false

@@ -38,7 +38,8 @@ func Check(input io.Reader) (*Result, error) {
 	var checker *Checker
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
 		var err error
-		switch line := scanner.Bytes(); {
+		line := scanner.Bytes()
+		switch {
 		case len(line) == 0:
 		case checker == nil:
 			checker, err = decodeHeader(line)

@@ -19,6 +19,11 @@ const (
 	massFailureDivisor = 3
 )
 
+// partitionAction can leave a worker in contact with the schedulers, which then need not replace it.
+const partitionAction = "partition_workers"
+
+var departureRules = map[string]Rule{EffectDown: ruleStalledRepair, EffectDrain: ruleStalledDrain}
+
 // placement is work that needs new replicas: a change, a repair or a drain.
 type placement struct {
 	// The work was outstanding throughout [start, end].
@@ -88,8 +93,8 @@ func (c *Checker) checkChangeProgress(change *changeState) {
 // checkReplacement checks a replica whose worker drains or has left for good.
 func (c *Checker) checkReplacement(replica *listedReplica) {
 	for _, fault := range c.faultsByNode[replica.worker] {
-		rule, isDeparture := map[string]Rule{EffectDown: ruleStalledRepair, EffectDrain: ruleStalledDrain}[fault.Effect]
-		if !isDeparture || fault.end != never {
+		rule, isDeparture := departureRules[fault.Effect]
+		if !isDeparture || fault.end != never || fault.Action == partitionAction {
 			continue
 		}
 		work := placement{

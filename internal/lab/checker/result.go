@@ -97,7 +97,8 @@ type Result struct {
 func (r *Result) Err() error {
 	var violated []string
 	for _, promise := range Promises {
-		if count := r.Violations[promise]; count != nil && *count > 0 {
+		count := r.Violations[promise]
+		if count != nil && *count > 0 {
 			violated = append(violated, fmt.Sprintf("%s (%d)", promise, *count))
 		}
 	}

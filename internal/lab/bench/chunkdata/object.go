@@ -38,7 +38,8 @@ type rowBuffer [2*RowSize + 8]byte
 
 // Validate refuses a chunk that has no space for a first and a last row, or more rows than keys.
 func (o Object) Validate() error {
-	if rows, keys := o.CountRows(), o.End-o.Start; rows < 2 || rows > keys {
+	rows, keys := o.CountRows(), o.End-o.Start
+	if rows < 2 || rows > keys {
 		return fmt.Errorf("cannot generate a chunk of %d bytes for %d keys: expected %d to %d bytes", o.Size, keys, 2*RowSize, keys*RowSize)
 	}
 	return nil

@@ -13,7 +13,8 @@ func SetFull(pid int, isFull bool) error {
 	var limit unix.Rlimit
 	err := unix.Prlimit(pid, unix.RLIMIT_FSIZE, nil, &limit)
 	if err == nil {
-		if limit.Cur = limit.Max; isFull {
+		limit.Cur = limit.Max
+		if isFull {
 			limit.Cur = 0
 		}
 		err = unix.Prlimit(pid, unix.RLIMIT_FSIZE, &limit, nil)

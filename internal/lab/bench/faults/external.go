@@ -53,7 +53,8 @@ func RecordExternalFaults(path string, log *eventlog.Log) error {
 func decodeExternalFault(line []byte) (fault externalFault, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
-	switch err := decoder.Decode(&fault); {
+	err = decoder.Decode(&fault)
+	switch {
 	case err != nil:
 		return fault, err
 	case fault.Node == "":

@@ -65,7 +65,8 @@ func (i *Injector) CheckRestarts(ctx context.Context, timeout time.Duration) err
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var names []string
-	if ctxtime.Poll(waitContext, readyPollInterval, func() bool { names = i.listUnreadyNodes(); return len(names) == 0 }) || ctx.Err() != nil {
+	areReady := ctxtime.Poll(waitContext, readyPollInterval, func() bool { names = i.listUnreadyNodes(); return len(names) == 0 })
+	if areReady || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return fmt.Errorf("restarted and not ready %s after the end of the run: %s", timeout, strings.Join(names, ", "))
@@ -105,8 +106,9 @@ func (i *Injector) drainWorker(event scenario.Event, target *member) {
 	i.Spawn(func(ctx context.Context) error {
 		interval := i.Scenario.Settings.HeartbeatInterval
 		// A worker that has only just joined is unknown at first, so refusals are retried too.
-		if !ctxtime.Poll(ctx, interval, func() bool { return i.Client.DrainNode(ctx, target.Name) == nil }) ||
-			!ctxtime.Poll(ctx, interval, func() bool { return isDrained(ctx, i.Client, target.Name) }) {
+		ctxtime.Poll(ctx, interval, func() bool { return i.Client.DrainNode(ctx, target.Name) == nil })
+		isEmpty := ctxtime.Poll(ctx, interval, func() bool { return isDrained(ctx, i.Client, target.Name) })
+		if !isEmpty {
 			return nil
 		}
 		i.recordFault(event, target.Name, checker.EffectDown, 0)

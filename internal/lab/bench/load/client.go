@@ -51,7 +51,8 @@ func (c *gatewayClient) recordQuery(query *checker.Query) {
 	defer c.mutex.Unlock()
 	batch := c.batches[query.Dataset]
 	batch = append(batch, int64(query.Sent), int64(elapsed), int64(query.Snapshot), query.From, query.To-query.From, query.Objects[0])
-	if c.batches[query.Dataset] = batch; len(batch) == answersPerEvent*checker.AnswerWidth {
+	c.batches[query.Dataset] = batch
+	if len(batch) == answersPerEvent*checker.AnswerWidth {
 		c.flushBatch(query.Dataset)
 	}
 }

@@ -83,7 +83,8 @@ func (c *connection) get(ctx context.Context, target, byteRange string, deadline
 		return body, nil
 	}
 	problem := &problemError{status: response.StatusCode}
-	if text, _ := io.ReadAll(io.LimitReader(body, maxProblemSize)); json.Unmarshal(text, problem) != nil {
+	text, _ := io.ReadAll(io.LimitReader(body, maxProblemSize))
+	if json.Unmarshal(text, problem) != nil {
 		problem.Detail = string(text)
 	}
 	return nil, problem

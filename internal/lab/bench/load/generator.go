@@ -110,7 +110,8 @@ func (g *Generator) scheduleQueries(ctx context.Context, stop <-chan struct{}, g
 			return
 		default:
 		}
-		if next, exists := g.drawRequest(random, gateway); exists && gap <= maxSleep.Seconds() {
+		next, exists := g.drawRequest(random, gateway)
+		if exists && gap <= maxSleep.Seconds() {
 			next.scheduled = scheduled
 			pool.submit(ctx, next)
 		}

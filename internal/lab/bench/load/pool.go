@@ -43,7 +43,8 @@ func (p *senderPool) submit(ctx context.Context, next request) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.dropExpired()
-	switch last := len(p.idle) - 1; {
+	last := len(p.idle) - 1
+	switch {
 	case next.kind == longScan:
 		p.group.Go(func() { p.runSender(ctx, next) })
 	case last >= 0:

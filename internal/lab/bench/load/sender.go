@@ -92,7 +92,8 @@ func (s *sender) readAnswer(ctx context.Context, target, byteRange string) error
 	if errors.Is(err, io.EOF) {
 		err, mismatch = nil, s.verifier.Finish()
 	}
-	if s.query.Objects = s.verifier.GetObjects(); mismatch != nil {
+	s.query.Objects = s.verifier.GetObjects()
+	if mismatch != nil {
 		s.query.Mismatch = mismatch.Error()
 	}
 	return err

@@ -40,7 +40,8 @@ func FollowCycles(ctx context.Context, metricsURL string, interval time.Duration
 
 func fetchHistogram(ctx context.Context, client *http.Client, url string) (*dto.Histogram, error) {
 	families, err := FetchMetrics(ctx, client, url)
-	if metrics := families[cycleMetric].GetMetric(); err == nil && len(metrics) > 0 {
+	metrics := families[cycleMetric].GetMetric()
+	if err == nil && len(metrics) > 0 {
 		return metrics[0].GetHistogram(), nil
 	}
 	return nil, fmt.Errorf("%s has no metric %s: %w", url, cycleMetric, err)

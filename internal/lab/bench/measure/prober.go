@@ -105,7 +105,8 @@ func (p *Prober) readReplica(ctx context.Context, replica observer.Replica, obje
 		return checker.ProbeUnavailable
 	}
 	defer response.Body.Close()
-	switch body, err := io.ReadAll(response.Body); {
+	body, err := io.ReadAll(response.Body)
+	switch {
 	case response.StatusCode == workerapi.StatusNotHeld || response.StatusCode == workerapi.StatusReplaced:
 		return checker.ProbeMissing
 	case err != nil || response.StatusCode != http.StatusPartialContent:

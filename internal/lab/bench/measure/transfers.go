@@ -83,7 +83,8 @@ func (t *Transfers) getTransfer(key transferKey) *transfer {
 		return known
 	}
 	started := &transfer{transferKey: key}
-	if started.reason, started.replicaCount = t.inferReason(key); started.reason == "" {
+	started.reason, started.replicaCount = t.inferReason(key)
+	if started.reason == "" {
 		t.unresolved = append(t.unresolved, started)
 	}
 	t.incomplete[key] = started
@@ -117,7 +118,8 @@ func (t *Transfers) ResolveReasons(isFinal bool) {
 			return false
 		}
 		current.reason = "balance"
-		if chunk := t.observer.GetVisibleChunk(t.store.GetVersion(current.object)); chunk != nil && len(chunk.Replicas) > current.replicaCount {
+		chunk := t.observer.GetVisibleChunk(t.store.GetVersion(current.object))
+		if chunk != nil && len(chunk.Replicas) > current.replicaCount {
 			current.reason = "hot"
 		}
 		t.recorder.AddBytesMoved(current.reason, current.unreportedBytes)

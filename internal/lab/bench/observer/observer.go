@@ -151,7 +151,8 @@ func (o *Observer) replaceChunk(update *Update, before, after *checker.Chunk) {
 			o.byStart[before.Dataset].Delete(before.Start)
 		}
 		for _, worker := range before.Replicas {
-			if replica := (Replica{worker, before.Version}); after == nil || !slices.Contains(after.Replicas, worker) {
+			replica := Replica{worker, before.Version}
+			if after == nil || !slices.Contains(after.Replicas, worker) {
 				o.isListed[replica], update.Unlisted = false, append(update.Unlisted, replica)
 			}
 		}

@@ -127,7 +127,8 @@ func (s *subscription) Received(update *pb.GatewayUpdate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastReceived = time.Now()
-	if sequence := update.GetHeartbeat().GetAcknowledgedSequence(); sequence > 0 && sequence <= uint64(len(s.sendTimes)) {
+	sequence := update.GetHeartbeat().GetAcknowledgedSequence()
+	if sequence > 0 && sequence <= uint64(len(s.sendTimes)) {
 		s.observer.confirmNewest(update.GetHeartbeat().Number, s.sendTimes[sequence-1])
 	}
 	delta := update.GetDelta()
