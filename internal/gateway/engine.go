@@ -40,7 +40,7 @@ func serveEngineQuery(e *exchange) (err error) {
 			return err
 		}
 		// An engine may compute for minutes before its first byte.
-		e.server.gate.RecordProgress(e.class)
+		e.slot.RecordProgress()
 		return e.streamAnswers(dataset, keys, func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {
 			return e.query.OpenEngine(ctx, chunk, max(keys.Start, chunk.Start), min(keys.End, chunk.End), request)
 		})

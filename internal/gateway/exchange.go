@@ -43,8 +43,8 @@ type exchange struct {
 	// minSnapshot is the parameter min_snapshot, or zero.
 	minSnapshot uint64
 	query       *router.Query
-	// class is valid once isAdmitted is set.
-	class      admission.Class
+	// slot is valid once isAdmitted is set.
+	slot       admission.Slot
 	isAdmitted bool
 
 	status     int
@@ -57,22 +57,22 @@ func (e *exchange) admitQuery(class admission.Class) error {
 	if e.isAdmitted {
 		return nil
 	}
-	if err := e.server.gate.Acquire(e.request.Context(), class, e.client); err != nil {
+	if err := e.server.gate.Acquire(e.request.Context(), &e.slot, class, e.client); err != nil {
 		return err
 	}
 	hasSlot := e.server.querySlots.Acquire(e.client)
 	if !hasSlot {
-		e.server.gate.Release(class)
+		e.slot.Release()
 		return newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d concurrent queries", e.server.config.MaxConcurrentQueries)
 	}
-	e.class, e.isAdmitted = class, true
+	e.isAdmitted = true
 	return nil
 }
 
 func (e *exchange) releaseSlots() {
 	if e.isAdmitted {
 		e.server.querySlots.Release(e.client)
-		e.server.gate.Release(e.class)
+		e.slot.Release()
 	}
 }
 
@@ -147,7 +147,7 @@ func (e *exchange) sendHeader() {
 	}
 	e.headerSent = true
 	if e.isAdmitted {
-		e.server.gate.RecordProgress(e.class)
+		e.slot.RecordProgress()
 	}
 	// The deadline ends the query of a client that stops reading. Every writer of net/http supports it.
 	_ = http.NewResponseController(e.writer).SetWriteDeadline(getWriteDeadline(e.query.Deadline(), time.Now()))
@@ -170,10 +170,9 @@ func (e *exchange) Write(data []byte) (int, error) {
 
 // sendBody sends a short prefix and data at once, and before the first bytes the header.
 func (e *exchange) sendBody(prefix, data []byte) error {
-	// The size of an engine's answer is unknown in advance, and that of rows is an estimate.
-	if e.isAdmitted && e.class == admission.ClassSmall && e.sentBytes > admission.MaxSmallSize {
-		e.server.gate.Reclassify(e.class, admission.ClassLarge)
-		e.class = admission.ClassLarge
+	if e.isAdmitted {
+		e.slot.BeginWrite()
+		defer func() { e.slot.EndWrite(e.sentBytes) }()
 	}
 	e.sendHeader()
 	if len(prefix) > 0 {

@@ -1,6 +1,6 @@
 // Package admission keeps a gateway's goodput near its capacity under overload, by
 // three mechanisms (journal/admission.md):
-//   - a concurrency limit for each Class, which rises only while CPU time is idle;
+//   - a concurrency limit for each Class, which exempts blocked queries and rises while CPU time is idle;
 //   - a bounded fair queue with a delay target;
 //   - backpressure: refusals and new connections are rate-limited, because either
 //     costs a large part of what an answer does.
@@ -22,7 +22,7 @@ import (
 // Class selects one of the independent limits, so that long answers cannot take the slots of short ones.
 type Class int
 
-// The classes. An answer of unknown size starts as ClassSmall; see Gate.Reclassify.
+// The classes. An answer of unknown size starts as ClassSmall; see Slot.EndWrite.
 const (
 	ClassSmall Class = iota
 	ClassLarge
@@ -35,12 +35,12 @@ var minLimits = [classCount]int{ClassSmall: 32, ClassLarge: 16}
 
 const processorsPerMinLimit = 4
 
-// MaxSmallSize is the largest answer of ClassSmall, in bytes: about 25 ms of CPU time.
-const MaxSmallSize = 16 << 20
+// maxSmallSize is the largest answer of ClassSmall, in bytes: about 25 ms of CPU time.
+const maxSmallSize = 16 << 20
 
 // ClassifySize returns the class of an answer of about size bytes.
 func ClassifySize(size int64) Class {
-	if size > MaxSmallSize {
+	if size > maxSmallSize {
 		return ClassLarge
 	}
 	return ClassSmall
@@ -85,10 +85,11 @@ func NewGate(processorCount int) *Gate {
 	return g
 }
 
-// Acquire waits until the client's query may start. It fails with ErrOverloaded or
-// the error of ctx. Otherwise the caller must call Release.
-func (g *Gate) Acquire(ctx context.Context, class Class, client httpserver.Client) error {
-	queued, err := g.acquireOrEnqueue(class, client)
+// Acquire waits until the client's query may start, and initializes slot. It fails with
+// ErrOverloaded or the error of ctx. Otherwise the caller must release slot.
+func (g *Gate) Acquire(ctx context.Context, slot *Slot, class Class, client httpserver.Client) error {
+	slot.gate, slot.class = g, class
+	queued, err := g.acquireOrEnqueue(slot, client)
 	if queued == nil {
 		return err
 	}
@@ -101,60 +102,38 @@ func (g *Gate) Acquire(ctx context.Context, class Class, client httpserver.Clien
 	case err := <-queued.result:
 		return err
 	case <-ctx.Done():
-		g.cancelWaiter(class, queued)
+		g.cancelWaiter(queued)
 		return ctx.Err()
 	}
 }
 
 // acquireOrEnqueue returns no waiter if the query is admitted or refused at once.
-func (g *Gate) acquireOrEnqueue(class Class, client httpserver.Client) (*waiter, error) {
+func (g *Gate) acquireOrEnqueue(slot *Slot, client httpserver.Client) (*waiter, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.limiters[class].tryAcquire() {
+	if g.limiters[slot.class].tryAcquire(slot) {
 		return nil, nil
 	}
 	if !g.queueSlots.Acquire(client) {
 		return nil, ErrOverloaded
 	}
-	queued := &waiter{client: client, queuedAt: time.Now(), result: make(chan error, 1)}
-	g.limiters[class].addWaiter(queued)
+	queued := &waiter{slot: slot, client: client, queuedAt: time.Now(), result: make(chan error, 1)}
+	g.limiters[slot.class].addWaiter(queued)
 	return queued, nil
 }
 
-func (g *Gate) cancelWaiter(class Class, cancelled *waiter) {
+func (g *Gate) cancelWaiter(cancelled *waiter) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	current := g.limiters[cancelled.slot.class]
 	if cancelled.element != nil {
-		g.limiters[class].queue.removeWaiter(cancelled)
+		current.queue.removeWaiter(cancelled)
 		return
 	}
 	wasAdmitted := <-cancelled.result == nil
 	if wasAdmitted {
-		g.limiters[class].releaseSlot()
+		current.releaseSlot(cancelled.slot)
 	}
-}
-
-// Release ends a query that Acquire has admitted.
-func (g *Gate) Release(class Class) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.limiters[class].releaseSlot()
-}
-
-// RecordProgress reports that an admitted query has started its answer, or waits for
-// another reason than an outage. That lets the limit rise while CPU time is idle.
-func (g *Gate) RecordProgress(class Class) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.limiters[class].progressCount++
-}
-
-// Reclassify moves a running query to another class, even above that class's limit.
-func (g *Gate) Reclassify(from, to Class) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.limiters[to].runningCount++
-	g.limiters[from].releaseSlot()
 }
 
 // QueueLength returns the number of queries that wait in Acquire.

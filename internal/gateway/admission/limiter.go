@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// adjustInterval is the period of limiter.observeUtilization and limiter.refuseExpired.
@@ -23,9 +26,9 @@ const delayTarget = 500 * time.Millisecond
 type limiter struct {
 	processorCount  int
 	minLimit, limit int
-	// runningCount is at least limit while the queue is not empty.
-	runningCount int
-	// progressCount counts the calls of Gate.RecordProgress since observeUtilization,
+	// running has at least limit slots while the queue is not empty.
+	running []*Slot
+	// progressCount counts the calls of Slot.RecordProgress since observeUtilization,
 	// and admissionCount the queries that have left the queue to run.
 	progressCount, admissionCount int
 	queue                         fairQueue
@@ -38,12 +41,18 @@ func newLimiter(minLimit, processorCount int) *limiter {
 
 func (l *limiter) needsAdjustment() bool { return l.queue.length > 0 || l.limit > l.minLimit }
 
-func (l *limiter) tryAcquire() bool {
-	if l.runningCount >= l.limit {
+func (l *limiter) tryAcquire(slot *Slot) bool {
+	if len(l.running) >= l.limit {
 		return false
 	}
-	l.runningCount++
+	l.addSlot(slot)
 	return true
+}
+
+func (l *limiter) addSlot(slot *Slot) {
+	slot.index = len(l.running)
+	slot.remainingLease.Store(leaseIntervals)
+	l.running = append(l.running, slot)
 }
 
 func (l *limiter) addWaiter(added *waiter) {
@@ -54,19 +63,23 @@ func (l *limiter) addWaiter(added *waiter) {
 	l.queue.pushWaiter(added)
 }
 
-func (l *limiter) releaseSlot() {
-	l.runningCount--
+func (l *limiter) releaseSlot(slot *Slot) {
+	last := len(l.running) - 1
+	l.running[slot.index] = l.running[last]
+	l.running[slot.index].index = slot.index
+	l.running = slices.Delete(l.running, last, last+1)
 	l.admitWaiters()
 }
 
 // admitWaiters takes the newest queries under overload. In arrival order,
 // each would start just as its client timed out.
 func (l *limiter) admitWaiters() {
-	for l.queue.length > 0 && l.runningCount < l.limit {
-		l.runningCount++
+	for l.queue.length > 0 && len(l.running) < l.limit {
 		l.admissionCount++
 		l.detector.windowExcess--
-		l.queue.popNext(l.detector.isOverloaded).result <- nil
+		admitted := l.queue.popNext(l.detector.isOverloaded)
+		l.addSlot(admitted.slot)
+		admitted.result <- nil
 	}
 }
 
@@ -77,21 +90,34 @@ func (l *limiter) observeUtilization(utilization float64, now time.Time) {
 	l.progressCount, l.admissionCount = 0, 0
 }
 
-// adjustLimit uses idle CPU time, which means that the running queries wait for workers or
-// clients. As in TCP's slow start, the step follows the progress, so that the backlog of an
+// ageLeases returns the number of queries that wait for a slow client or worker.
+func (l *limiter) ageLeases() (blockedCount int) {
+	for _, slot := range l.running {
+		remainingLease := slot.remainingLease.Add(-1)
+		if remainingLease <= 0 {
+			blockedCount++
+		}
+	}
+	return blockedCount
+}
+
+// adjustLimit keeps minLimit slots beside the blocked queries, and adds more while CPU time
+// is idle. As in TCP's slow start, the step follows the progress, so that the backlog of an
 // outage stays in the queue, where it is cheap and in order.
 func (l *limiter) adjustLimit(utilization float64) {
+	maxIncrease := increasePerAnswer * l.progressCount
+	floor := min(l.minLimit+l.ageLeases(), l.limit+maxIncrease)
 	switch {
 	case l.queue.length == 0:
-		l.limit = min(l.limit, 2*l.runningCount+l.minLimit)
+		l.limit = max(min(l.limit, 2*len(l.running)+l.minLimit), floor)
 	case utilization < saturatedUtilization:
 		idleShare := 1 - utilization/saturatedUtilization
-		maxIncrease := int(idleShare * float64(maxIncreasePerProcessor*l.processorCount))
-		l.limit = l.runningCount + 1 + min(increasePerAnswer*l.progressCount, maxIncrease)
-		l.admitWaiters()
+		idleIncrease := int(idleShare * float64(maxIncreasePerProcessor*l.processorCount))
+		l.limit = max(len(l.running)+1+min(maxIncrease, idleIncrease), floor)
 	default:
-		l.limit = max(int(decreaseFactor*float64(l.limit)), l.minLimit)
+		l.limit = floor + int(decreaseFactor*float64(max(l.limit-floor, 0)))
 	}
+	l.admitWaiters()
 }
 
 func (l *limiter) refuseExpired(maxWait time.Duration, maxCount int, now time.Time) (refusalCount int) {

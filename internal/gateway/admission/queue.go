@@ -9,6 +9,7 @@ import (
 
 // waiter is a queued query.
 type waiter struct {
+	slot     *Slot
 	client   httpserver.Client
 	queuedAt time.Time
 	// result has room for its one value.
