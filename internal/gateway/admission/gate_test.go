@@ -13,10 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func fillClass(t *testing.T, gate *Gate, class Class) {
-	for range minLimits[class] {
-		require.NoError(t, gate.Acquire(t.Context(), class, heavyClient))
+func fillClass(t *testing.T, gate *Gate, class Class) []Slot {
+	slots := make([]Slot, minLimits[class])
+	for index := range slots {
+		require.NoError(t, gate.Acquire(t.Context(), &slots[index], class, heavyClient))
 	}
+	return slots
 }
 
 func TestCancellationsLeakNoSlot(t *testing.T) {
@@ -26,16 +28,18 @@ func TestCancellationsLeakNoSlot(t *testing.T) {
 		clients.Go(func() {
 			for range 50 {
 				ctx, cancel := context.WithTimeout(t.Context(), rand.N(2*time.Millisecond))
-				if gate.Acquire(ctx, ClassSmall, heavyClient) == nil {
+				var slot Slot
+				err := gate.Acquire(ctx, &slot, ClassSmall, heavyClient)
+				if err == nil {
 					time.Sleep(time.Millisecond)
-					gate.Release(ClassSmall)
+					slot.Release()
 				}
 				cancel()
 			}
 		})
 	}
 	clients.Wait()
-	assert.Zero(t, gate.limiters[ClassSmall].runningCount)
+	assert.Empty(t, gate.limiters[ClassSmall].running)
 	assert.Zero(t, gate.QueueLength())
 }
 
@@ -43,12 +47,11 @@ func TestLargeAnswersTakeNoSlotOfSmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(1)
 		fillClass(t, gate, ClassLarge)
-		fillClass(t, gate, ClassSmall)
-		gate.Reclassify(ClassSmall, ClassLarge)
+		fillClass(t, gate, ClassSmall)[0].EndWrite(maxSmallSize + 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		assert.NoError(t, gate.Acquire(ctx, ClassSmall, heavyClient))
-		assert.ErrorIs(t, gate.Acquire(ctx, ClassLarge, heavyClient), context.DeadlineExceeded)
+		assert.NoError(t, gate.Acquire(ctx, new(Slot), ClassSmall, heavyClient))
+		assert.ErrorIs(t, gate.Acquire(ctx, new(Slot), ClassLarge, heavyClient), context.DeadlineExceeded)
 	})
 }
 
@@ -78,7 +81,7 @@ func TestConnectionsAreThrottledOnlyWhileTheQueueIsLong(t *testing.T) {
 		fillClass(t, gate, ClassSmall)
 		assert.Zero(t, measureAccepts())
 		for range congestedLengthPerProcessor {
-			go func() { _ = gate.Acquire(t.Context(), ClassSmall, heavyClient) }()
+			go func() { _ = gate.Acquire(t.Context(), new(Slot), ClassSmall, heavyClient) }()
 		}
 		synctest.Wait()
 		assert.Equal(t, time.Second, measureAccepts())

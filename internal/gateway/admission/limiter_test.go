@@ -13,6 +13,9 @@ import (
 
 var heavyClient, lightClient = httpserver.ParseClient("192.0.2.1:1"), httpserver.ParseClient("192.0.2.2:1")
 
+// The queries of blockedClient never complete.
+var blockedClient = httpserver.ParseClient("192.0.2.3:1")
+
 // capacityPerMillisecond is how many queries the simulated processor completes.
 const capacityPerMillisecond = 1
 
@@ -26,11 +29,12 @@ type simulation struct {
 	refusalCount int
 	// isBlocked means that no query completes, and the processor is idle.
 	isBlocked bool
+	clients   map[*Slot]httpserver.Client
 }
 
 func newSimulation() *simulation {
 	gate := NewGate(1)
-	return &simulation{limiter: gate.limiters[ClassSmall], gate: gate, now: time.Unix(0, 0), waits: map[httpserver.Client][]time.Duration{}}
+	return &simulation{limiter: gate.limiters[ClassSmall], gate: gate, now: time.Unix(0, 0), clients: map[*Slot]httpserver.Client{}, waits: map[httpserver.Client][]time.Duration{}}
 }
 
 // runPhase resets the results. Each client of arrivals sends one query in each period.
@@ -44,8 +48,8 @@ func (s *simulation) runPhase(duration, period time.Duration, arrivals ...httpse
 		utilization := 0.0
 		if !s.isBlocked {
 			utilization = 1
-			for range min(capacityPerMillisecond, s.runningCount) {
-				s.releaseSlot()
+			for range capacityPerMillisecond {
+				s.completeQuery()
 			}
 		}
 		if elapsed%adjustInterval == 0 {
@@ -55,13 +59,26 @@ func (s *simulation) runPhase(duration, period time.Duration, arrivals ...httpse
 	}
 }
 
+// completeQuery ends the running query that has the shortest lease and is not blocked, if there is one.
+func (s *simulation) completeQuery() {
+	unblocked := slices.DeleteFunc(slices.Clone(s.running), func(slot *Slot) bool { return s.clients[slot] == blockedClient })
+	if len(unblocked) == 0 {
+		return
+	}
+	s.progressCount++
+	s.releaseSlot(slices.MinFunc(unblocked, func(a, b *Slot) int { return int(a.remainingLease.Load() - b.remainingLease.Load()) }))
+}
+
 func (s *simulation) addQueries(clients []httpserver.Client) {
 	for _, client := range clients {
-		if s.tryAcquire() {
+		slot := new(Slot)
+		s.clients[slot] = client
+		isAdmitted := s.tryAcquire(slot)
+		if isAdmitted {
 			s.waits[client] = append(s.waits[client], 0)
 			continue
 		}
-		added := &waiter{client: client, queuedAt: s.now, result: make(chan error, 1)}
+		added := &waiter{slot: slot, client: client, queuedAt: s.now, result: make(chan error, 1)}
 		s.addWaiter(added)
 		s.queued = append(s.queued, added)
 	}
@@ -92,7 +109,7 @@ func TestOverloadStartsFreshQueriesAndEndsWithinASecond(t *testing.T) {
 	s.runPhase(10*time.Second, time.Millisecond, repeatHeavyClient(2)...)
 	assert.InDelta(t, 10_000, len(s.waits[heavyClient]), 100)
 	assert.LessOrEqual(t, slices.Max(s.waits[heavyClient]), adjustInterval)
-	assert.Equal(t, s.minLimit, s.runningCount)
+	assert.Len(t, s.running, s.minLimit)
 	assert.GreaterOrEqual(t, s.refusalCount, 10_000)
 
 	s.runPhase(time.Second, 2*time.Millisecond, heavyClient)
@@ -127,13 +144,36 @@ func TestBacklogOfAnOutageStaysQueuedAndDrainsInOrder(t *testing.T) {
 	s := newSimulation()
 	s.isBlocked = true
 	s.runPhase(outage, 2*time.Millisecond, heavyClient)
-	assert.Less(t, s.runningCount, s.queue.length/10)
+	assert.Less(t, len(s.running), s.queue.length/10)
 
 	s.isBlocked = false
 	s.runPhase(2*outage, 2*time.Millisecond, heavyClient)
 	assert.Zero(t, s.refusalCount)
 	assert.LessOrEqual(t, slices.Max(s.waits[heavyClient]), outage)
 	assert.Zero(t, s.queue.length)
+}
+
+func TestSlowClientsLeaveTheMinimumLimitOnASaturatedProcessor(t *testing.T) {
+	s := newSimulation()
+	for range 20 {
+		s.addQueries(slices.Repeat([]httpserver.Client{blockedClient}, s.minLimit/2))
+		for _, slot := range s.running {
+			slot.BeginWrite()
+		}
+		s.runPhase(2*adjustInterval, 2*time.Millisecond, lightClient)
+		require.Zero(t, s.queue.length)
+		require.Zero(t, slices.Max(s.waits[lightClient]))
+	}
+}
+
+func TestSlowWorkersLeaveTheMinimumLimitOnASaturatedProcessor(t *testing.T) {
+	s := newSimulation()
+	for range 10 * s.minLimit {
+		s.addQueries([]httpserver.Client{blockedClient})
+		s.runPhase(adjustInterval, 2*time.Millisecond, lightClient)
+		require.Zero(t, s.queue.length)
+		require.Zero(t, slices.Max(s.waits[lightClient]))
+	}
 }
 
 func TestLongOutageBoundsTheWait(t *testing.T) {
@@ -148,13 +188,12 @@ func TestLimitDoublesWithIdleTimeAndProgressAndFallsWithout(t *testing.T) {
 	s := newSimulation()
 	s.addQueries(repeatHeavyClient(10_000))
 	for range 4 {
-		for range s.runningCount {
-			s.gate.RecordProgress(ClassSmall)
-			s.releaseSlot()
+		for range len(s.running) {
+			s.completeQuery()
 		}
 		s.observeUtilization(0, s.now)
 	}
-	assert.Greater(t, s.runningCount, 10*s.minLimit)
+	assert.Greater(t, len(s.running), 10*s.minLimit)
 	s.runPhase(2*time.Second, time.Millisecond)
-	assert.Equal(t, s.minLimit, s.runningCount)
+	assert.Len(t, s.running, s.minLimit)
 }
