@@ -50,13 +50,6 @@ func ClassifySize(size int64) Class {
 // remaining connections could take all CPU time with requests that are refused at once.
 const maxQueueLength = httpserver.DefaultMaxConnections
 
-// maxQueueDelay bounds the wait in a backlog. A query with a short timeout keeps a fifth of it.
-const maxQueueDelay = 15 * time.Second
-
-func getMaxWait(queryTimeout time.Duration) time.Duration {
-	return min(maxQueueDelay, queryTimeout*4/5)
-}
-
 // ErrOverloaded is the error of a refused query.
 var ErrOverloaded = errors.New("the gateway could not start the query in time, because too many others are running")
 
@@ -166,7 +159,7 @@ func (g *Gate) adjustUntilSettled(ctx context.Context, getQueryTimeout func() ti
 	previous := 1.0
 	for ctxtime.Sleep(ctx, adjustInterval) {
 		utilization := meter.MeasureLoad().GetUtilization(runtime.GOMAXPROCS(0))
-		needsAdjustment := g.adjustLimiters(max(utilization, previous), getMaxWait(getQueryTimeout()), time.Now())
+		needsAdjustment := g.adjustLimiters(max(utilization, previous), getQueryTimeout(), time.Now())
 		if !needsAdjustment {
 			return
 		}
@@ -174,7 +167,7 @@ func (g *Gate) adjustUntilSettled(ctx context.Context, getQueryTimeout func() ti
 	}
 }
 
-func (g *Gate) adjustLimiters(utilization float64, maxWait time.Duration, now time.Time) (needsAdjustment bool) {
+func (g *Gate) adjustLimiters(utilization float64, queryTimeout time.Duration, now time.Time) (needsAdjustment bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	admissionCount := 0
@@ -182,7 +175,7 @@ func (g *Gate) adjustLimiters(utilization float64, maxWait time.Duration, now ti
 	for _, current := range slices.Backward(g.limiters[:]) {
 		admissionCount += current.admissionCount
 		current.observeUtilization(utilization, now)
-		refusalCount := current.refuseExpired(maxWait, g.budget.getRefusalAllowance(now), now)
+		refusalCount := current.refuseExpired(queryTimeout, g.budget.getRefusalAllowance(now), now)
 		g.budget.chargeRefusals(refusalCount, now)
 		needsAdjustment = needsAdjustment || current.needsAdjustment()
 	}

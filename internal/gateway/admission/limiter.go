@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,13 +15,16 @@ const (
 	maxIncreasePerProcessor = 128
 	// increasePerAnswer makes the limit grow exponentially while up to two thirds of the queries block.
 	increasePerAnswer = 2
-	// decreaseFactor halves the limit in a third of a second.
-	decreaseFactor = 0.9
+	// decreaseDivisor halves the limit of unblocked queries in about a quarter of a second.
+	decreaseDivisor = 8
 )
 
 // delayTarget is the wait after which an overloaded class refuses a query. It follows
 // from clients' timeouts, so it does not scale with the heartbeat interval.
 const delayTarget = 500 * time.Millisecond
+
+// maxQueueDelay bounds the wait in a backlog.
+const maxQueueDelay = 15 * time.Second
 
 // limiter is the concurrency limit and the queue of one Class. It has no clock or lock.
 type limiter struct {
@@ -31,8 +35,11 @@ type limiter struct {
 	// progressCount counts the calls of Slot.RecordProgress since observeUtilization,
 	// and admissionCount the queries that have left the queue to run.
 	progressCount, admissionCount int
-	queue                         fairQueue
-	detector                      overloadDetector
+	// answeredAt is the end of the last adjustInterval in which a query sent bytes, as hasAnswered records.
+	answeredAt  time.Time
+	hasAnswered atomic.Bool
+	queue       fairQueue
+	detector    overloadDetector
 }
 
 func newLimiter(minLimit, processorCount int) *limiter {
@@ -59,7 +66,7 @@ func (l *limiter) addWaiter(added *waiter) {
 	if l.queue.length == 0 {
 		l.detector.observeEmptyQueue(added.queuedAt)
 	}
-	l.detector.windowExcess++
+	l.detector.window.arrivalCount++
 	l.queue.pushWaiter(added)
 }
 
@@ -76,7 +83,7 @@ func (l *limiter) releaseSlot(slot *Slot) {
 func (l *limiter) admitWaiters() {
 	for l.queue.length > 0 && len(l.running) < l.limit {
 		l.admissionCount++
-		l.detector.windowExcess--
+		l.detector.window.admissionCount++
 		admitted := l.queue.popNext(l.detector.isOverloaded)
 		l.addSlot(admitted.slot)
 		admitted.result <- nil
@@ -85,9 +92,13 @@ func (l *limiter) admitWaiters() {
 
 // observeUtilization takes the share of the available CPU time that the process has demanded.
 func (l *limiter) observeUtilization(utilization float64, now time.Time) {
-	l.detector.observeQueue(l.queue.length, utilization >= saturatedUtilization, now)
+	l.detector.observeQueue(l.queue.length, l.processorCount, utilization >= saturatedUtilization, now)
 	l.adjustLimit(utilization)
 	l.progressCount, l.admissionCount = 0, 0
+	hasAnswered := l.hasAnswered.Swap(false)
+	if hasAnswered {
+		l.answeredAt = now
+	}
 }
 
 // ageLeases returns the number of queries that wait for a slow client or worker.
@@ -105,8 +116,9 @@ func (l *limiter) ageLeases() (blockedCount int) {
 // is idle. As in TCP's slow start, the step follows the progress, so that the backlog of an
 // outage stays in the queue, where it is cheap and in order.
 func (l *limiter) adjustLimit(utilization float64) {
+	blockedCount := l.ageLeases()
 	maxIncrease := increasePerAnswer * l.progressCount
-	floor := min(l.minLimit+l.ageLeases(), l.limit+maxIncrease)
+	floor := min(l.minLimit+blockedCount, l.limit+maxIncrease)
 	switch {
 	case l.queue.length == 0:
 		l.limit = max(min(l.limit, 2*len(l.running)+l.minLimit), floor)
@@ -115,13 +127,22 @@ func (l *limiter) adjustLimit(utilization float64) {
 		idleIncrease := int(idleShare * float64(maxIncreasePerProcessor*l.processorCount))
 		l.limit = max(len(l.running)+1+min(maxIncrease, idleIncrease), floor)
 	default:
-		l.limit = floor + int(decreaseFactor*float64(max(l.limit-floor, 0)))
+		l.limit = max(l.limit-max(l.limit-blockedCount, 0)/decreaseDivisor, floor)
 	}
 	l.admitWaiters()
 }
 
-func (l *limiter) refuseExpired(maxWait time.Duration, maxCount int, now time.Time) (refusalCount int) {
-	expired := l.queue.popQueuedBefore(now.Add(-maxWait), 0, maxCount)
+// getMaxWait leaves a query a part of its timeout to run. An outage leaves
+// more, because the queue will restart slowly, and arrival order would then keep every query near its timeout.
+func (l *limiter) getMaxWait(queryTimeout time.Duration, now time.Time) time.Duration {
+	if now.Sub(l.answeredAt) >= leaseDuration {
+		return min(maxQueueDelay, queryTimeout*3/4)
+	}
+	return min(maxQueueDelay, queryTimeout*19/20)
+}
+
+func (l *limiter) refuseExpired(queryTimeout time.Duration, maxCount int, now time.Time) (refusalCount int) {
+	expired := l.queue.popQueuedBefore(now.Add(-l.getMaxWait(queryTimeout, now)), 0, maxCount)
 	if l.detector.isOverloaded {
 		// A flood must not cause refusals for a client with a much shorter queue.
 		exemptLength := l.queue.getMeanLength() / 2

@@ -53,7 +53,7 @@ func (s *simulation) runPhase(duration, period time.Duration, arrivals ...httpse
 			}
 		}
 		if elapsed%adjustInterval == 0 {
-			s.gate.adjustLimiters(utilization, maxQueueDelay, s.now)
+			s.gate.adjustLimiters(utilization, time.Minute, s.now)
 			s.queued = slices.DeleteFunc(s.queued, s.collectResult)
 		}
 	}
@@ -101,7 +101,7 @@ func repeatHeavyClient(count int) []httpserver.Client {
 	return slices.Repeat([]httpserver.Client{heavyClient}, count)
 }
 
-const detectionTime = 2 * overloadScore * growthWindow
+const detectionTime = 2 * minSlowGrowthCount * growthWindow
 
 func TestOverloadStartsFreshQueriesAndEndsWithinASecond(t *testing.T) {
 	s := newSimulation()

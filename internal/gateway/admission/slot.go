@@ -5,9 +5,12 @@ import (
 	"time"
 )
 
-// leaseIntervals is how many adjustIntervals a query may send nothing before it counts
-// as blocked by a worker. Its share of a saturated processor comes much sooner.
-const leaseIntervals = int32(time.Second / adjustInterval)
+const (
+	// leaseDuration is how long a query may send nothing before it counts as blocked
+	// by a worker. Its share of a saturated processor comes much sooner.
+	leaseDuration  = time.Second
+	leaseIntervals = int32(leaseDuration / adjustInterval)
+)
 
 // Slot belongs to one running query, from Gate.Acquire until Release.
 type Slot struct {
@@ -42,6 +45,7 @@ func (s *Slot) BeginWrite() { s.remainingLease.Store(0) }
 // query to ClassLarge, even beyond that class's limit.
 func (s *Slot) EndWrite(sentBytes int64) {
 	s.remainingLease.Store(leaseIntervals)
+	s.gate.limiters[s.class].hasAnswered.Store(true)
 	if ClassifySize(sentBytes) <= s.class {
 		return
 	}

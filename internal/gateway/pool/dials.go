@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -51,7 +52,9 @@ func (p *Pool) startDials(worker *workerPool) {
 		if !worker.isConnected() {
 			worker.progressAt, worker.handshakeDuration, worker.exchangeDuration = now, initialHandshakeDuration, 0
 		}
-		if !worker.isUnreachable {
+		if p.hasStalledConnection(worker, now) {
+			worker.unreplaced = slices.Delete(worker.unreplaced, 0, 1)
+		} else if !worker.isUnreachable {
 			p.budget.chargeDial(now)
 		}
 		worker.dialedAt = now
@@ -73,7 +76,17 @@ func (p *Pool) mayDial(worker *workerPool, now time.Time) bool {
 		return true
 	}
 	expectedWait := max(worker.exchangeDuration, now.Sub(worker.progressAt))
-	return expectedWait >= max(minLongExchange, longExchangeHandshakes*max(worker.handshakeDuration, p.handshakeDuration)) || p.budget.hasToken(now)
+	return expectedWait >= p.getLongExchange(worker) || p.hasStalledConnection(worker, now) || p.budget.hasToken(now)
+}
+
+func (p *Pool) getLongExchange(worker *workerPool) time.Duration {
+	return max(minLongExchange, longExchangeHandshakes*max(worker.handshakeDuration, p.handshakeDuration))
+}
+
+// hasStalledConnection reports whether a slow client or engine holds a connection. Each is replaced
+// once without a token, or such queries would take connections faster than the budget adds them.
+func (p *Pool) hasStalledConnection(worker *workerPool, now time.Time) bool {
+	return len(worker.unreplaced) > 0 && now.Sub(worker.unreplaced[0].busySince) >= p.getLongExchange(worker)
 }
 
 func (p *Pool) scheduleDials(worker *workerPool) {

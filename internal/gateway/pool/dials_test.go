@@ -91,6 +91,20 @@ func TestLongExchangesAreNotLimitedByTheBudget(t *testing.T) {
 	})
 }
 
+func TestSlowClientsDoNotDelayShortExchanges(t *testing.T) {
+	runSimulatedPool(t, func(t *testing.T, p *simulatedPool) {
+		const workerCount = 10
+		var slowClients sync.WaitGroup
+		defer slowClients.Wait()
+		var waits []time.Duration
+		for startedAt := time.Now(); time.Since(startedAt) < 5*time.Second; time.Sleep(dialInterval) {
+			slowClients.Go(func() { p.runExchanges(workerCount, workerCount, time.Minute) })
+			waits = append(waits, slices.Max(p.runExchanges(workerCount, workerCount, roundTrip)))
+		}
+		assert.LessOrEqual(t, slices.Max(waits), redialInterval)
+	})
+}
+
 func TestDistantWorkersAreNotLimitedByTheBudget(t *testing.T) {
 	runSimulatedPool(t, func(t *testing.T, p *simulatedPool) {
 		p.roundTrip = 80 * time.Millisecond

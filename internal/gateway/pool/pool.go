@@ -45,6 +45,8 @@ type workerPool struct {
 	idle []*Connection
 	// busyCount is the number of connections that callers hold.
 	busyCount int
+	// unreplaced holds those for which no replacement has been dialed, the oldest first.
+	unreplaced []*Connection
 	// waiters are served by dials and by released connections alike.
 	waiters waiterHeap
 	dialState
@@ -84,6 +86,7 @@ func (w *workerPool) markBusy(connection *Connection) {
 	if w.busyCount == 1 {
 		w.progressAt = connection.busySince
 	}
+	w.unreplaced = append(w.unreplaced, connection)
 }
 
 // IsConnected reports whether the pool has a connection to the worker, idle or not, or is dialing one.
@@ -111,6 +114,7 @@ func (p *Pool) releaseConnection(connection *Connection, isReusable bool) {
 	defer p.mutex.Unlock()
 	worker, now := connection.worker, time.Now()
 	worker.busyCount--
+	worker.unreplaced = slices.DeleteFunc(worker.unreplaced, func(other *Connection) bool { return other == connection })
 	if isReusable {
 		worker.progressAt, worker.succeededAt, worker.exchangeDuration = now, now, now.Sub(connection.busySince)
 		p.budget.creditExchange(now)
