@@ -9,8 +9,9 @@ import (
 	"lukechampine.com/blake3/guts"
 )
 
-// batchSize is the amount of data that Encode reads and writes at once.
-const batchSize = 16 * GroupSize
+// batchSize is the amount of data that Encode reads and writes at once. With its hashes it
+// fits socket.MaxBatchSize, and so takes one system call, not one for each TLS record.
+const batchSize = 8 * GroupSize
 
 type encoder struct {
 	tree     treeReader

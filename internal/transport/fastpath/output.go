@@ -1,6 +1,8 @@
 package fastpath
 
 import (
+	"cmp"
+	"io"
 	"sync"
 
 	"github.com/fathom-archive/chunksched/internal/transport/socket"
@@ -20,8 +22,10 @@ type outputBuffer struct {
 	err error
 }
 
+func (b *outputBuffer) hasRoom(data []byte) bool { return len(b.unsent)+len(data) <= maxBufferedSize }
+
 func (b *outputBuffer) write(c *connection, data []byte) error {
-	if b.err != nil || len(b.unsent)+len(data) > maxBufferedSize {
+	if b.err != nil || !b.hasRoom(data) {
 		return b.flush(c, data)
 	}
 	if b.unsent == nil {
@@ -33,10 +37,10 @@ func (b *outputBuffer) write(c *connection, data []byte) error {
 
 // flush sends the buffered bytes and then data. A failure aborts the connection.
 func (b *outputBuffer) flush(c *connection, data []byte) error {
-	if b.err == nil {
-		b.err = sendParts(c, b.unsent, data)
-		if b.err != nil {
-			c.abort()
+	for _, part := range [...][]byte{b.unsent, data} {
+		if len(part) > 0 && b.err == nil {
+			_, err := c.Conn.Write(part)
+			b.recordError(c, err)
 		}
 	}
 	if b.unsent != nil {
@@ -46,22 +50,24 @@ func (b *outputBuffer) flush(c *connection, data []byte) error {
 	return b.err
 }
 
-// sendParts makes one system call for both parts and their TLS records.
-func sendParts(c *connection, prefix, data []byte) (err error) {
-	needsSeveralWrites := c.tlsState != nil || len(prefix) > 0
-	if needsSeveralWrites && len(data) > 0 && len(data) <= socket.MaxBatchSize {
-		c.socket.BeginBatch()
-		defer func() {
-			batchErr := c.socket.EndBatch()
-			if err == nil {
-				err = batchErr
-			}
-		}()
+// writeBatch passes data to body, which writes to b. If b cannot hold it, one system call sends the
+// buffered bytes, data, and the framing of both: that of an HTTP chunk and of TLS records.
+func (b *outputBuffer) writeBatch(c *connection, body io.Writer, data []byte, isChunked bool) (int, error) {
+	needsSeveralWrites := c.tlsState != nil || len(b.unsent) > 0 || isChunked
+	if !needsSeveralWrites || b.hasRoom(data) || len(data) > socket.MaxBatchSize {
+		return body.Write(data)
 	}
-	for _, part := range [...][]byte{prefix, data} {
-		if len(part) > 0 && err == nil {
-			_, err = c.Conn.Write(part)
-		}
+	c.socket.BeginBatch()
+	byteCount, err := body.Write(data)
+	_ = b.flush(c, nil) // It only appends to the batch.
+	b.recordError(c, c.socket.EndBatch())
+	return byteCount, cmp.Or(err, b.err)
+}
+
+// recordError aborts the connection at the first failure.
+func (b *outputBuffer) recordError(c *connection, err error) {
+	if b.err == nil && err != nil {
+		b.err = err
+		c.abort()
 	}
-	return err
 }

@@ -85,7 +85,7 @@ func (r *response) Write(data []byte) (int, error) {
 	if err := r.startBody(); err != nil {
 		return 0, err
 	}
-	return r.body.Write(data)
+	return r.connection.output.writeBatch(r.connection, r.body, data, r.declaredSize < 0)
 }
 
 // startBody makes the header final.

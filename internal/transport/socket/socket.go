@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// MaxBatchSize is the payload that a batch holds without an allocation.
-	MaxBatchSize = 128 << 10
+	// MaxBatchSize is the payload that a batch holds without an allocation: 128 KiB and its proof.
+	MaxBatchSize = 132 << 10
 	// bufferSize leaves room for an HTTP header and the overhead of TLS.
 	bufferSize = MaxBatchSize + 8<<10
 )
