@@ -77,7 +77,10 @@ func (c *cluster) rerunChanges(outdated publication) {
 		}
 	}
 	c.checkError(os.WriteFile(filepath.Join(c.directory, "manifest.jsonl"), manifest, 0o644))
-	c.runCommand("chunk import events manifest.jsonl --priority bulk")
+	c.waitUntil("the import is answered", func() bool {
+		_, err := c.tryCommand(c.ctx, "chunk import events manifest.jsonl --priority bulk")
+		return err == nil || strings.Contains(err.Error(), "nothing was imported, because every chunk was skipped")
+	})
 }
 
 func appendManifestLine(manifest []byte, added object) []byte {
