@@ -41,9 +41,9 @@ const reasonCount = int(unavailable) + 1
 var policies = [reasonCount]policy{
 	unavailable: {delayWeight: 1, freeShare: 1},
 	lastCopy:    {delayWeight: 1, freeShare: 1},
-	smallChange: {delayWeight: 1, freeShare: 1, sitePrice: 0.5, maxQueue: 6},
+	smallChange: {delayWeight: 1, freeShare: 1, sitePrice: 1, maxQueue: 6},
 	repair:      {delayWeight: 0.25, fillWeight: 1, freeShare: 0.6, sitePrice: 4, maxQueue: 6, peerTimeout: 1.25},
-	largeChange: {delayWeight: 0.25, freeShare: 0.8, sitePrice: 1, maxQueue: 2},
+	largeChange: {delayWeight: 0.25, freeShare: 0.8, sitePrice: 1.5, maxQueue: 2},
 	drain:       {delayWeight: 0.1, fillWeight: 8, freeShare: 1, sitePrice: 32, maxQueue: 6, peerTimeout: 30},
 	hot:         {delayWeight: 0.1, freeShare: 1, sitePrice: 4, maxQueue: 2},
 	bulkChange:  {delayWeight: 0.1, freeShare: 0.25, sitePrice: 4, maxQueue: 1},
@@ -156,7 +156,7 @@ func (o *offer) getFinishTime() float64 { return o.wait + o.duration }
 // getCost is the cost function.
 func (p *Planner) getCost(r *request, quoted *offer) float64 {
 	duration := max(quoted.duration-r.freeSeconds, 0)
-	return quoted.wait + duration + quoted.node.getPreemptionCost(r.reason, duration) + p.getPlacementPrice(r, quoted.node)
+	return quoted.wait + duration + quoted.node.getPreemptionCost(r.reason, duration) + p.getPlacementPrice(r, quoted.node, quoted.isLocal)
 }
 
 // getIndexCost is getCost for a new request of the mean size, at any site.
@@ -169,9 +169,14 @@ func (n *node) getPreemptionCost(reason pb.Reason, duration float64) float64 {
 	return n.loads[reason].delayWeight * duration
 }
 
-// getPlacementPrice returns the price of the move that may follow a placement on the candidate.
-func (p *Planner) getPlacementPrice(r *request, candidate *node) float64 {
-	return p.fleet.model.getFillPrice(r.reason, candidate.entry.fill, r.age) + p.getSitePrice(r, candidate.entry.site)
+// getPlacementPrice returns the price of the move that may follow a placement on the
+// candidate. A local build leaves the chunk at the sites at which it is.
+func (p *Planner) getPlacementPrice(r *request, candidate *node, isLocal bool) float64 {
+	price := p.fleet.model.getFillPrice(r.reason, candidate.entry.fill, r.age)
+	if isLocal {
+		return price
+	}
+	return price + p.getSitePrice(r, candidate.entry.site)
 }
 
 // quoteDownload returns the offer for a whole object.

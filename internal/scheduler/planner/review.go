@@ -267,7 +267,9 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 			continue
 		}
 		others := removeWorker(c.incoming, worker)
-		if reason := p.getDeficit(task, c, others); reason == noReason {
+		// A site that lacks the chunk would need the same download again.
+		isNeededAtSite := slices.Contains(p.getSiteSpread(version, c.holders, others).lacking, p.fleet.getNode(worker).entry.site)
+		if p.getDeficit(task, c, others) == noReason && !isNeededAtSite {
 			p.emit(task, state.OpCancel, worker, noReason)
 			c.incoming = others
 		}

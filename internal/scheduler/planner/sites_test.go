@@ -99,3 +99,38 @@ func TestExtraReplicasGoToTheSiteOfTheReads(t *testing.T) {
 	h.runWithReads(15, "b", 120, version)
 	assert.Equal(t, []string{"a", "b", "b", "b", "b", "b", "c"}, listSites(version))
 }
+
+func TestDownloadAtALackingSiteContinuesAfterASpareHasOvertakenIt(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	workers := h.addSites(4, 3, 3)
+	h.addChunks(70, workers)
+	h.SetLiveness(workers[0], state.Dead)
+	h.runCycles(200)
+	for _, worker := range workers[7:] {
+		h.bytesPerCycle[worker] = 85
+	}
+	change := h.Put(h.NewChunk(0, 10, chunkSize))
+	version := change.Adds[0]
+	assert.Equal(t, 11, h.runUntilVisible(20, change))
+	assert.NotContains(t, listSites(version), "c")
+	h.runCycles(3)
+	assert.Equal(t, []string{"a", "b", "c"}, listSites(version))
+}
+
+func TestBurstOfAppendsReachesASiteThatIsSomewhatSlower(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	for _, worker := range h.addSites(12, 12, 12)[24:] {
+		h.bytesPerCycle[worker] = 80
+	}
+	var versions []*state.Version
+	for index, chunk := range h.newChunks(0, 30) {
+		versions = append(versions, h.Put(chunk).Adds[0])
+		h.runCycles(index % 2)
+	}
+	h.runUntil(50, func() bool { return h.PendingChangeCount() == 0 })
+	for _, version := range versions {
+		assert.Equal(t, []string{"a", "b", "c"}, listSites(version))
+	}
+}

@@ -138,7 +138,7 @@ func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *dow
 		wastePrice = policies[entry.reason].fillWeight * typicalFillPrice * model.transferSeconds
 	}
 	isSooner := minReplacementGain*replacement.getFinishTime()+model.slackSeconds < remainingSeconds
-	return isSooner && replacement.cost+wastePrice < remainingSeconds+p.getPlacementPrice(&r, current)
+	return isSooner && replacement.cost+wastePrice < remainingSeconds+p.getPlacementPrice(&r, current, entry.isLocal)
 }
 
 // cancelStragglers is called once their replacements are assigned. It keeps those that
