@@ -110,10 +110,10 @@ func (s *simulation) newChangeBatch(changes []*scenario.Change, submittedAt time
 	return batch
 }
 
-// computeLeastBuildTime returns the time in which the fastest worker writes the
-// largest chunk of an edit, from a patch or from a whole download.
+// computeLeastBuildTime returns the time in which the fastest worker verifies the
+// largest chunk of an edit or a revert, from a local copy or from a whole download.
 func (s *simulation) computeLeastBuildTime(change *scenario.Change) time.Duration {
-	if !change.IsEdit() {
+	if !change.IsEdit() && change.Action != scenario.RevertChange {
 		return 0
 	}
 	var rate float64

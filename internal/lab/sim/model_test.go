@@ -41,7 +41,7 @@ func TestEditMovesItsPatchAndItsRevertMovesNothing(t *testing.T) {
 	assert.EqualValues(t, 3*100_000, result.BytesMoved)
 	assert.Equal(t, result.BytesMoved, result.OriginBytes)
 	assert.InDelta(t, 3, result.BurstSeconds.Max, 1, "the build takes 2 s")
-	assert.Less(t, result.RevertSeconds.Max, 2.0)
+	assert.InDelta(t, 3, result.RevertSeconds.Max, 1, "reading the retained copy takes 2 s")
 	assert.Greater(t, slices.Min(result.TimeOverBoundSamples), 1.0)
 }
 

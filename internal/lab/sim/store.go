@@ -13,14 +13,15 @@ import (
 var errWrongHash = errors.New("the file has another SHA-256 than the order")
 
 func (p *workerProcess) Verify(request workercore.VerifyRequest) {
-	if request.Method == workercore.VerifyPatch {
+	// A link reads its whole base, which is taken to last as long as a build.
+	if request.Method == workercore.VerifyPatch || request.Method == workercore.VerifyLink {
 		p.builds = append(p.builds, request)
 		if len(p.builds) == 1 {
 			p.continueBuild(0)
 		}
 		return
 	}
-	// A download is hashed as it arrives, and a link copies nothing.
+	// A download is hashed as it arrives.
 	p.runAfter(fsyncTime, func() { p.finishVerify(request) })
 }
 

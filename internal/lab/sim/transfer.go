@@ -22,8 +22,9 @@ type transfer struct {
 	peer *workerProcess
 	// object is the one whose bytes the source sends.
 	object uint32
-	// responseDelay lasts from the request until the response's header.
-	responseDelay time.Duration
+	// responseDelay lasts from the request until the response's header. roundTrip is the
+	// network's part of it.
+	responseDelay, roundTrip time.Duration
 	// proofBytes is the part of the proof that has not arrived. It precedes the range.
 	proofBytes int64
 	received   int64
@@ -38,7 +39,8 @@ func (p *workerProcess) Fetch(request workercore.FetchRequest) {
 	case request.Source == pb.TransferSource_TRANSFER_SOURCE_PEER:
 		t.findPeer()
 	case p.host.canReachOrigin():
-		t.responseDelay = s.drawRoundTrip(p.site, scenario.OriginSite) + s.scenario.OriginFirstByte
+		t.roundTrip = s.drawRoundTrip(p.site, scenario.OriginSite)
+		t.responseDelay = t.roundTrip + s.scenario.OriginFirstByte
 		s.schedule(s.now+t.responseDelay, nil, t, nil)
 	}
 }
@@ -174,7 +176,7 @@ func (t *transfer) storeBytes(byteCount int64) {
 	}
 	t.received += byteCount
 	if t.received == request.Length {
-		t.finish(workercore.FetchResult{ResponseDelay: t.responseDelay})
+		t.finish(workercore.FetchResult{ResponseDelay: t.responseDelay, RoundTrip: t.roundTrip})
 	} else {
 		p.worker.RangeProgressed(request.Version, request.Offset, t.received, p.readClock())
 	}

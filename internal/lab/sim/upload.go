@@ -56,7 +56,8 @@ func (t *transfer) requestFromPeer() {
 	t.proofBytes = responseSize - request.Length
 	requestDelay := s.drawLatency(p.site, host.Site)
 	u := &upload{transfer: t, remainingBytes: responseSize, latency: s.drawLatency(host.Site, p.site)}
-	t.responseDelay = requestDelay + u.latency
+	t.roundTrip = requestDelay + u.latency
+	t.responseDelay = t.roundTrip
 	s.schedule(s.now+requestDelay, &t.peer.process, u, nil)
 }
 

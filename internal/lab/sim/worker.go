@@ -41,7 +41,7 @@ type workerProcess struct {
 	transfers []*transfer
 	// readCounts holds the number of long reads in flight, by version.
 	readCounts map[uint64]int
-	// builds holds the requests to apply a patch. Only the first is running.
+	// builds holds the requests to apply a patch or to link a copy. Only the first is running.
 	builds        []workercore.VerifyRequest
 	isProbingDisk bool
 	// heartbeatAt is the arrival of the latest heartbeat.
