@@ -269,7 +269,7 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 		others := removeWorker(c.incoming, worker)
 		// A site that lacks the chunk would need the same download again.
 		isNeededAtSite := slices.Contains(p.getSiteSpread(version, c.holders, others).lacking, p.fleet.getNode(worker).entry.site)
-		if p.getDeficit(task, c, others) == noReason && !isNeededAtSite {
+		if p.getDeficit(task, c, others) == noReason && (!isNeededAtSite || replica.Reason == balance) {
 			p.emit(task, state.OpCancel, worker, noReason)
 			c.incoming = others
 		}
