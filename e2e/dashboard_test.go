@@ -38,7 +38,7 @@ func TestDashboardShowsTheClusterThroughAFailover(t *testing.T) {
 	}
 	overview := waitForPage("", "does not fit on workers of 4 distinct operators")
 	assert.Contains(t, overview, "the oldest 10 of 12")
-	assert.Contains(t, overview, "<td>2</td><td>wide</td>")
+	assert.Contains(t, overview, `<td>2</td><td class="name">wide</td>`)
 
 	leader := dev.getNode(w.getStatus().Leader)
 	killNode(t, leader)

@@ -31,7 +31,7 @@ type migration struct {
 
 // The planner starts about 2,048 versions that lack copies, and then waits for downloads.
 func TestMigrationAdoptsMoreVersionsThanThePlannerQueues(t *testing.T) {
-	runMigration(newWorkspace(t), migration{objectCount: 3000, heldCount: 2997, workerCount: 3, replicaCount: 1})
+	runMigration(newWorkspace(t), migration{objectCount: 3000, heldCount: 2997, workerCount: 3, replicaCount: 2})
 }
 
 // Each worker starts more than one retention after the previous one.

@@ -6,7 +6,9 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,16 +62,20 @@ func TestEachAlertHasARunbookAndARuleTest(t *testing.T) {
 
 func TestClusterExportsTheMetricsOfTheAlertRules(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startDev("--workers", "3", "--gateways", "1")
+	dev := w.startDev("--workers", "3", "--gateways", "2", "--set", "heartbeat_interval=1s")
+	// Two metrics exist only while they have a node to name.
+	killNode(t, dev.getNode("gateway-2"))
+	require.NoError(t, os.Remove(filepath.Join(dev.getNode("worker-1").DataDirectory, "chunks")))
+	running := slices.DeleteFunc(slices.Clone(dev.Nodes), func(target node) bool { return target.Name == "gateway-2" })
 	var exported string
-	waitUntil(t, "a leader is scraped", func() bool {
+	waitUntil(t, "a leader names both faulty nodes", func() bool {
 		exported = ""
-		for _, target := range dev.Nodes {
+		for _, target := range running {
 			metrics := scrapeNode(t, target)
 			require.Contains(t, metrics, "\nchunksched_certificate_expiry_timestamp_seconds ", target.Name)
 			exported += metrics
 		}
-		return strings.Contains(exported, "\nchunksched_scheduler_leader 1\n")
+		return strings.Contains(exported, "\nchunksched_faulty_worker{") && strings.Contains(exported, "\nchunksched_silent_gateway{")
 	})
 	problemCodes := readFile(t, "../docs/openapi.yaml")
 	for _, rule := range loadAlertRules(t) {

@@ -5,7 +5,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -68,8 +67,10 @@ func TestRepeatedPutRecoversFromAWrongObject(t *testing.T) {
 	w.putRows(100, 0)
 	requireRevision(t, dev.getNode("gateway-1"), 0)
 	published := w.listChunks()[0]
-	assert.True(t, strings.HasSuffix(published.URL, published.SHA256+"-1"), published.URL)
-	wrongObject, err := os.ReadFile(filepath.Join(objects, published.SHA256))
+	assert.Contains(t, published.URL, published.SHA256+"-1.")
+	paths, _ := filepath.Glob(filepath.Join(objects, published.SHA256+".*"))
+	require.Len(t, paths, 1)
+	wrongObject, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
 	assert.NotEqual(t, buildRows(0, 100, 0), string(wrongObject), "no object is ever replaced")
 	w.putRows(100, 0)

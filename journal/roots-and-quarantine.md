@@ -19,3 +19,9 @@ So any report starts an audit, and two gateways suffice without one, up to a thi
 **Snapshot.** Adding the new fields to the checksum would make every old gateway resynchronize for ever. They have a second checksum, which old nodes ignore. A snapshot that came from an old scheduler fails it once, and the existing resynchronization then fetches all fields. A chunk grew by 72 bytes in memory, 65 in a full snapshot and 70 in a delta.
 
 **What failed.** Keeping a pending version's finished check, to remember refusals, left it unreviewed when its root was requested later. The seeded property test found the stalled change.
+
+## What the independent review changed
+
+- **The backoff stopped small fleets.** Every quarantine quadrupled the next, disk errors included. With three operators and one disk that hangs for 80 s twice an hour, edits took 58 min at the median, and 85 of 239 never finished. A disk error now has no backoff, and no backoff applies while the fleet has no operator or space to spare. The same run: median 2.0 s, worst 72 s, none unfinished. With four operators, 272 violations of P11 became none.
+- **A linked version's object was never read.** An import with a mistyped URL became visible from hard links, and `origin gc` would then have deleted the only object. Now the schedulers check any addition whose bytes a former version has, and workers link no other pending version.
+- **Object checks made the leader's access to the origin a single point of failure.** Running the checks on followers would not have helped uploads, and a blind transfer of leadership would flap in every outage. So after a failure the leader asks each follower to repeat the access, and transfers leadership only to one that succeeds.

@@ -292,7 +292,7 @@ The second review's scripts were not kept either. A third rebuilt the sequence, 
 
 **Its failover rule was wrong at first.** It counted only numbers above those seen when a status call first named the new leader. That call took about 2 s, so the rule skipped up to two of the new leader's snapshots, and
 reported 3.00 to 3.08 s for five failovers of run 25 (3.7 s for one of the short cluster). The snapshots' arrival times refute that. For runs 25 and 26, a number counts if nobody saw it within 0.5 s of the failure.
-Another reviewer showed that this could accept a late number of the old leader. So from run 27 on, it must also exceed the number of the new leader's first linearizable read. The limit of 3 s never changed.
+A later review showed that this could accept a late number of the old leader. So from run 27 on, it must also exceed the number of the new leader's first linearizable read. The limit of 3 s never changed.
 
 ### Results
 

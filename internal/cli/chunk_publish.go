@@ -106,6 +106,9 @@ func printImport(call invocation, changes []*pb.Change, flags submitFlags) error
 			output.addLine("the import is submitted as %d changes, from %d to %d", len(changes), changes[0].Id, changes[len(changes)-1].Id)
 		}
 		output.addLine("  it %s", describeEffect(total))
+		if flags.wait && len(changes) == 1 {
+			output.addLine("  it is change %d", changes[0].Id)
+		}
 		writeSkipped(output, total)
 	})
 }

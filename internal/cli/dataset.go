@@ -67,7 +67,7 @@ func newDatasetSetCommand() *cobra.Command {
 
 func addDatasetFormatFlag(command *cobra.Command) *pb.ChunkFormat {
 	format := new(pb.ChunkFormat)
-	addParsedFlag(command.Flags(), format, manifest.ParseFormat, "format", "", "`FORMAT` of new chunks: jsonl, parquet or opaque (default: that of the first chunk)")
+	addParsedFlag(command.Flags(), format, manifest.ParseFormat, "format", "", "`FORMAT` of new chunks: jsonl, parquet or opaque. A dataset without one takes that of its first chunk")
 	return format
 }
 

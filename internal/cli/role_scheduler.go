@@ -60,7 +60,7 @@ func newVouchCommand() *cobra.Command {
 		Long: `Tell the running scheduler on this machine that its disk has lost nothing, so that it
 continues with one other scheduler. This applies to that one process.
 Vouching for a copy, or for a disk that was replaced meanwhile, can lose acknowledged changes.`,
-		Example: "  chunksched scheduler vouch --data-dir /var/lib/chunksched/scheduler",
+		Example: "  chunksched scheduler vouch --data-dir /var/lib/chunksched/scheduler/data",
 		Args:    requireArguments(),
 	}
 	directory := command.Flags().String("data-dir", "", "data `DIR` of the waiting scheduler")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -33,8 +34,17 @@ func (s apiService) ListNodes(ctx context.Context, _ *pb.ListNodesRequest) (*pb.
 func (s apiService) ListSchedulers(ctx context.Context, _ *pb.ListSchedulersRequest) (*pb.ListSchedulersResponse, error) {
 	members := s.node.ListMembers(ctx)
 	response := &pb.ListSchedulersResponse{Schedulers: convertMembers(members)}
-	response.Cause, response.Remedy = consensus.DiagnoseOutage(members)
+	if !s.hasRecentCommit() {
+		response.Cause, response.Remedy = consensus.DiagnoseOutage(members)
+	}
 	return response, nil
+}
+
+// hasRecentCommit reports whether a leader is making progress, since it commits a barrier every heartbeat.
+func (s *server) hasRecentCommit() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.lastCommandAt) < s.getSettings().OverdueTimeout()
 }
 
 func convertMembers(members []consensus.Member) []*pb.SchedulerInfo {

@@ -35,6 +35,8 @@ type driver struct {
 
 	// appliedAt is when the commit of the newest number was passed to the state machine.
 	appliedAt time.Time
+	// lastCommandAt is the same for any command.
+	lastCommandAt time.Time
 
 	// progress, if not nil, is closed at the next event that can advance a change.
 	progress chan struct{}

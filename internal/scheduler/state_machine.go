@@ -29,6 +29,7 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 	var commit *schedulercore.Commit
 	m.runEvent(func(now time.Duration) {
 		commit = m.machine.Apply(term, command)
+		m.lastCommandAt = committedAt
 		if commit.Delta != nil {
 			m.appliedAt = committedAt
 		}

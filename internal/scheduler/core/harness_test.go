@@ -72,12 +72,17 @@ func newHarnessAtVersion(t *testing.T, workerCount int, commandVersion *uint32) 
 	}, h.machine, h, 0)
 	h.core.BecomeLeader(1, 0)
 	h.runFor(time.Second)
-	for i := range workerCount {
-		h.workers = append(h.workers, &scriptedWorker{name: fmt.Sprintf("worker-%d", i), session: 1, isOutdated: *commandVersion < state.CommandVersion})
-		h.openWorkerStream(i)
+	h.addWorkers(workerCount, *commandVersion < state.CommandVersion)
+	return h
+}
+
+func (h *harness) addWorkers(count int, isOutdated bool) {
+	for range count {
+		index := len(h.workers)
+		h.workers = append(h.workers, &scriptedWorker{name: fmt.Sprintf("worker-%d", index), session: 1, isOutdated: isOutdated})
+		h.openWorkerStream(index)
 	}
 	h.runFor(15 * time.Second)
-	return h
 }
 
 func newHello(applied uint64) *pb.Hello {

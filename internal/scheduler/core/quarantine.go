@@ -30,18 +30,14 @@ const (
 	maxVerdictsPerCycle = 128
 	maxRunningAudits    = 16
 	maxAuditedCopies    = 32
-
-	// The first quarantine lasts at least repair_delay / firstQuarantineDivisor. Each
-	// further one lasts four times as long, up to maxQuarantineDelays times repair_delay:
-	// from 30 s to a day by default. As long a time without one resets the count.
-	firstQuarantineDivisor = 4
-	doublingsPerQuarantine = 2
-	maxQuarantineDelays    = 720
 )
 
 // faultTable holds a record for each worker that is quarantined or was recently accused, by ID.
 type faultTable struct {
 	btree.Map[uint32, *faultRecord]
+	// areWorkersNeeded caches needsQuarantinedWorkers until needExpiresAt.
+	areWorkersNeeded bool
+	needExpiresAt    time.Duration
 }
 
 type faultRecord struct {
@@ -110,7 +106,7 @@ func (l *leader) receiveGatewayFaults(report *pb.GatewayReport, now time.Duratio
 func (l *leader) receiveWorkerFaults(tracker *workerTracker, report *pb.WorkerReport) {
 	tracker.hasWorkingDisk = report.GetDiskError() == ""
 	if !tracker.hasWorkingDisk {
-		l.quarantineWorker(tracker.worker, "disk error: "+report.GetDiskError())
+		l.quarantineWorker(tracker.worker, diskErrorPrefix+report.GetDiskError())
 	}
 	faults := report.GetPeerFaults()
 	for _, fault := range faults[:min(len(faults), maxPeerFaults)] {
@@ -160,7 +156,7 @@ func (l *leader) reviewFaultRecord(step *planner.Step, record *faultRecord) {
 		l.addVerdict(step, record)
 	case record.isAuditing || now < record.nextAuditAt:
 	case worker.IsQuarantined():
-		if l.canRelease(worker) {
+		if l.canRelease(worker, now) {
 			l.startAudit(record, now)
 		}
 	case record.isAuditRequested:
@@ -176,6 +172,7 @@ func (l *leader) addVerdict(step *planner.Step, record *faultRecord) {
 	switch {
 	case worker.IsQuarantined():
 		l.workers.byName[worker.Name].minEvidenceNumber = l.state.Number() + 1
+	case isDiskError(*record.verdict):
 	case l.state.Elapsed()-worker.QuarantineChangedAt >= maxQuarantineDelays*l.settings.RepairDelay:
 		count = 1
 	default:
@@ -184,13 +181,6 @@ func (l *leader) addVerdict(step *planner.Step, record *faultRecord) {
 	clear(record.gatewayReports)
 	record.isAuditRequested, record.auditCount, record.nextAuditAt = false, 0, step.Now
 	step.Add(&pb.Operation{Kind: state.OpSetQuarantine, Worker: worker.ID, Message: *record.verdict, Amount: count})
-}
-
-// canRelease reports whether a passed audit would end the worker's quarantine.
-func (l *leader) canRelease(worker *state.Worker) bool {
-	repairDelay, repeatCount := l.settings.RepairDelay, max(int(worker.QuarantineCount)-1, 0)
-	minDuration := computeBackoff(repairDelay/firstQuarantineDivisor, maxQuarantineDelays*repairDelay, doublingsPerQuarantine*repeatCount)
-	return l.workers.byName[worker.Name].hasWorkingDisk && l.state.Elapsed()-worker.QuarantineChangedAt >= minDuration
 }
 
 func (l *leader) startAudit(record *faultRecord, now time.Duration) {
@@ -241,7 +231,7 @@ func (c *Core) AuditFinished(audit Audit, result AuditResult, now time.Duration)
 	case worker.Session != audit.Session:
 	case result.Outcome == AuditFailed && isCompleteCopy(l.findReplica(worker, result.Version)):
 		l.quarantineWorker(worker, fmt.Sprintf("a scheduler's read of version %d failed: %v", result.Version, result.Err)).accusedVersion = result.Version
-	case result.Outcome == AuditPassed && worker.IsQuarantined() && l.canRelease(worker):
+	case result.Outcome == AuditPassed && worker.IsQuarantined() && l.canRelease(worker, now):
 		record.verdict = new("")
 	}
 }

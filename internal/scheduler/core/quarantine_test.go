@@ -83,7 +83,16 @@ func TestFailedAuditQuarantinesUntilOnePasses(t *testing.T) {
 
 func TestRepeatedQuarantineLastsLongerAcrossRestarts(t *testing.T) {
 	h := newServingHarness(t)
-	for _, duration := range []time.Duration{30 * time.Second, 2 * time.Minute, 8 * time.Minute} {
+	h.addWorkers(5, false)
+	h.requireQuarantineDurations(t, 30*time.Second, 2*time.Minute, 8*time.Minute)
+}
+
+func TestQuarantineOfANeededWorkerHasNoBackoff(t *testing.T) {
+	newServingHarness(t).requireQuarantineDurations(t, 30*time.Second, 30*time.Second, 30*time.Second)
+}
+
+func (h *harness) requireQuarantineDurations(t *testing.T, durations ...time.Duration) {
+	for _, duration := range durations {
 		applied := h.machine.State().Number()
 		h.reportFaults(h.buildFaults(0), applied, "a", "b")
 		h.restartFromCheckpoint()
@@ -108,7 +117,8 @@ func TestDiskErrorQuarantinesWhileItLasts(t *testing.T) {
 	h.workers[0].findings.DiskError = "fsync hangs"
 	h.answerAudits(schedulercore.AuditPassed, 5*time.Minute)
 	assert.Equal(t, "disk error: fsync hangs", h.getRecord(0).QuarantineReason)
-	assert.EqualValues(t, 1, h.getRecord(0).QuarantineCount)
+	assert.Zero(t, h.getRecord(0).QuarantineCount, "a disk error lengthens no later quarantine")
+	assert.Greater(t, h.machine.State().Elapsed()-h.getRecord(0).QuarantineChangedAt, 290*time.Second, "it was never released")
 	h.workers[0].findings.Reset()
 	h.answerAudits(schedulercore.AuditPassed, 5*time.Second)
 	assert.True(t, h.getRecord(0).IsEligible())

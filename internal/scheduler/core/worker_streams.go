@@ -132,7 +132,7 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 }
 
 func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
-	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm()}
+	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.state.IsRestoring()}
 	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
 	for _, stream := range c.workers.all {
 		if !stream.isSynchronized {

@@ -320,7 +320,9 @@ type Heartbeat struct {
 	// was received, so `number` was the newest at some time after it was sent.
 	AcknowledgedSequence uint64 `protobuf:"varint,2,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// A new leader asks for a report without delay.
-	ReportNow     bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
+	ReportNow bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
+	// Workers only: a restore is in progress, so gateways get no heartbeats either.
+	Restoring     bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *Heartbeat) GetAcknowledgedSequence() uint64 {
 func (x *Heartbeat) GetReportNow() bool {
 	if x != nil {
 		return x.ReportNow
+	}
+	return false
+}
+
+func (x *Heartbeat) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
 	}
 	return false
 }
@@ -3136,12 +3145,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x123\n" +
 	"\bsettings\x18\x03 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"w\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x95\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
 	"\n" +
-	"report_now\x18\x03 \x01(\bR\treportNow\"\x7f\n" +
+	"report_now\x18\x03 \x01(\bR\treportNow\x12\x1c\n" +
+	"\trestoring\x18\x04 \x01(\bR\trestoring\"\x7f\n" +
 	"\rWorkerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerReportH\x00R\x06reportB\t\n" +
