@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -136,6 +137,34 @@ func TestLinkIsCheckedAgainstItsOwnOrder(t *testing.T) {
 		edit(order)
 		assert.ErrorIs(t, store.LinkCopy(t.Context(), newLink(order)), ErrInvalidObject, name)
 	}
+}
+
+func TestChunkWithoutRowsIsInvalidIfOrderNeedsRows(t *testing.T) {
+	for _, data := range [][]byte{[]byte("\n"), []byte(formattest.BuildParquet(t, 0, 0))} {
+		store, directory := openStore(t, t.TempDir()), t.TempDir()
+		putCopy(t, store, 1, data)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "file"), data, fileMode))
+		adopter, err := store.NewAdopter(directory)
+		require.NoError(t, err)
+		build, _ := newBuild(t, data, data)
+		build.Order.NeedsRows = true
+		_, adoptErr := adopter.Adopt(t.Context(), build.Version, build.Order)
+		for _, err := range []error{adoptErr, store.BuildCopy(t.Context(), build), store.LinkCopy(t.Context(), build)} {
+			assert.ErrorIs(t, err, ErrInvalidObject)
+			assert.ErrorContains(t, err, "--allow-empty")
+		}
+	}
+}
+
+func TestDeleteSucceedsAfterDirectoriesVanish(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	putCopy(t, store, 1, generateRows(100))
+	for _, name := range subdirectories {
+		require.NoError(t, os.RemoveAll(filepath.Join(store.directory, name)))
+	}
+	assert.NoError(t, store.Delete(t.Context(), 1))
+	assert.NoError(t, store.DeletePartial(2))
+	assert.Error(t, store.probeDirectories())
 }
 
 func TestWritebackReturnsFailedFlush(t *testing.T) {

@@ -111,6 +111,8 @@ func (d *digest) finish(version uint64, file io.ReaderAt) (*metadata, []byte, er
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidObject, err)
 	case err != nil:
 		return nil, nil, err
+	case d.order.NeedsRows && result.IsEmpty && result.Format != format.Opaque:
+		return nil, nil, fmt.Errorf("%w: it has no rows; to publish an empty chunk, set AllowEmpty (--allow-empty)", ErrInvalidObject)
 	}
 	sum := [sha256.Size]byte(d.sha256.Sum(nil))
 	described := &metadata{Copy: Copy{version, d.size}, sha256: sum, blockSize: d.blockSize, checksums: d.checksums, index: result.Index}

@@ -71,12 +71,14 @@ func (p *Pin) isValidFor(order *pb.DownloadOrder) bool {
 	case chunk.Format == format.Opaque:
 		return index == nil
 	case chunk.Format == format.Parquet:
-		_, err := format.ValidateParquet(io.NewSectionReader(p, 0, p.Size()), chunk, keyField)
-		return err == nil
+		rowCount, err := format.ValidateParquet(io.NewSectionReader(p, 0, p.Size()), chunk, keyField)
+		return err == nil && (rowCount > 0 || !order.NeedsRows)
 	case index == nil || index.KeyField != keyField:
 		return false
+	case index.RowCount == 0:
+		return !order.NeedsRows
 	}
-	return index.RowCount == 0 || index.Entries[0].Key >= chunk.Start && index.LastKey < chunk.End
+	return index.Entries[0].Key >= chunk.Start && index.LastKey < chunk.End
 }
 
 func (p *Pin) cloneMetadata(ctx context.Context, version uint64, order *pb.DownloadOrder) (*metadata, []byte, error) {

@@ -242,15 +242,18 @@ func writeSynced(path string, contents []byte) error {
 
 func (s *Store) removeDurably(subdirectory string, version uint64) error {
 	return s.TrackOperation(func() error {
-		return errors.Join(removeIfExists(s.getPath(subdirectory, version)), s.syncDirectory(subdirectory))
+		// A directory that has vanished holds no file.
+		return errors.Join(removeIfExists(s.getPath(subdirectory, version)), ignoreNotExist(s.syncDirectory(subdirectory)))
 	})
 }
 
-func removeIfExists(path string) error {
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+func removeIfExists(path string) error { return ignoreNotExist(os.Remove(path)) }
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // IsNoSpace reports whether err means a full disk, or an exceeded quota or file size limit.
