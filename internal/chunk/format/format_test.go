@@ -31,6 +31,15 @@ func encodeKey[Key any](t *testing.T, key Key, options ...parquet.WriterOption) 
 	return formattest.EncodeParquet(t, []keyRow[Key]{{key}}, options...)
 }
 
+// encodeDecimal stores hundredths/100 as a DECIMAL(20,2).
+func encodeDecimal(t *testing.T, hundredths int64) string {
+	type decimalRow struct {
+		Key [9]byte `parquet:"key,decimal(2:20)"`
+	}
+	signExtension := byte(hundredths >> 63)
+	return formattest.EncodeParquet(t, []decimalRow{{[9]byte(binary.BigEndian.AppendUint64([]byte{signExtension}, uint64(hundredths)))}})
+}
+
 func wrapFooter(footer string) string {
 	return "PAR1" + footer + string(binary.LittleEndian.AppendUint32(nil, uint32(len(footer)))) + "PAR1"
 }
@@ -48,6 +57,8 @@ func TestValidatorDetectsTheFormatOfValidObjects(t *testing.T) {
 		"whole range":   {formattest.BuildParquet(t, 1000, 2000), Parquet, false},
 		"no rows":       {formattest.BuildParquet(t, 0, 0), Parquet, true},
 		"32-bit key":    {encodeKey[int32](t, 1999), Parquet, false},
+		"decimal key":   {encodeDecimal(t, 199_999), Parquet, false},
+		"double key":    {encodeKey(t, 1000.0), Parquet, false},
 		"text key":      {encodeKey(t, "abcdefgh"), Parquet, false},
 		"no statistics": {encodeKey[int64](t, 5, parquet.SkipPageBounds("key")), Parquet, false},
 		"nested column": {formattest.EncodeParquet(t, []nestedRow{{}}), Parquet, false},
@@ -70,6 +81,11 @@ func TestValidatorNamesTheDefectOfAParquetFile(t *testing.T) {
 		"exceed the data":           valid[:100] + valid[5000:],
 		"its footer has":            "PAR1" + valid[len(valid)-20:],
 		"key 7000 is outside":       formattest.BuildParquet(t, 7000, 8000),
+		"key 2000 is outside":       encodeDecimal(t, 200_000),
+		"key -1500.01 is outside":   encodeDecimal(t, -150_001),
+		"key 999.5 is outside":      encodeKey(t, 999.5),
+		"key 7001 is outside":       encodeKey[float32](t, 7001),
+		"NaN or infinite":           encodeKey(t, math.Inf(1)),
 		"row group 10, column":      formattest.BuildParquet(t, 1000, 2001),
 		"key 999 is outside":        formattest.EncodeParquet(t, []upperCaseRow{{999}}),
 		"key -1 is outside":         encodeKey[int32](t, -1),

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 
-	"github.com/parquet-go/parquet-go/deprecated"
 	parquet "github.com/parquet-go/parquet-go/format"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
@@ -98,64 +96,4 @@ func checkColumnExtent(column *parquet.ColumnMetaData, dataEnd int64) error {
 		return fmt.Errorf("%d bytes at offset %d exceed the data, which ends at offset %d", column.TotalCompressedSize, start, dataEnd)
 	}
 	return nil
-}
-
-// findKeyColumn returns the top-level integer column named keyField, or nil. Like SQL
-// engines, it ignores letter case if no name is equal.
-func findKeyColumn(schema []parquet.SchemaElement, keyField string) *parquet.SchemaElement {
-	var result *parquet.SchemaElement
-	// The schema is a tree in depth-first order, and starts with its root.
-	descendantCount := 0
-	for index := 1; index < len(schema); index++ {
-		element := &schema[index]
-		switch {
-		case descendantCount > 0:
-			descendantCount--
-		case element.Name == keyField, result == nil && strings.EqualFold(element.Name, keyField):
-			result = element
-		}
-		descendantCount += int(element.NumChildren.V)
-	}
-	if result == nil || result.Type.V != parquet.Int32 && result.Type.V != parquet.Int64 {
-		return nil
-	}
-	return result
-}
-
-func checkKeyStatistics(statistics *parquet.Statistics, column *parquet.SchemaElement, chunk *pb.ChunkSpec) error {
-	if statistics.NullCount > 0 {
-		return fmt.Errorf("%d keys are null", statistics.NullCount)
-	}
-	isUnsigned := column.ConvertedType.Valid && column.ConvertedType.V >= deprecated.Uint8 && column.ConvertedType.V <= deprecated.Uint64
-	// Min and Max are the fields of older writers. They are values of the column too.
-	for _, bound := range [][]byte{statistics.MinValue, statistics.MaxValue, statistics.Min, statistics.Max} {
-		if len(bound) == 0 {
-			continue
-		}
-		key, err := decodeKey(bound, isUnsigned)
-		if err != nil {
-			return err
-		}
-		if key < chunk.GetStart() || key >= chunk.GetEnd() {
-			return fmt.Errorf("key %d is outside the chunk's range [%d, %d)", key, chunk.GetStart(), chunk.GetEnd())
-		}
-	}
-	return nil
-}
-
-// decodeKey decodes an INT32 or an INT64 in the PLAIN encoding.
-func decodeKey(encoded []byte, isUnsigned bool) (int64, error) {
-	switch {
-	case len(encoded) == 4 && isUnsigned:
-		return int64(binary.LittleEndian.Uint32(encoded)), nil
-	case len(encoded) == 4:
-		return int64(int32(binary.LittleEndian.Uint32(encoded))), nil
-	case len(encoded) != 8:
-		return 0, fmt.Errorf("a bound in its statistics has %d bytes, expected 4 or 8", len(encoded))
-	}
-	key := binary.LittleEndian.Uint64(encoded)
-	if isUnsigned && key > math.MaxInt64 {
-		return 0, fmt.Errorf("key %d exceeds the signed 64-bit range", key)
-	}
-	return int64(key), nil
 }
