@@ -151,11 +151,16 @@ type timeouts struct {
 	rpc time.Duration
 	// minDisk and maxDisk bound the latency at which a disk has failed: 3 s and 30 s by default.
 	minDisk, maxDisk time.Duration
+	// slowDisk is the write latency above which a leader looks for a faster one: 0.5 s by default.
+	slowDisk time.Duration
 }
 
 func deriveTimeouts(heartbeatInterval time.Duration) timeouts {
 	election := min(max(heartbeatInterval/8, minElectionTimeout), maxElectionTimeout)
-	return timeouts{election: election, retry: election / 6, query: 4 * election, rpc: 100 * election, minDisk: 12 * election, maxDisk: 120 * election}
+	return timeouts{
+		election: election, retry: election / 6, query: 4 * election, rpc: 100 * election,
+		slowDisk: 2 * election, minDisk: 12 * election, maxDisk: 120 * election,
+	}
 }
 
 // signal is a wake-up call for one goroutine. Repeated calls coalesce.

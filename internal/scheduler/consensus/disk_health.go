@@ -16,6 +16,8 @@ import (
 const (
 	// A disk has failed if it is this many times slower than both peers' disks.
 	diskLatencyRatio = 4
+	// A leader transfers leadership if its disk is this many times slower than both followers'.
+	slowLeaderRatio = 10
 	// An election lasts at least this many writes. A vote is three transactions of two fsyncs each.
 	writesPerElection = 8
 )
@@ -51,6 +53,43 @@ func (n *Node) watchDisk() {
 			n.logger.Error("the disk has failed; leaving the cluster until it works again", "directory", n.config.Directory, "cause", description)
 		} else {
 			n.logger.Info("rejoining the cluster after a disk failure", "directory", n.config.Directory, "latency", latency)
+		}
+	}
+}
+
+// findFasterFollower returns nil unless this node leads, and only its disk is slow. Every
+// commit waits for the leader's write, but only for the faster follower's.
+func (n *Node) findFasterFollower() *nodeStatus {
+	latency := n.store.disk.getSustainedLatency()
+	if n.getState() != StateLeader || latency <= n.timeouts.slowDisk {
+		return nil
+	}
+	var fastest *nodeStatus
+	for _, p := range n.peers {
+		status := p.getStatus()
+		if status == nil || status.State != StateFollower || latency <= slowLeaderRatio*status.DiskLatency {
+			return nil
+		}
+		if fastest == nil || status.DiskLatency < fastest.DiskLatency {
+			fastest = status
+		}
+	}
+	return fastest
+}
+
+// replaceSlowLeader runs until Close. Unlike TransferLeadership it commits no barrier
+// first, which would wait behind every queued write.
+func (n *Node) replaceSlowLeader() {
+	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
+		target := n.findFasterFollower()
+		if target == nil {
+			continue
+		}
+		n.logger.Warn("the disk is slow; transferring leadership", "target", target.Name, "latency", n.store.disk.getSustainedLatency())
+		if err := n.requestTransfer(n.ctx, target.Name); err != nil {
+			n.logger.Warn("cannot transfer leadership", "error", err)
+			// Each attempt interrupts the proposals.
+			ctxtime.Sleep(n.ctx, n.timeouts.minDisk)
 		}
 	}
 }

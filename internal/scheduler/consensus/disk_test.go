@@ -27,6 +27,20 @@ func TestLeaderWithAStalledWriteIsReplacedAndRejoins(t *testing.T) {
 	})
 }
 
+func TestLeaderWithTheOnlySlowDiskTransfersLeadership(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		slow, first, second := c.startAll()
+		latency := slow.timeouts.minDisk * 9 / 10
+		for range 4 {
+			slow.delayWrite(latency)
+			time.Sleep(latency - time.Millisecond)
+		}
+		require.Equal(t, StateFollower, slow.getState())
+		c.commit(c.findLeader(first, second), "first")
+		c.requireCommands("first")
+	})
+}
+
 func TestEquallySlowDisksKeepTheirLeader(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, _, _ := c.startAll()

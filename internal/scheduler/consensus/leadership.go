@@ -141,10 +141,16 @@ func (n *Node) TransferLeadership(ctx context.Context, target string) error {
 	}
 	// Raft's transfer blocks all proposals while it waits for replication to the target.
 	last := n.store.getLastPosition()
-	if !n.waitUntil(ctx, func() bool { return peer.progress.hasAcknowledged(last) }) {
+	isReplicated := n.waitUntil(ctx, func() bool { return peer.progress.hasAcknowledged(last) })
+	if !isReplicated {
 		return fmt.Errorf("cannot transfer leadership to %q: it has not replicated index %d", peer.name, last.Index)
 	}
-	request := transferRequest{target: peer.name, result: make(chan error, 1)}
+	return n.requestTransfer(ctx, peer.name)
+}
+
+// requestTransfer ends the leadership period, and waits until target is the leader.
+func (n *Node) requestTransfer(ctx context.Context, target string) error {
+	request := transferRequest{target: target, result: make(chan error, 1)}
 	select {
 	case n.transfers <- request:
 	case <-ctx.Done():
@@ -154,9 +160,13 @@ func (n *Node) TransferLeadership(ctx context.Context, target string) error {
 	}
 	// Raft reports a failure after one election timeout, but its request can still
 	// arrive: a new connection or a retransmission takes that long between regions.
-	err = <-request.result
-	if !n.waitUntil(ctx, func() bool { name, _ := n.GetLeader(); return name == peer.name }) {
-		return fmt.Errorf("transfer leadership to %q: %w", peer.name, cmp.Or(err, errors.New("it did not win the election")))
+	err := <-request.result
+	isElected := n.waitUntil(ctx, func() bool {
+		leader, _ := n.GetLeader()
+		return leader == target
+	})
+	if !isElected {
+		return fmt.Errorf("transfer leadership to %q: %w", target, cmp.Or(err, errors.New("it did not win the election")))
 	}
 	return nil
 }

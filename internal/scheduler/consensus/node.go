@@ -133,6 +133,7 @@ func (n *Node) run() {
 	n.logger.Info("started Raft", "term", n.recovery.highestTerm, "is_disk_proven", n.recovery.hasProof)
 
 	n.goroutines.Go(n.transport.forwardRequests)
+	n.goroutines.Go(n.replaceSlowLeader)
 	n.goroutines.Go(func() { n.runLeadership(instance) })
 	n.goroutines.Go(func() { n.runCompaction(instance) })
 	n.goroutines.Go(func() { n.adaptElectionTimeout(instance) })
