@@ -87,7 +87,13 @@ func classifyFetchError(result *workercore.FetchResult, err error, source pb.Tra
 func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore.FetchRequest, result *workercore.FetchResult) (err error) {
 	startedAt := time.Now()
 	sentAt := startedAt
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sentAt = time.Now() }})
+	// The request is sent after this hook. Its connection may reach a nearer server than earlier ones.
+	delayRequest := func(info httptrace.GotConnInfo) {
+		result.RoundTrip = getMinRoundTrip(info.Conn)
+		ctxtime.Sleep(ctx, request.MinDelay-result.RoundTrip-time.Since(startedAt))
+		sentAt = time.Now()
+	}
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: delayRequest})
 	var body io.ReadCloser
 	if request.Source == sourcePeer {
 		body, result.PeerID, err = w.fetcher.openPeerRange(ctx, &t.sources, request)

@@ -94,3 +94,12 @@ func TestOnlyLongRepairsAndDrainsStartAtARandomPhase(t *testing.T) {
 		require.Len(t, startQuarters, test.expectedPhaseCount, "%s of %d bytes", test.reason, test.size)
 	}
 }
+
+// The harness checks each request as if the server answered it at once.
+func TestBudgetDoesNotRelyOnServerDelay(t *testing.T) {
+	for _, serverDelay := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond} {
+		h := startIdleWorker(t)
+		h.roundTrip, h.serverDelay = 300*time.Millisecond, serverDelay
+		require.Less(t, h.measureDownload(1, newOrder(1, 36*testRate, reasonChange)), 37*(h.settings.Cycle+serverDelay))
+	}
+}

@@ -106,7 +106,7 @@ type Core struct {
 	verifying []*download
 	budget    budget
 	// originDelays has the key download.getOrigin.
-	originDelays map[string]delaySamples
+	originDelays map[string]sourceDelays
 	// scheduleAt is when a waiting download can next start a range.
 	scheduleAt time.Duration
 }
@@ -144,7 +144,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		downloads:        map[uint64]*download{},
 		budget:           budget{startedAt: now},
 		contents:         make(contentIndex, 0, len(config.Copies)),
-		originDelays:     map[string]delaySamples{},
+		originDelays:     map[string]sourceDelays{},
 		scheduleAt:       timeline.Never,
 	}
 	c.reporter.phase = c.random.Float64()

@@ -1,12 +1,13 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
-// This file estimates the time within which a source does not answer. The budget stays
-// exact while the estimate holds, so it errs far on the low side (journal/ranges-in-flight.md).
+// This file finds the time within which a source cannot answer. That is the network's round
+// trip only, because a server's own delay can vanish at any time (journal/ranges-in-flight.md).
 
 const (
 	// The estimate is the lowest sample, minus spreadFactor times the spread of the
@@ -14,13 +15,28 @@ const (
 	// minimum with a probability of 2e-7. Slow outliers have no effect.
 	delaySampleCount = 16
 	spreadFactor     = 4
-	// A source without jitter may still become faster by 1/delayMarginDivisor.
+	// A path without jitter may still become faster by 1/delayMarginDivisor.
 	delayMarginDivisor = 32
 	// A delay below cycle/negligibleDelayDivisor costs under 1% of the budget without a lead.
 	negligibleDelayDivisor = 100
 )
 
-// delaySamples holds the lowest response delays of a source, in ascending order.
+// sourceDelays holds the measurements of one source.
+type sourceDelays struct {
+	// lowestResponse is zero if it is unknown.
+	lowestResponse time.Duration
+	roundTrips     delaySamples
+}
+
+func (s sourceDelays) addResult(result FetchResult) sourceDelays {
+	s.lowestResponse = min(cmp.Or(s.lowestResponse, result.ResponseDelay), result.ResponseDelay)
+	if result.RoundTrip > 0 {
+		s.roundTrips = s.roundTrips.addSample(result.RoundTrip)
+	}
+	return s
+}
+
+// delaySamples holds the lowest round trips to a source, in ascending order.
 type delaySamples []time.Duration
 
 func (s delaySamples) addSample(delay time.Duration) delaySamples {
@@ -44,7 +60,7 @@ func (s delaySamples) estimateLowerBound() time.Duration {
 	return max(0, lowest-lowest/delayMarginDivisor-spreadFactor*spread)
 }
 
-func (c *Core) getDelays(d *download) delaySamples {
+func (c *Core) getDelays(d *download) sourceDelays {
 	if d.isFromPeer() {
 		return d.source.peerDelays
 	}
@@ -52,25 +68,25 @@ func (c *Core) getDelays(d *download) delaySamples {
 }
 
 // getLead returns how long before the budget is free a range of d may be requested. The
-// limit of half a cycle bounds the excess on the wire if the estimate is wrong.
+// limit of half a cycle keeps the wire within two budgets even if the route changes.
 func (c *Core) getLead(d *download) time.Duration {
-	return min(c.getDelays(d).estimateLowerBound(), c.settings.Cycle/2)
+	return min(c.getDelays(d).roundTrips.estimateLowerBound(), c.settings.Cycle/2)
 }
 
 // needsDelaySamples reports whether d's source is far enough for a lead to matter, and has none yet.
 func (c *Core) needsDelaySamples(d *download) bool {
-	delays := c.getDelays(d)
+	delays := c.getDelays(d).roundTrips
 	return len(delays) < delaySampleCount && delays.getLowest() > c.settings.Cycle/negligibleDelayDivisor
 }
 
 // recordDelay ignores unplanned peers, because the driver may select another for each range.
-func (c *Core) recordDelay(d *download, delay time.Duration) {
+func (c *Core) recordDelay(d *download, result FetchResult) {
 	switch {
-	case delay <= 0:
+	case result.ResponseDelay <= 0:
 	case !d.isFromPeer():
-		c.originDelays[d.getOrigin()] = c.getDelays(d).addSample(delay)
+		c.originDelays[d.getOrigin()] = c.getDelays(d).addResult(result)
 	case d.source.plannedPeer != nil:
-		d.source.peerDelays = d.source.peerDelays.addSample(delay)
+		d.source.peerDelays = d.source.peerDelays.addResult(result)
 	}
 }
 

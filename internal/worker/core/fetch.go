@@ -44,7 +44,7 @@ func (c *Core) getFetchTimeout(f *fetch) time.Duration {
 func (c *Core) beginFetch(d *download, length, overhead int64, lead, now time.Duration) {
 	f := &fetch{
 		download: d, attempt: d.source.attempt, offset: d.getNextExtent().start, length: length, overhead: overhead,
-		requestedAt: now, firstByteDelay: c.getDelays(d).getLowest(), isFromPeer: d.isFromPeer(),
+		requestedAt: now, firstByteDelay: c.getDelays(d).lowestResponse, isFromPeer: d.isFromPeer(),
 	}
 	request := FetchRequest{Version: d.version, Order: d.order, Offset: f.offset, Length: length, Source: d.getTransferSource(), MinDelay: lead}
 	if f.isFromPeer {
@@ -155,7 +155,7 @@ func (c *Core) judgeSource(f *fetch, result FetchResult, now time.Duration) {
 	d := f.download
 	switch {
 	case result.Fault == FaultNone:
-		c.recordDelay(d, result.ResponseDelay)
+		c.recordDelay(d, result)
 		d.source.needsProbe, d.lastError = false, ""
 		d.retries.backoffCount, d.retries.timeoutCount = 0, 0
 	case f.timedOut:

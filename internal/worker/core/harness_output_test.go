@@ -82,7 +82,7 @@ func (h *harness) Fetch(request FetchRequest) {
 	require.LessOrEqual(h.t, request.Offset+request.Length, file.size)
 	fetch := &testFetch{FetchRequest: request}
 	h.fetches, h.requests = append(h.fetches, fetch), append(h.requests, request)
-	h.checkBudget(h.roundTrip)
+	h.checkBudget(h.roundTrip - h.serverDelay)
 	switch fault := h.getFetchFault(request); fault {
 	case faultHang:
 		fetch.hangs = true
@@ -115,7 +115,7 @@ func (h *harness) deliverPiece(fetch *testFetch) {
 		}
 		h.recordTransfer(length)
 		if fetch.received == fetch.Length {
-			h.finishFetch(fetch, FetchResult{ResponseDelay: h.roundTrip})
+			h.finishFetch(fetch, FetchResult{ResponseDelay: h.roundTrip, RoundTrip: h.roundTrip - h.serverDelay})
 			return
 		}
 		h.core.RangeProgressed(fetch.Version, fetch.Offset, fetch.received, h.now)

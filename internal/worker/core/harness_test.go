@@ -70,6 +70,8 @@ type harness struct {
 	completedAt   map[uint64]time.Duration
 
 	roundTrip, verifyTime, deleteTime time.Duration
+	// serverDelay is the part of roundTrip that could vanish at any time.
+	serverDelay time.Duration
 	// linkRate is in bytes per second; zero is unlimited.
 	linkRate   float64
 	linkFreeAt time.Duration

@@ -50,8 +50,8 @@ type FetchRequest struct {
 	PeerIndex int
 	// Proven asks the peer for a proof under the order's root. The budget covers it.
 	Proven bool
-	// MinDelay is how long the budget expects the source to take. The driver reads no
-	// byte of the response sooner.
+	// MinDelay is the time until the range's budget is free. If the round trip of its
+	// connection is shorter, the driver delays the request by the difference.
 	MinDelay time.Duration
 }
 

@@ -46,7 +46,7 @@ func (c *Core) isProven(d *download) bool {
 
 // getMinCharge returns how much budget must be free for a range of d.
 func (c *Core) getMinCharge(d *download) int64 {
-	budget, delay := min(c.getCycleBudget(), maxOutstandingBytes), c.getDelays(d).getLowest()
+	budget, delay := min(c.getCycleBudget(), maxOutstandingBytes), c.getDelays(d).lowestResponse
 	charge := budget / rangesPerCycle
 	if delay == 0 || delay > c.settings.Cycle/distantDelayDivisor {
 		charge /= 2
@@ -60,7 +60,7 @@ func (c *Core) getMinCharge(d *download) int64 {
 // getMaxCharge returns the most budget that one range of d takes. It is a multiple of
 // minCharge, so that no unusable remainder is left.
 func (c *Core) getMaxCharge(d *download, minCharge int64) int64 {
-	charge, delay := c.connectionWindow, c.getDelays(d).getLowest()
+	charge, delay := c.connectionWindow, c.getDelays(d).lowestResponse
 	switch {
 	case d.source.needsProbe:
 		return minCharge

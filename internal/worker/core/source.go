@@ -26,7 +26,7 @@ type source struct {
 	isPeer  bool
 	// plannedPeer is the order's source, or nil for any other.
 	plannedPeer *pb.RoutingWorker
-	peerDelays  delaySamples
+	peerDelays  sourceDelays
 	// needsProbe limits the download to one short range until a range has succeeded.
 	needsProbe bool
 }
