@@ -115,7 +115,8 @@ func checkSize(content io.ReaderAt, size int64) error {
 	}
 	lastOffset := max(size-1, 0)
 	count, err := content.ReadAt(make([]byte, 2), lastOffset)
-	switch end := lastOffset + int64(count); {
+	end := lastOffset + int64(count)
+	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 		return err
 	case end > size:

@@ -114,7 +114,8 @@ func (m *diskMonitor) getLatency() (latency time.Duration, description string) {
 	if m.failedCheckpoint != nil && time.Since(m.failedCheckpoint.failedAt) > m.timeouts.maxDisk {
 		m.failedCheckpoint = nil // Nothing repeats it any more.
 	}
-	if failed := m.failedCheckpoint; failed != nil {
+	failed := m.failedCheckpoint
+	if failed != nil {
 		// The log works without checkpoints, so the limit keeps a node in service that the cluster needs.
 		age := min(failed.failedAt.Sub(failed.startedAt), m.timeouts.maxDisk)
 		if age > latency {

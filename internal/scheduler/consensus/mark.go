@@ -184,7 +184,8 @@ func (f *markFile) writeContent() error {
 	file, err := os.OpenFile(f.path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
 	if errors.Is(err, os.ErrNotExist) {
 		// systemd-logind also removes the directory, when its user logs out.
-		if err = createPrivateDirectory(f.directory); err == nil {
+		err = createPrivateDirectory(f.directory)
+		if err == nil {
 			file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
 		}
 	}

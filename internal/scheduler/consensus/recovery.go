@@ -198,7 +198,8 @@ func (n *Node) recordIncarnation(p *peer, announced incarnation) error {
 		if p.supersededIncarnations[announced.ID] {
 			return // The message was delayed.
 		}
-		if previous := content.PeerIncarnations[p.name]; previous != "" && previous != announced.ID {
+		previous := content.PeerIncarnations[p.name]
+		if previous != "" && previous != announced.ID {
 			p.supersededIncarnations[previous] = true
 		}
 		content.PeerIncarnations[p.name] = announced.ID

@@ -92,7 +92,8 @@ func (v *treeVerifier) verifyPage(page []byte) (err error) {
 		return fmt.Errorf("a page has the invalid header %+v", header)
 	}
 	for range header.Count {
-		if elements, err = verifyElement(elements); err != nil {
+		elements, err = verifyElement(elements)
+		if err != nil {
 			return err
 		}
 	}

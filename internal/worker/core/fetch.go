@@ -50,7 +50,8 @@ func (c *Core) beginFetch(d *download, length, overhead int64, lead, now time.Du
 	if f.isFromPeer {
 		request.Peer, request.Proven = d.source.plannedPeer, overhead > 0
 		// The session spreads the workers that download one version over its holders.
-		request.PeerIndex = int((c.session.id+d.version)%(1<<20)) + d.retries.peerFailureCount
+		const maxFirstIndex = 1 << 20 // It keeps the sum positive in an int.
+		request.PeerIndex = int((c.session.id+d.version)%maxFirstIndex) + d.retries.peerFailureCount
 		// The origin has not been tried yet, so a slow peer is worth leaving.
 		f.hasFixedDeadline = request.Peer != nil
 	}

@@ -14,16 +14,22 @@ import (
 // A patch is short if the chunk is at least shortPatchRatio times as large.
 const shortPatchRatio = 8
 
-// getClass puts links and then short patches ahead of every priority. They delay a whole
-// download by a small fraction of the time that they would wait for it.
+// Links and then short patches precede every priority. They delay a whole download by a
+// small fraction of the time that they would wait for it.
+const (
+	classLink = iota
+	classShortPatch
+	classOther
+)
+
 func (d *download) getClass() int {
 	switch {
 	case d.method == VerifyLink:
-		return 0
+		return classLink
 	case d.method == VerifyPatch && d.getTransferSize() <= d.order.Chunk.Size/shortPatchRatio:
-		return 1
+		return classShortPatch
 	}
-	return 2
+	return classOther
 }
 
 func compareDownloads(a, b *download) int {

@@ -1,9 +1,9 @@
 package core
 
 import (
-	"strings"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -73,13 +73,10 @@ func (d *download) getTransferSource() pb.TransferSource {
 
 // getOrigin returns the host, or the bucket, of the URL to fetch.
 func (d *download) getOrigin() string {
-	url := d.order.Chunk.Url
 	if d.method == VerifyPatch {
-		url = d.order.Chunk.Patch.Url
+		return nodeprotocol.GetOriginHost(d.order.Chunk.Patch.Url)
 	}
-	_, location, _ := strings.Cut(url, "://")
-	host, _, _ := strings.Cut(location, "/")
-	return host
+	return nodeprotocol.GetOriginHost(d.order.Chunk.Url)
 }
 
 // switchSource handles the first failed range of an attempt.

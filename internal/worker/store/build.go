@@ -123,7 +123,8 @@ func (s *Store) pinContents(version uint64, sha256 string) (*Pin, error) {
 	if err != nil {
 		return nil, err
 	}
-	if actual := s.GetSHA256(version); !strings.EqualFold(actual, sha256) {
+	actual := s.GetSHA256(version)
+	if !strings.EqualFold(actual, sha256) {
 		pin.Release()
 		return nil, fmt.Errorf("version %d has the SHA-256 %s, expected %s", version, actual, sha256)
 	}
@@ -146,7 +147,8 @@ func (r *baseReader) ReadAt(destination []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	blockSize, end := r.pin.reader.blockSize, offset+int64(len(destination))
-	if int64(len(destination)) >= blockSize || offset < 0 || offset > r.pin.Size()-int64(len(destination)) {
+	isInBounds := offset >= 0 && offset <= r.pin.Size()-int64(len(destination))
+	if int64(len(destination)) >= blockSize || !isInBounds {
 		return r.pin.ReadAt(destination, offset)
 	}
 	if offset < r.windowOffset || end > r.windowOffset+int64(len(r.window)) {

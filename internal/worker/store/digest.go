@@ -96,7 +96,8 @@ func (d *digest) getSHA256() string { return hex.EncodeToString(d.sha256.Sum(nil
 // file holds the consumed bytes. A defect of the object gives ErrInvalidObject.
 func (d *digest) finish(version uint64, file io.ReaderAt) (*metadata, []byte, error) {
 	chunk := d.order.Chunk
-	if actual := d.getSHA256(); !strings.EqualFold(actual, chunk.Sha256) {
+	actual := d.getSHA256()
+	if !strings.EqualFold(actual, chunk.Sha256) {
 		return nil, nil, fmt.Errorf("%w: its SHA-256 is %s, expected %s", ErrInvalidObject, actual, chunk.Sha256)
 	}
 	root, nodes := d.tree.Finish()

@@ -91,8 +91,9 @@ func decodeHeader(data []byte, version uint64) (header, error) {
 	if err := decodeRecord(data[:min(len(data), headerSize)], &head); err != nil {
 		return head, fmt.Errorf("metadata header: %w", err)
 	}
-	if head.Magic != metadataMagic || head.Version != version || head.Size < 0 ||
-		head.BlockSize < minBlockSize || head.BlockSize > maxBlockSize || head.BlockSize&(head.BlockSize-1) != 0 {
+	isPowerOfTwo := head.BlockSize&(head.BlockSize-1) == 0
+	hasValidSizes := head.Size >= 0 && isPowerOfTwo && head.BlockSize == min(max(head.BlockSize, minBlockSize), maxBlockSize)
+	if head.Magic != metadataMagic || head.Version != version || !hasValidSizes {
 		return head, fmt.Errorf("invalid metadata header %+v", head)
 	}
 	return head, nil

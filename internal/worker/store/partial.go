@@ -149,10 +149,12 @@ func (p *Partial) WriteAt(data []byte, offset int64) (int, error) {
 	if p.file == nil {
 		return 0, os.ErrClosed
 	}
-	if size := p.digest.order.Chunk.Size; offset < 0 || offset > size-int64(len(data)) {
+	size := p.digest.order.Chunk.Size
+	if offset < 0 || offset > size-int64(len(data)) {
 		return 0, fmt.Errorf("%w: %d bytes at offset %d exceed its size %d", ErrInvalidObject, len(data), offset, size)
 	}
-	if repeated := max(0, p.digest.size-offset); p.err == nil && repeated < int64(len(data)) {
+	repeated := max(0, p.digest.size-offset)
+	if p.err == nil && repeated < int64(len(data)) {
 		p.err = classifyError(p.writeExtent(data[repeated:], offset+repeated))
 	}
 	if p.err != nil {
@@ -267,7 +269,8 @@ func (p *Partial) publishFile() error {
 	if p.err != nil {
 		return p.err
 	}
-	if size := p.digest.order.Chunk.Size; p.digest.size != size {
+	size := p.digest.order.Chunk.Size
+	if p.digest.size != size {
 		return fmt.Errorf("%w: received %d bytes, expected %d", ErrInvalidObject, p.digest.size, size)
 	}
 	metadata, tree, err := p.digest.finish(p.version, p.file)
