@@ -81,3 +81,28 @@ The likely cause, not traced, is a cancelled range with an unknown round trip. s
 
 Not covered: a restarted process does not know what its predecessor had in flight, and waits one cycle whatever the round trip.
 `TestDownloadFromAPeerKeepsBothBudgets` counts bytes in a relay between two real workers, with the low budget on each side in turn.
+
+## A server's delay can vanish
+
+Ranges were requested ahead by the lowest response delay, which includes the origin's time to first byte. When that fell from 300 ms to zero, as with a cache that gets warm, the origin sent 1.90 budgets in one cycle. The excess was believed to be at most half: wrong, because a whole budget can expire within one lead.
+
+| Option | Result |
+| --- | --- |
+| request at most B/2 early | bounds the excess at half for 0.04 to 0.4 s a chunk in virtual time, but still breaks P5, and doubles the connections of a low budget |
+| a small receive window | not built: a window is credit like a request, and bytes that the kernel drops have crossed the wire |
+| **credit only the kernel's minimum round trip** | 1.000 budgets after steps from 150, 300 and 600 ms to zero |
+
+A request on a connection with a shorter round trip waits for the difference. Only a route that becomes shorter under an open connection can now deliver early.
+Behind a TCP proxy, and outside Linux, little or no round trip is known, so the budget idles for a whole response delay in each cycle.
+
+The price is one time to first byte in each cycle. `BenchmarkDistantDownload`, both builds side by side on a busy machine, in seconds:
+
+| Round trip, first byte, link / budget | Response delay | Round trip only |
+| --- | --- | --- |
+| 2, 50, 9 | 37.4 | 38.9 |
+| 90, 50, 9 | 38.1 | 39.8 |
+| 180, 50, 9 | 40.8 | 42.2 |
+| 180, 50, 1.5 | 40.8 | 44.0 |
+| 180, 200, 9 | 40.3 | 47.2 |
+
+These are single runs. The target of 40 s is missed at 180 ms. A longer `cycle` divides that price.

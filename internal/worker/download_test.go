@@ -162,12 +162,14 @@ func TestWorkersExchangeLostObjects(t *testing.T) {
 func TestExpiredURLIsResolvedAgain(t *testing.T) {
 	f := newFixture(t)
 	f.addObject(1, 300_000, func(chunk *pb.ChunkSpec) { chunk.Url = "s3://bucket/1" })
-	f.scheduler.commitChange(func() {
-		f.scheduler.presignedURLs = []string{f.originURL + "/1?X-Amz-Signature=old", f.originURL + "/1?X-Amz-Signature=new"}
-	})
+	setSignature := func(signature string) {
+		f.scheduler.commitChange(func() { f.scheduler.presignedURLs = []string{f.originURL + "/1?X-Amz-Signature=" + signature} })
+	}
+	setSignature("old")
 	f.interceptOrigin(func(writer http.ResponseWriter, request *http.Request) bool {
 		isExpired := request.URL.Query().Get("X-Amz-Signature") == "old"
 		if isExpired {
+			setSignature("new")
 			http.Error(writer, "<Error><Code>AccessDenied</Code><Message>Request has expired</Message></Error>", http.StatusForbidden)
 		}
 		return isExpired

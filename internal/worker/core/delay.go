@@ -7,7 +7,7 @@ import (
 )
 
 // This file finds the time within which a source cannot answer. That is the network's round
-// trip only, because a server's own delay can vanish at any time (journal/ranges-in-flight.md).
+// trip only, because a server's own delay can vanish at any time (journal/download-budget.md).
 
 const (
 	// The estimate is the lowest sample, minus spreadFactor times the spread of the
