@@ -223,7 +223,8 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 		if update.GetHeartbeat() == nil {
 			w.settings.Store(new(w.core.GetSettings()))
 			revoked, hasRevoked = w.core.GetRevokedNodes()
-		} else if !w.reconnecting {
+		} else if !w.reconnecting && !update.GetHeartbeat().GetRestoring() {
+			// Gateways get no heartbeats during a restore, and must not conclude that they are isolated.
 			w.lastHeartbeatAt.Store(int64(now))
 		}
 		w.logCondition()
