@@ -163,7 +163,7 @@ func TestExpiredURLIsResolvedAgain(t *testing.T) {
 	f := newFixture(t)
 	f.addObject(1, 300_000, func(chunk *pb.ChunkSpec) { chunk.Url = "s3://bucket/1" })
 	setSignature := func(signature string) {
-		f.scheduler.commitChange(func() { f.scheduler.presignedURLs = []string{f.originURL + "/1?X-Amz-Signature=" + signature} })
+		f.scheduler.commitChange(func() { f.scheduler.presignedURL = f.originURL + "/1?X-Amz-Signature=" + signature })
 	}
 	setSignature("old")
 	f.interceptOrigin(func(writer http.ResponseWriter, request *http.Request) bool {

@@ -34,16 +34,15 @@ type scriptedScheduler struct {
 	address  string
 	settings settings.Settings
 
-	mutex       sync.Mutex
-	clusterID   string
-	number      uint64
-	unavailable bool
-	probeError  string
-	revoked     []string
-	workers     map[string]*workerRecord
-	orders      map[uint64]*pb.DownloadOrder
-	// presignedURLs are handed out in order; the last one repeats.
-	presignedURLs []string
+	mutex        sync.Mutex
+	clusterID    string
+	number       uint64
+	unavailable  bool
+	probeError   string
+	revoked      []string
+	workers      map[string]*workerRecord
+	orders       map[uint64]*pb.DownloadOrder
+	presignedURL string
 }
 
 type workerRecord struct {
@@ -155,11 +154,7 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 func (s *scriptedScheduler) GetChunkSources(_ context.Context, request *pb.GetChunkSourcesRequest) (*pb.GetChunkSourcesResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	response := &pb.GetChunkSourcesResponse{}
-	if len(s.presignedURLs) > 0 {
-		response.Url = s.presignedURLs[0]
-		s.presignedURLs = s.presignedURLs[min(1, len(s.presignedURLs)-1):]
-	}
+	response := &pb.GetChunkSourcesResponse{Url: s.presignedURL}
 	for name, record := range s.workers {
 		if record.entries[request.Version].GetState() == stateListed {
 			response.Peers = append(response.Peers, &pb.RoutingWorker{Name: name, Address: record.spec.Address})
