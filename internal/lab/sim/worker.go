@@ -152,7 +152,7 @@ func (p *workerProcess) receiveUpdate(message any) {
 	if assignment := update.GetAssignment(); assignment != nil {
 		p.s.checker.checkAssignment(p.name, assignment)
 	}
-	if update.GetHeartbeat() != nil {
+	if heartbeat := update.GetHeartbeat(); heartbeat != nil && !heartbeat.Restoring {
 		p.heartbeatAt = p.s.now
 	}
 	p.worker.Receive(update, p.readClock())
