@@ -39,7 +39,7 @@ func (s *server) commitCommand(ctx context.Context, command *pb.Command) (*state
 // stampCommand adds the time that a change's status shows. It requires the mutex.
 func (d *driver) stampCommand(command *pb.Command) {
 	// The field would stop a scheduler that a rolling upgrade has not reached.
-	if d.machine.State().CommandVersion() >= 2 {
+	if d.machine.State().HasVersion2() {
 		command.UnixMilliseconds = time.Now().UnixMilli()
 	}
 }

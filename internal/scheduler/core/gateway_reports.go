@@ -41,7 +41,8 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 		tracker, l.gateways.isChanged = &gatewayTracker{}, true
 		l.gateways.byName.Set(report.GetName(), tracker)
 	}
-	if age := tracker.sequence - report.GetSequence(); age > 0 && age <= maxSequenceGap {
+	age := tracker.sequence - report.GetSequence()
+	if age > 0 && age <= maxSequenceGap {
 		// A later batch has overtaken this one.
 		return
 	}

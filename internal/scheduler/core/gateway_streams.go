@@ -88,7 +88,8 @@ func (c *Core) expireSharedSnapshot() {
 	if c.sharedSnapshot == nil {
 		return
 	}
-	if deltas, found := c.machine.findDeltas(c.sharedSnapshot.Number()); !found || len(deltas) > maxSharedSnapshotAge {
+	deltas, found := c.machine.findDeltas(c.sharedSnapshot.Number())
+	if !found || len(deltas) > maxSharedSnapshotAge {
 		c.sharedSnapshot = nil
 	}
 }

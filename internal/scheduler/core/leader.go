@@ -110,13 +110,15 @@ func (l *leader) tick(now time.Duration) {
 	if l.state.ClusterID() == "" {
 		return
 	}
-	if gap := now - l.lastTickAt; gap > l.getPauseThreshold() {
+	gap := now - l.lastTickAt
+	if gap > l.getPauseThreshold() {
 		l.discountPause(gap, now)
 	}
 	l.lastTickAt = now
 	l.expireSources(now)
 	l.runDueCycle(now)
-	if isPeriodic := now >= l.nextBarrierAt; isPeriodic || now >= l.extraBarrierAt {
+	isPeriodic := now >= l.nextBarrierAt
+	if isPeriodic || now >= l.extraBarrierAt {
 		l.proposeBarrier(isPeriodic, now)
 	}
 }

@@ -175,7 +175,8 @@ func (l *leader) expireSilentWorkers(now time.Duration) {
 	if !l.isMassFailure(now) {
 		t.expireTrackers(state.Suspect, state.Dead, l.getSilenceLimit(l.settings.RepairDelay, now))
 	}
-	if tracker := t.findExpired(state.Dead, now-removalDelays*l.settings.RepairDelay); tracker != nil {
+	tracker := t.findExpired(state.Dead, now-removalDelays*l.settings.RepairDelay)
+	if tracker != nil {
 		// If it still has listed replicas, it comes up again after the same time.
 		tracker.isRemovable, tracker.heardAt = true, now
 		t.byLiveness[state.Dead].MoveToBack(tracker.element)

@@ -3,10 +3,10 @@ package core
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -134,7 +134,8 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 	t.dirty = nil
 	for _, task := range dirty {
 		task.isDirty = false
-		switch kind := l.getNeededCheck(task); {
+		kind := l.getNeededCheck(task)
+		switch {
 		case t.tasks[task.version] != task:
 		case task.report != nil && !step.IsFull():
 			l.addObjectResult(step, task.version, task.report)
@@ -204,18 +205,11 @@ func (l *leader) findReference(version *state.Version) *pb.ChunkSpec {
 			continue
 		}
 		reference := l.state.Version(chunk.Version)
-		if getHost(reference.URL) == getHost(version.URL) {
+		if nodeprotocol.GetOriginHost(reference.URL) == nodeprotocol.GetOriginHost(version.URL) {
 			return reference.ToSpec()
 		}
 	}
 	return nil
-}
-
-// getHost returns the bucket of an s3:// URL.
-func getHost(objectURL string) string {
-	_, location, _ := strings.Cut(objectURL, "://")
-	host, _, _ := strings.Cut(location, "/")
-	return host
 }
 
 // ObjectChecked answers Inspector.CheckObject, and takes ownership of the report.

@@ -24,7 +24,8 @@ const (
 func (l *leader) recordArrival(tracker *workerTracker, source *batchSource, now time.Duration) {
 	tracker.jitter -= tracker.jitter / jitterDecayReports
 	// Neither an outage nor a change of scheduler is jitter.
-	if interval := now - tracker.heardAt; source == tracker.source && interval < l.settings.SilenceTimeout() {
+	interval := now - tracker.heardAt
+	if source == tracker.source && interval < l.settings.SilenceTimeout() {
 		excess := interval - l.settings.HeartbeatInterval - tracker.jitter
 		tracker.jitter += min(max(excess, 0), l.settings.HeartbeatInterval/jitterStepsPerHeartbeat)
 	}

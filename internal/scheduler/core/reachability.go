@@ -108,7 +108,8 @@ func (l *leader) recordGatewayFailures(name string, gateway *gatewayTracker, wor
 	}
 	gateway.unreachableWorkers = workerIDs
 	for _, id := range workerIDs {
-		if tracker := l.findAccusedWorker(id, gateway.applied); tracker != nil {
+		tracker := l.findAccusedWorker(id, gateway.applied)
+		if tracker != nil {
 			r := &tracker.reachability
 			if r.gatewayFailures == nil {
 				r.gatewayFailures = map[string]time.Duration{}

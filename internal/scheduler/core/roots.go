@@ -84,7 +84,8 @@ func (l *leader) receiveRoots(worker *state.Worker, messages []*pb.CopyRoot) {
 		if !isValid || l.findReplica(worker, message.GetVersion()) == nil {
 			continue
 		}
-		switch version := l.state.Version(message.GetVersion()); {
+		version := l.state.Version(message.GetVersion())
+		switch {
 		case version.HasRoot() && vote.root != version.Root:
 			l.reportFalseRoot(worker, version)
 		case l.state.NeedsRoot(version):

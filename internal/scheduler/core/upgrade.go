@@ -86,7 +86,8 @@ func (l *leader) requireProofs(step *planner.Step) {
 func (l *leader) listOutdatedWorkers() (outdated []*state.Worker, areFew bool) {
 	var outdatedBytes, largestBytes, upgradedCount int64
 	for worker := range l.state.Workers() {
-		switch listedBytes := worker.Usage.Bytes[state.Listed]; {
+		listedBytes := worker.Usage.Bytes[state.Listed]
+		switch {
 		case worker.Liveness == state.Dead:
 		case isOutdated(worker):
 			outdated, outdatedBytes, largestBytes = append(outdated, worker), outdatedBytes+listedBytes, max(largestBytes, listedBytes)

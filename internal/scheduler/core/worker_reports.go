@@ -102,9 +102,10 @@ func (l *leader) addWorkerOperations(step *planner.Step) {
 		tracker := t.changed[0]
 		t.changed[0], t.changed = nil, t.changed[1:]
 		tracker.isChanged = false
-		if name := tracker.worker.Name; t.byName[name] != tracker {
+		if t.byName[tracker.worker.Name] != tracker {
 			continue
-		} else if isRegistering[name] {
+		}
+		if isRegistering[tracker.worker.Name] {
 			tracker.isRemovable = false
 		}
 		countBefore := len(step.Operations)
@@ -164,7 +165,8 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	isDead := l.workers.byName[worker.Name].liveness == state.Dead
 	// Unknown copies come first, because a removal makes the report too old for them.
 	for _, unknown := range report.GetUnknown() {
-		switch id := unknown.GetVersion(); {
+		id := unknown.GetVersion()
+		switch {
 		case id > l.state.LastVersion() && l.state.IsRestoring():
 			l.foreignNumber = max(l.foreignNumber, id)
 		case id == 0 || id > l.state.LastVersion():

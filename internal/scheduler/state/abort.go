@@ -82,7 +82,7 @@ func (s *State) planAbort(root *Change) *abortPlan {
 		if !isAffected {
 			continue
 		}
-		if isSaved := s.hasVersion2() && plan.tryInheritance(change); !isSaved {
+		if isSaved := s.HasVersion2() && plan.tryInheritance(change); !isSaved {
 			plan.aborted[change] = true
 		}
 	}

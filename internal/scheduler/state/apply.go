@@ -114,7 +114,7 @@ func (s *State) applyInitialize(command *pb.Initialize) error {
 	if err != nil {
 		return Errorf(Invalid, "%v", err)
 	}
-	initial.PreferOrigin = initial.PreferOrigin && s.hasVersion2()
+	initial.PreferOrigin = initial.PreferOrigin && s.HasVersion2()
 	s.clusterID, s.settings = command.GetClusterId(), initial
 	s.touchSettings()
 	return nil
@@ -129,7 +129,7 @@ func (s *State) applyBarrier(barrier *pb.Barrier) {
 }
 
 func (s *State) applyUpdateSettings(values *pb.Settings) error {
-	if _, isSet := values.GetValues()["prefer_origin"]; isSet && !s.hasVersion2() {
+	if _, isSet := values.GetValues()["prefer_origin"]; isSet && !s.HasVersion2() {
 		return s.RequireCurrentVersion("the setting prefer_origin")
 	}
 	updated, err := s.settings.With(values.GetValues())

@@ -26,8 +26,8 @@ const (
 // CommandVersion is the committed command version.
 func (s *State) CommandVersion() uint32 { return s.commandVersion }
 
-// hasVersion2 reports whether the rules of command version 2 are in force.
-func (s *State) hasVersion2() bool { return s.commandVersion >= 2 }
+// HasVersion2 reports whether the rules of command version 2 are in force.
+func (s *State) HasVersion2() bool { return s.commandVersion >= 2 }
 
 // DecodeCommand decodes a log entry. It refuses one of a newer release, which this
 // replica would apply differently from the others.
@@ -118,7 +118,7 @@ func getFirstVersion(field protoreflect.FieldDescriptor, value protoreflect.Valu
 // part of the snapshot's checksum.
 func (s *State) encodeSettings() *pb.Settings {
 	encoded := s.settings.ToProto()
-	if !s.hasVersion2() {
+	if !s.HasVersion2() {
 		delete(encoded.Values, "prefer_origin")
 	}
 	return encoded

@@ -37,7 +37,7 @@ func (v *Version) HasRoot() bool { return v.Root != [len(v.Root)]byte{} }
 
 // NeedsRoot reports whether the version awaits OpSetRoot, for its root or its format.
 func (s *State) NeedsRoot(version *Version) bool {
-	return s.hasVersion2() && version.Phase != Expired && (!version.HasRoot() || version.Format == formatUnknown)
+	return s.HasVersion2() && version.Phase != Expired && (!version.HasRoot() || version.Format == formatUnknown)
 }
 
 // ExplainUnverified returns what a pending version lacks for its publication apart
@@ -86,7 +86,7 @@ func (s *State) setRoot(version *Version, root []byte, format pb.ChunkFormat) bo
 // can link from a former one, since none of them may then read it.
 func (s *State) requireObjectCheck(version *Version) {
 	isKnownToExist := s.isOwnUpload(version.URL) && s.wasObjectVerified(version)
-	if s.hasVersion2() && len(s.listFormerVersions(version.SHA256)) > 0 && !isKnownToExist {
+	if s.HasVersion2() && len(s.listFormerVersions(version.SHA256)) > 0 && !isKnownToExist {
 		version.Object = ObjectUnchecked
 	}
 }
@@ -147,7 +147,7 @@ func (s *State) setDatasetFormat(dataset *Dataset, format pb.ChunkFormat) {
 // adoptFirstFormat gives a dataset without visible bytes the format of a version that
 // is about to become visible.
 func (s *State) adoptFirstFormat(version *Version) {
-	if s.hasVersion2() && version.Dataset.VisibleBytes == 0 && version.Size > 0 {
+	if s.HasVersion2() && version.Dataset.VisibleBytes == 0 && version.Size > 0 {
 		s.setDatasetFormat(version.Dataset, version.Format)
 	}
 }

@@ -45,7 +45,7 @@ func (d changeDetails) toRecord(formatVersion uint32) *pb.CheckpointRecord {
 func (s *State) recordDetails(change *Change, status *pb.Change) {
 	details := &pb.ChangeDetails{Status: status}
 	switch {
-	case !s.hasVersion2():
+	case !s.HasVersion2():
 		// The size of the details decides which are discarded, so it must be that of an older release.
 		status.Ranges = nil
 	case change.State == pb.ChangeState_CHANGE_STATE_VISIBLE:
@@ -57,7 +57,7 @@ func (s *State) recordDetails(change *Change, status *pb.Change) {
 
 func (s *State) trimDetails() {
 	maxCount := maxRecentChanges
-	if !s.hasVersion2() {
+	if !s.HasVersion2() {
 		maxCount = 10_000
 	}
 	for s.history.recent.Len() > maxCount || s.history.recentBytes > maxRecentBytes {

@@ -17,7 +17,7 @@ func (s *State) setGateways(names []string) {
 	// a quiet cluster. At its end, workers refuse that gateway replaced versions.
 	s.transaction.numbered = s.transaction.numbered || len(lost) > 0
 	s.gateways = gateways
-	if s.hasVersion2() {
+	if s.HasVersion2() {
 		silent := slices.DeleteFunc(slices.Concat(lost, s.silentGateways), func(name string) bool { return isInContact(name) || s.IsRevoked(name) })
 		s.silentGateways = silent[:min(len(silent), maxSilentGateways)]
 		slices.Sort(s.silentGateways)

@@ -67,7 +67,7 @@ func CanUnlist(version *Version, worker *Worker) bool {
 }
 
 func (s *State) canUnlist(version *Version, worker *Worker) bool {
-	return isSurplus(version, worker) && (!s.hasVersion2() || keepsOperators(version, worker))
+	return isSurplus(version, worker) && (!s.HasVersion2() || keepsOperators(version, worker))
 }
 
 // keepsOperators reports whether the eligible listed replicas, without the worker's,

@@ -46,7 +46,7 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 		s.inheritFormats(adds)
 	}
 	change := &Change{Dataset: dataset, Priority: request.GetPriority(), NewObjects: request.GetNewObjects(), State: pb.ChangeState_CHANGE_STATE_PENDING}
-	change.needsRows = s.hasVersion2() && !request.GetAllowEmpty()
+	change.needsRows = s.HasVersion2() && !request.GetAllowEmpty()
 	if len(request.GetReplace()) > 0 {
 		change.replacementKey = new(getReplacementKey(dataset, adds, request.GetReplace()))
 		change.replacedRanges = request.GetReplace()
@@ -94,7 +94,7 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 // the checks from which the rerun of a finished job is exempt.
 func (s *State) prepareAddition(version *Version, allowsEmpty bool) error {
 	version.Format = version.declaredFormat
-	if !s.hasVersion2() {
+	if !s.HasVersion2() {
 		return nil
 	}
 	version.Format = version.resolveFormat()
@@ -176,7 +176,7 @@ func (s *State) inheritFormats(adds []*Version) {
 		if !found || current.URL != version.URL || current.SHA256 != version.SHA256 {
 			continue
 		}
-		namesResolvedFormat := s.hasVersion2() && current.End == version.End && current.Format == version.declaredFormat
+		namesResolvedFormat := s.HasVersion2() && current.End == version.End && current.Format == version.declaredFormat
 		if version.declaredFormat == formatUnknown || namesResolvedFormat {
 			version.declaredFormat = current.declaredFormat
 		}

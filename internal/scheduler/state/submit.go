@@ -123,7 +123,7 @@ func (s *State) processRequest(request *pb.ChangeRequest, accept acceptFunc) (*p
 	if key := request.GetIdempotencyKey(); len(key) > maxIdempotencyKeyLength {
 		return nil, Errorf(Invalid, "the idempotency key has %d bytes, expected at most %d", len(key), maxIdempotencyKeyLength)
 	} else if key != "" {
-		requestReceipt = new(newReceipt(request, !s.hasVersion2()))
+		requestReceipt = new(newReceipt(request, !s.HasVersion2()))
 		if earlier, found := s.history.receipts.Get(*requestReceipt); found {
 			return s.answerRepetition(request, earlier)
 		}
@@ -194,7 +194,7 @@ func (s *State) supersedeDependencies(successor *Change) {
 			dependencies = append(dependencies, earlier)
 			continue
 		}
-		if s.hasVersion2() && successor.revertTargets == nil {
+		if s.HasVersion2() && successor.revertTargets == nil {
 			successor.revertTargets = describeObjects(successor.Removes)
 		}
 		dependencies = append(dependencies, earlier.dependencies...)
