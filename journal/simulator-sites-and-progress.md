@@ -18,6 +18,7 @@ The check runs in every `sim`, whose exit status depends on it, so it must not a
 Wrong guesses:
 - A deletion was due one retention after the copy was unlisted. A worker that returns from the dead has its copies retired anew, which gave 3 to 11 false violations in four scenarios of Fathom's size.
 - A deletion was identified by its version. A version that is moved repeatedly always has some copy awaiting deletion.
+- The limit followed the peak backlog. Under steady corrections, a stall then raised its own limit faster than time passed: 85 changes waited for hours with no violation. Later work now extends a limit only by the bytes actually moved.
 - Any avoidable failure after a forged answer violated P10. The honest replica may have been overloaded.
 
 ## P5 and pipelined downloads

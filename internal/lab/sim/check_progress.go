@@ -50,6 +50,8 @@ type workProgress struct {
 	// limit is the highest that any sample has given it.
 	limit      time.Duration
 	isReported bool
+	// These are the backlog and the total of moved bytes when it was first possible.
+	firstBacklogBytes, firstMovedBytes int64
 }
 
 // progressSample is what the harness sees of the fleet in one interval.
@@ -63,6 +65,8 @@ type progressSample struct {
 	// backlogBytes is what all of it has to download, and distinctBytes one replica of that.
 	backlogBytes, distinctBytes, largestBytes int64
 	highestFloor                              int
+	// The rates are the healthy workers' budgets. origin_budget limits the total.
+	totalRate, lowestRate float64
 }
 
 func (c *checker) startProgressChecks() {
@@ -93,6 +97,7 @@ func (c *checker) sampleProgress(since time.Duration) *progressSample {
 		}
 		c.sampleWorker(sample, host, isHealthy)
 	}
+	sample.measureRates(s.settings.OriginBudget)
 	sample.isScheduling = s.log.quorumSince <= since && 3*healthyCount > 2*memberCount
 	for _, dataset := range s.scenario.Datasets {
 		sample.highestFloor = max(sample.highestFloor, c.newestState.Dataset(dataset.Name).Replicas)
@@ -167,29 +172,30 @@ func (p *progressSample) hasSpace() bool {
 	return freeBytes >= int64(p.highestFloor)*p.distinctBytes
 }
 
-// computeTransferTime returns the time in which the healthy workers download the
-// backlog, plus that in which the slowest downloads the largest chunk.
-func (p *progressSample) computeTransferTime(originBudget float64) time.Duration {
-	totalRate, lowestRate := 0.0, math.Inf(1)
+func (p *progressSample) measureRates(originBudget float64) {
+	p.lowestRate = math.Inf(1)
 	for _, host := range p.healthy {
-		totalRate += host.Class.DownloadBudget
-		lowestRate = min(lowestRate, host.Class.DownloadBudget)
+		p.totalRate += host.Class.DownloadBudget
+		p.lowestRate = min(p.lowestRate, host.Class.DownloadBudget)
 	}
 	if originBudget > 0 {
-		totalRate = min(totalRate, originBudget)
+		p.totalRate = min(p.totalRate, originBudget)
 	}
-	return convertSeconds(float64(p.backlogBytes)/totalRate + float64(p.largestBytes)/lowestRate)
 }
 
-// computeLimits returns the time that each kind of work may take. It omits the kinds
-// that were not possible in the sample's interval.
+func (c *checker) computeTransferLimit(byteCount int64, rate float64) time.Duration {
+	return transferSlack * min(convertSeconds(float64(byteCount)/rate), c.s.scenario.Duration+c.s.scenario.Settle)
+}
+
+// computeLimits returns the time that each kind of work may take without a backlog. It
+// omits the kinds that were not possible in the sample's interval.
 func (c *checker) computeLimits(sample *progressSample) map[workKind]time.Duration {
 	s, current, limits := c.s, c.s.settings, map[workKind]time.Duration{}
 	if !sample.isScheduling || len(sample.healthy) == 0 || c.newestState.IsRestoring() {
 		return limits
 	}
 	reactionTime := reactionHeartbeats * (max(current.HeartbeatInterval, current.Cycle) + s.getMaxRoundTrip() + s.scenario.OriginFirstByte)
-	transferTime := transferSlack * min(sample.computeTransferTime(current.OriginBudget), s.scenario.Duration+s.scenario.Settle)
+	transferTime := c.computeTransferLimit(sample.largestBytes, sample.lowestRate)
 	repairWait := massSilenceDelays * current.RepairDelay
 	canDownload := s.now >= s.originDownUntil && !current.PauseDownloads && sample.hasSpace()
 	if canDownload {
@@ -213,8 +219,14 @@ func (c *checker) checkProgress(sample *progressSample, interval time.Duration) 
 	for key, isPossible := range sample.isPossible {
 		progress := c.unfinishedWork[key]
 		if limit, hasLimit := limits[key.kind]; hasLimit && isPossible {
+			if progress.limit == 0 {
+				progress.firstBacklogBytes, progress.firstMovedBytes = sample.backlogBytes, c.movedBytes
+			}
+			// Later work extends the limit only as far as the fleet has moved bytes. Otherwise
+			// the backlog that a stall causes would excuse the stall.
+			precedingBytes := min(sample.backlogBytes, progress.firstBacklogBytes+c.movedBytes-progress.firstMovedBytes)
 			progress.waited += interval
-			progress.limit = max(progress.limit, limit)
+			progress.limit = max(progress.limit, limit+c.computeTransferLimit(precedingBytes, sample.totalRate))
 		}
 		if progress.waited > progress.limit && !progress.isReported {
 			progress.isReported, overdue = true, append(overdue, key)

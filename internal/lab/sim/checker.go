@@ -35,6 +35,8 @@ type checker struct {
 
 	changeTracker
 	unfinishedWork map[workKey]workProgress
+	// movedBytes is the total that workers have received.
+	movedBytes int64
 }
 
 type publication struct {

@@ -319,3 +319,18 @@ func TestFalseRootViolatesP10(t *testing.T) {
 	assert.Positive(t, *mutated.Violations["P10"])
 	assert.Positive(t, mutated.Queries.Wrong)
 }
+
+func TestGrowingBacklogDoesNotExcuseAStall(t *testing.T) {
+	t.Parallel()
+	// The corrections need 30% of the budgets.
+	spec := parseScenario(t, `
+duration: 100s
+workers: [{count: 3, capacity: 1GB, download_budget: 1MB/s}]
+datasets: [{name: history, chunks: 100, chunk_size: 1MB}]
+queries: {rate: 1/s}
+corrections: {rate: 0.3/s}
+`)
+	planNothing := editSteps(func(_ *state.State, step *planner.Step) { step.Operations = nil })
+	_, mutated := runMutation(t, spec, Options{Scale: ScaleLarge, NewPlanner: planNothing})
+	assert.Positive(t, *mutated.Violations["P11"])
+}

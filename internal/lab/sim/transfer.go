@@ -134,6 +134,7 @@ func (t *transfer) receiveBytes(byteCount int64) {
 		return
 	}
 	p.s.checker.checkWireBytes(p.host, byteCount)
+	p.s.checker.movedBytes += byteCount
 	p.s.recorder.AddBytesMoved(nodeprotocol.GetCategory(t.request.Order.Reason), byteCount)
 	if t.peer == nil {
 		p.s.recorder.AddOriginBytes(byteCount)
