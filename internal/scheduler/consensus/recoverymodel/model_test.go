@@ -17,6 +17,8 @@ var smallModels = []model{
 	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 3, diskFaults: 2}, omission: omitMarks},
 	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 1, vouches: 1, diskFaults: 1, skipsBootstrap: true}},
 	{maxTerm: 2, maxLogLength: 1, budget: budget{moves: 1, skipsBootstrap: true}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 1, delayedRequests: 1, skipsBootstrap: true}},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{diskFaults: 2, diskCopies: 1, skipsBootstrap: true}},
 }
 
 var largeModels = []model{
@@ -30,6 +32,9 @@ var largeModels = []model{
 	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 1, moves: 1, skipsBootstrap: true}},
 	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 1, moves: 1, skipsBootstrap: true}},
 	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 2, diskFaults: 1, diskCopies: 1, skipsBootstrap: true}},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 1, diskFaults: 1, delayedRequests: 1, skipsBootstrap: true}},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 1, diskFaults: 2, skipsBootstrap: true}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 1, diskFaults: 2, skipsBootstrap: true}},
 }
 
 func TestRuleIsSafeAndFreeOfDeadlock(t *testing.T) {
