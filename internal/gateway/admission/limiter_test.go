@@ -27,6 +27,7 @@ type simulation struct {
 	queued       []*waiter
 	waits        map[httpserver.Client][]time.Duration
 	refusalCount int
+	queryTimeout time.Duration
 	// isBlocked means that no query completes, and the processor is idle.
 	isBlocked bool
 	clients   map[*Slot]httpserver.Client
@@ -34,7 +35,10 @@ type simulation struct {
 
 func newSimulation() *simulation {
 	gate := NewGate(1)
-	return &simulation{limiter: gate.limiters[ClassSmall], gate: gate, now: time.Unix(0, 0), clients: map[*Slot]httpserver.Client{}, waits: map[httpserver.Client][]time.Duration{}}
+	return &simulation{
+		limiter: gate.limiters[ClassSmall], gate: gate, now: time.Unix(0, 0), queryTimeout: time.Minute,
+		clients: map[*Slot]httpserver.Client{}, waits: map[httpserver.Client][]time.Duration{},
+	}
 }
 
 // runPhase resets the results. Each client of arrivals sends one query in each period.
@@ -53,7 +57,7 @@ func (s *simulation) runPhase(duration, period time.Duration, arrivals ...httpse
 			}
 		}
 		if elapsed%adjustInterval == 0 {
-			s.gate.adjustLimiters(utilization, time.Minute, s.now)
+			s.gate.adjustLimiters(utilization, s.queryTimeout, s.now)
 			s.queued = slices.DeleteFunc(s.queued, s.collectResult)
 		}
 	}
@@ -66,6 +70,7 @@ func (s *simulation) completeQuery() {
 		return
 	}
 	s.progressCount++
+	s.hasAnswered.Store(true)
 	s.releaseSlot(slices.MinFunc(unblocked, func(a, b *Slot) int { return int(a.remainingLease.Load() - b.remainingLease.Load()) }))
 }
 
@@ -129,6 +134,31 @@ func TestBurstIsNotRefused(t *testing.T) {
 	s.runPhase(10*time.Second, 2*time.Millisecond, heavyClient)
 	assert.Zero(t, s.refusalCount)
 	assert.Zero(t, s.queue.length)
+}
+
+func TestMildExcessIsRefusedOnlyOnceItHasAccumulated(t *testing.T) {
+	s := newSimulation()
+	s.runPhase(4*time.Second, 5*time.Millisecond, repeatHeavyClient(6)...)
+	assert.Zero(t, s.refusalCount)
+	s.runPhase(4*time.Second, 5*time.Millisecond, repeatHeavyClient(6)...)
+	assert.Positive(t, s.refusalCount)
+}
+
+func TestHeavyExcessIsRefusedEarly(t *testing.T) {
+	s := newSimulation()
+	s.runPhase(1500*time.Millisecond, time.Millisecond, repeatHeavyClient(3)...)
+	assert.Positive(t, s.refusalCount)
+}
+
+func TestSlowRestartAfterALongOutageRefusesNothing(t *testing.T) {
+	s := newSimulation()
+	s.queryTimeout, s.isBlocked = 10*time.Second, true
+	s.runPhase(s.queryTimeout, 10*time.Millisecond, repeatHeavyClient(12)...)
+	require.Positive(t, s.refusalCount)
+
+	s.isBlocked = false
+	s.runPhase(s.queryTimeout, 2*time.Millisecond, heavyClient)
+	assert.Zero(t, s.refusalCount)
 }
 
 func TestFloodDoesNotDelayAnotherClient(t *testing.T) {
