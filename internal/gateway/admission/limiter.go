@@ -92,14 +92,18 @@ func (l *limiter) admitWaiters() {
 
 // observeUtilization takes the share of the available CPU time that the process has demanded.
 func (l *limiter) observeUtilization(utilization float64, now time.Time) {
-	l.detector.observeQueue(l.queue.length, l.processorCount, utilization >= saturatedUtilization, now)
-	l.adjustLimit(utilization)
-	l.progressCount, l.admissionCount = 0, 0
 	hasAnswered := l.hasAnswered.Swap(false)
 	if hasAnswered {
 		l.answeredAt = now
 	}
+	// On a contended machine, a process seems saturated in an outage too.
+	isSaturated := utilization >= saturatedUtilization && !l.isInOutage(now)
+	l.detector.observeQueue(l.queue.length, l.processorCount, isSaturated, now)
+	l.adjustLimit(utilization)
+	l.progressCount, l.admissionCount = 0, 0
 }
+
+func (l *limiter) isInOutage(now time.Time) bool { return now.Sub(l.answeredAt) >= growthWindow }
 
 // ageLeases returns the number of queries that wait for a slow client or worker.
 func (l *limiter) ageLeases() (blockedCount int) {
@@ -135,7 +139,7 @@ func (l *limiter) adjustLimit(utilization float64) {
 // getMaxWait leaves a query a part of its timeout to run. An outage leaves
 // more, because the queue will restart slowly, and arrival order would then keep every query near its timeout.
 func (l *limiter) getMaxWait(queryTimeout time.Duration, now time.Time) time.Duration {
-	if now.Sub(l.answeredAt) >= leaseDuration {
+	if l.isInOutage(now) {
 		return min(maxQueueDelay, queryTimeout*3/4)
 	}
 	return min(maxQueueDelay, queryTimeout*19/20)

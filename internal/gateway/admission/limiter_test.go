@@ -28,9 +28,10 @@ type simulation struct {
 	waits        map[httpserver.Client][]time.Duration
 	refusalCount int
 	queryTimeout time.Duration
-	// isBlocked means that no query completes, and the processor is idle.
-	isBlocked bool
-	clients   map[*Slot]httpserver.Client
+	// isBlocked means that no query completes, and that the utilization is blockedUtilization.
+	isBlocked          bool
+	blockedUtilization float64
+	clients            map[*Slot]httpserver.Client
 }
 
 func newSimulation() *simulation {
@@ -49,7 +50,7 @@ func (s *simulation) runPhase(duration, period time.Duration, arrivals ...httpse
 		if elapsed%period == 0 {
 			s.addQueries(arrivals)
 		}
-		utilization := 0.0
+		utilization := s.blockedUtilization
 		if !s.isBlocked {
 			utilization = 1
 			for range capacityPerMillisecond {
@@ -204,6 +205,13 @@ func TestSlowWorkersLeaveTheMinimumLimitOnASaturatedProcessor(t *testing.T) {
 		require.Zero(t, s.queue.length)
 		require.Zero(t, slices.Max(s.waits[lightClient]))
 	}
+}
+
+func TestOutageOnAContendedMachineIsNoOverload(t *testing.T) {
+	s := newSimulation()
+	s.isBlocked, s.blockedUtilization = true, 1
+	s.runPhase(detectionTime, time.Millisecond, heavyClient)
+	assert.Zero(t, s.refusalCount)
 }
 
 func TestLongOutageBoundsTheWait(t *testing.T) {
