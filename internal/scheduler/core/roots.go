@@ -36,6 +36,8 @@ type rootVote struct {
 	worker *state.Worker
 	root   proof.Root
 	format pb.ChunkFormat
+	// quarantineCount is that of the worker when it first cast this vote.
+	quarantineCount uint32
 }
 
 func (t *rootTable) markDirty(version *state.Version) *rootTally {
@@ -52,6 +54,15 @@ func (t *rootTable) markDirty(version *state.Version) *rootTally {
 
 func (t *rootTally) findVote(worker *state.Worker) int {
 	return slices.IndexFunc(t.votes, func(vote rootVote) bool { return vote.worker == worker })
+}
+
+func (t *rootTally) recordVote(vote rootVote) {
+	index := t.findVote(vote.worker)
+	if index < 0 {
+		t.votes = append(t.votes, vote)
+	} else if t.votes[index].root != vote.root || t.votes[index].format != vote.format {
+		t.votes[index] = vote
+	}
 }
 
 func (t *rootTally) hasVoted(replica *state.Replica) bool {
@@ -74,7 +85,7 @@ func parseVote(worker *state.Worker, message *pb.CopyRoot) (vote rootVote, isVal
 	if !isDefined || len(message.GetRoot()) != len(vote.root) {
 		return vote, false
 	}
-	vote = rootVote{worker, proof.Root(message.GetRoot()), message.GetFormat()}
+	vote = rootVote{worker, proof.Root(message.GetRoot()), message.GetFormat(), worker.QuarantineCount}
 	return vote, vote.root != proof.Root{} && vote.format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
 }
 
@@ -89,8 +100,7 @@ func (l *leader) receiveRoots(worker *state.Worker, messages []*pb.CopyRoot) {
 		case version.HasRoot() && vote.root != version.Root:
 			l.reportFalseRoot(worker, version)
 		case l.state.NeedsRoot(version):
-			tally := l.roots.markDirty(version)
-			tally.votes = append(slices.DeleteFunc(tally.votes, func(other rootVote) bool { return other.worker == worker }), vote)
+			l.roots.markDirty(version).recordVote(vote)
 		}
 	}
 }
@@ -166,7 +176,8 @@ func (l *leader) addRoot(step *planner.Step, version *state.Version, root proof.
 		return
 	}
 	for _, vote := range tally.votes {
-		if vote.root != root {
+		// One episode of false votes earns one quarantine, however late each is found.
+		if vote.root != root && vote.quarantineCount == vote.worker.QuarantineCount {
 			l.reportFalseRoot(vote.worker, version)
 		}
 	}
