@@ -188,6 +188,11 @@ func TestValidHistoriesAreAccepted(t *testing.T) {
 			h.addPendingChange(92 * second)
 			h["f1"], h["f2"] = newFault(60*second, 1, "s1", EffectDown), newFault(60*second, 2, "s2", EffectDown)
 		},
+		"no repair of a worker in contact": func(h testHistory) {
+			h.addIdleWorkers()
+			h["f1"] = newFault(63*second, 1, "w1", EffectDown)
+			h["f1"].Fault.KeepsContact = true
+		},
 		"repair within its time limit": func(h testHistory) { h.addIdleWorkers(); h["f1"] = newFault(65*second, 1, "w1", EffectDown) },
 		"stale mark": func(h testHistory) {
 			h["old"] = &Event{Time: 32 * second, Served: &Served{Gateway: "g2", Sent: 31 * second, Snapshot: 1, Stale: true}}

@@ -295,4 +295,7 @@ type Fault struct {
 	Node    string `json:"node,omitempty"`
 	Effect  string `json:"effect,omitempty"`
 	Version uint64 `json:"version,omitempty"`
+	// KeepsContact means that a worker that is down for gateways still reaches the
+	// schedulers, which then need not replace it.
+	KeepsContact bool `json:"keeps_contact,omitempty"`
 }

@@ -19,9 +19,6 @@ const (
 	massFailureDivisor = 3
 )
 
-// partitionAction can leave a worker in contact with the schedulers, which then need not replace it.
-const partitionAction = "partition_workers"
-
 var departureRules = map[string]Rule{EffectDown: ruleStalledRepair, EffectDrain: ruleStalledDrain}
 
 // placement is work that needs new replicas: a change, a repair or a drain.
@@ -94,7 +91,7 @@ func (c *Checker) checkChangeProgress(change *changeState) {
 func (c *Checker) checkReplacement(replica *listedReplica) {
 	for _, fault := range c.faultsByNode[replica.worker] {
 		rule, isDeparture := departureRules[fault.Effect]
-		if !isDeparture || fault.end != never || fault.Action == partitionAction {
+		if !isDeparture || fault.end != never || fault.KeepsContact {
 			continue
 		}
 		work := placement{

@@ -199,7 +199,9 @@ func (i *Injector) applyToTarget(event scenario.Event, target *member, copyPath 
 // recordFault adds a fault to the history, and returns the function that ends it there.
 func (i *Injector) recordFault(event scenario.Event, node, effect string, version uint64) (end func()) {
 	id := i.takeFaultID()
-	i.Log.Record(checker.Event{Fault: &checker.Fault{ID: id, Action: string(event.Action), Node: node, Effect: effect, Version: version}})
+	i.Log.Record(checker.Event{Fault: &checker.Fault{
+		ID: id, Action: string(event.Action), Node: node, Effect: effect, Version: version, KeepsContact: event.From == scenario.FromGateways,
+	}})
 	return func() { i.Log.Record(checker.Event{Fault: &checker.Fault{ID: id, Ended: true}}) }
 }
 
