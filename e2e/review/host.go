@@ -148,7 +148,7 @@ func (p *process) injectFault(ctx context.Context, f fault) error {
 		err = os.RemoveAll(p.directory)
 	case "old-disk":
 		p.stopProcess(signal)
-		err = errors.Join(exec.Command("cp", "-a", p.directory, oldDirectory).Run(), p.startProcess())
+		err = errors.Join(os.RemoveAll(oldDirectory), exec.Command("cp", "-a", p.directory, oldDirectory).Run(), p.startProcess())
 		<-ctx.Done()
 		p.stopProcess(signal)
 		err = errors.Join(err, os.RemoveAll(p.directory), os.Rename(oldDirectory, p.directory), exec.Command("sync", "-f", p.directory).Run())

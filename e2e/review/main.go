@@ -58,7 +58,9 @@ func runCommand(arguments []string) error {
 	if arguments[0] == "check" {
 		return checkDirectory(p, *outputDirectory)
 	}
-	r, err := openRun(p, time.Unix(*start, 0), *outputDirectory, arguments[0])
+	// This start has a monotonic reading, so the wall clock may be stepped from now on.
+	startedAt := time.Now().Add(time.Until(time.Unix(*start, 0)))
+	r, err := openRun(p, startedAt, *outputDirectory, arguments[0])
 	if err != nil {
 		return err
 	}
