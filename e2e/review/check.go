@@ -19,6 +19,8 @@ const (
 	maxChangeDuration = 60 * time.Second
 	// recoveryDuration is the time that a node gets after the end of its fault.
 	recoveryDuration = 8 * time.Second
+	// clockTolerance is the difference between two machines' clocks at the start.
+	clockTolerance = 200 * time.Millisecond
 )
 
 type checker struct {
@@ -127,7 +129,7 @@ func (c *checker) recordMaximum(name string, value int) {
 // hasFault reports whether a fault of one of kinds, or of any kind, affected the node in [from, to].
 func (c *checker) hasFault(node string, from, to time.Duration, kinds ...string) bool {
 	return slices.ContainsFunc(c.faults, func(f fault) bool {
-		overlaps := f.At <= to && from <= f.At+f.Duration+recoveryDuration
+		overlaps := f.At <= to+clockTolerance && from <= f.At+f.Duration+recoveryDuration
 		return f.Node == node && overlaps && (len(kinds) == 0 || slices.Contains(kinds, f.Kind))
 	})
 }

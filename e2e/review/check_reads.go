@@ -73,7 +73,9 @@ func (c *checker) checkRead(e event) {
 		c.counters["failed reads "+read.Code]++
 		// A restore discards versions, and their URLs with them.
 		isDiscarded := read.Kind == "bytes" && read.Status < http.StatusInternalServerError && c.isRestoredSince(read.Dataset, read.Chunks[0].ListedIn, e.At)
-		c.require("P1 P10 read succeeds", hasGatewayFault || isDiscarded, e)
+		needsScheduler := read.Code == "not_ready" || read.Code == "stale_snapshot"
+		isOutage := needsScheduler && c.hasFault("quorum", read.StartedAt, e.At)
+		c.require("P1 P10 read succeeds", hasGatewayFault || isDiscarded || isOutage, e)
 	case read.Kind == "chunks":
 		c.checkListing(e, current)
 	}

@@ -8,6 +8,8 @@
 //
 // Run host on each machine, again after a power loss, and record on one. All get the same
 // start, and end by themselves. check reads every *.events file below its output directory.
+// Describe faults from outside as Fault events in one more such file: of the kind "power-loss"
+// for each node of such a machine, and for the node "quorum" while two schedulers cannot vote.
 // The faults that hang or fail a disk need strace.
 package main
 
