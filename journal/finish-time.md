@@ -32,7 +32,7 @@ Scenarios with 20 gateways and one seed, unless marked as full.
 
 **Wrong guess.** "If the cheapest worker's queue is full, wait" is right only if a full queue is a long one. A joiner that ageing had closed was still the cheapest, and held up every repair of the fleet.
 
-**Wrong guess.** I tuned on copies with a settling time of 10 minutes. The full fathom.yaml had an amplification of 1.169 on seed 3, against 1.117: once churn stops, balance moves fill the joiners.
+**Wrong guess.** I tuned on copies with a settling time of 10 minutes. The full fathom.yaml had an amplification of 1.169 on seed 3, against 1.117: once churn stops, balance moves fill the joiners. They now wait two fill times for repairs to do so, instead of 1.5 to 1.75, and a drain waits twice as long for a joiner. That gives 1.111, and a joiner p99 of 5.7 h instead of 5.5 h. Most of that gain is moves that are postponed beyond the run, and saved only if the churn resumes.
 
 ## Random fleets
 
@@ -42,13 +42,14 @@ Scenarios with 20 gateways and one seed, unless marked as full.
 | --- | --- | --- | --- | --- | --- |
 | b376605's, with the earlier worker | 1.63 | 8.40 | 70.1 | 1,644 | 28 |
 | cost function, bursts in submission order | 1.13 | 3.58 | 7.84 | 47 | 0 |
+| **final**: largest first | 1.12 | 4.46 | 9.05 | 41 | 0 |
 
 The causes in the four fleets that I traced:
 
 - The highest ratio is a correction that overlaps an atomic change, and waits for it. The bound ignores that.
 - The bound of a burst's k-th change is that of its k smallest. Largest-first is worse by this measure, and better in seconds at the p99. I chose the seconds.
-- In fleet 9, the fast, small workers were 95% full after a mass repair, and a large change avoided them for 1,858 s. Repairs now leave 40% of a worker's remaining free space, and a large change 20% instead of 50%.
+- In fleet 9, the fast, small workers were 95% full after a mass repair, and a large change avoided them for 1,858 s. Repairs now leave 40% of a worker's remaining free space, and a large change 20% instead of 50%. **That failed:** its highest ratio only fell from 14.6 to 13.8, probably because the limit is relative to the median fill, and those workers are the majority.
 
 ## Cost
 
-Corrections go to the fastest workers, which then shed. Where corrections are most of the traffic, amplification rises: from 1.01 to 1.37 on fleet 30, and from 1.01 to 1.58 on fleet 11. A single correction also waits behind a burst of corrections, as before.
+Corrections go to the fastest workers, which then shed. Where corrections are most of the traffic, amplification rises: from 1.01 to 1.31 on fleet 30, and from 1.01 to 1.56 on fleet 11. A single correction also waits behind a burst of corrections, as before.
