@@ -14,8 +14,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func registerUpload(f *statetest.Fixture, name, token string) string {
-	registration := &pb.RegisterUpload{ContentUrl: "http://origin.test/" + name, Token: token, Size: 1}
+func registerUpload(f *statetest.Fixture, token string) string {
+	registration := &pb.RegisterUpload{ContentUrl: "http://origin.test/a", Token: token, Size: 1}
 	return f.MustRun(&pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: registration}}).Objects[0].GetUrl()
 }
 
@@ -26,8 +26,8 @@ func tryCollect(f *statetest.Fixture, objectURL string, minAge time.Duration) bo
 
 func TestUploadIsCollectedOnlyWhenUnreferenced(t *testing.T) {
 	f := newRerunFixture(t)
-	objectURL := registerUpload(f.Fixture, "a", "first")
-	assert.Equal(t, objectURL, registerUpload(f.Fixture, "a", "unused"))
+	objectURL := registerUpload(f.Fixture, "first")
+	assert.Equal(t, objectURL, registerUpload(f.Fixture, "unused"))
 	assert.False(t, tryCollect(f.Fixture, objectURL, 0), "the publisher may be uploading")
 
 	chunk := f.NewChunk(0, 1, 1)
@@ -41,7 +41,7 @@ func TestUploadIsCollectedOnlyWhenUnreferenced(t *testing.T) {
 	commitInterval(f.Fixture, time.Hour, 0)
 	require.True(t, tryCollect(f.Fixture, objectURL, time.Hour))
 
-	assert.True(t, strings.HasSuffix(registerUpload(f.Fixture, "a", "second"), ".second"))
+	assert.True(t, strings.HasSuffix(registerUpload(f.Fixture, "second"), ".second"))
 	objects, _ := f.ListCollectableUploads(1000*time.Hour, "")
 	assert.Len(t, objects, 1, "an interrupted deletion is found again")
 	f.MustRun(&pb.Command{Command: &pb.Command_ForgetUploads{ForgetUploads: &pb.NameList{Names: []string{objectURL}}}})
@@ -53,7 +53,7 @@ func TestUploadIsCollectedOnlyWhenUnreferenced(t *testing.T) {
 
 func TestRestoreRestartsAgesAndReusesNoUnreferencedURL(t *testing.T) {
 	f := statetest.New(t, nil)
-	objectURL := registerUpload(f, "a", "first")
+	objectURL := registerUpload(f, "first")
 	commitInterval(f, 10*time.Hour, 0)
 	restored, err := state.DecodeBackup(bytes.NewReader(encodeBackup(t, f.State)), state.New())
 	require.NoError(t, err)
@@ -61,7 +61,7 @@ func TestRestoreRestartsAgesAndReusesNoUnreferencedURL(t *testing.T) {
 	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
 	f.SetSetting("pause_deletions", "false")
 	assert.False(t, tryCollect(f, objectURL, time.Hour))
-	assert.NotEqual(t, objectURL, registerUpload(f, "a", "second"))
+	assert.NotEqual(t, objectURL, registerUpload(f, "second"))
 	commitInterval(f, time.Hour, 0)
 	assert.True(t, tryCollect(f, objectURL, time.Hour))
 }
