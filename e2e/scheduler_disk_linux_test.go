@@ -134,3 +134,16 @@ func TestSchedulerWithADamagedLogNamesTheRecoveryStep(t *testing.T) {
 	w.startNode(&damaged)
 	w.waitUntilSchedulersRecover()
 }
+
+func TestLeaderThatCannotDialDoesNotKeepAWorkerOut(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(3, 3, "heartbeat_interval=1s")
+	w.waitUntilSchedulersRecover()
+	leader, _, _ := w.getSchedulersByRole(dev)
+	defer w.injectFault(leader, "connect", "error=ENETUNREACH")()
+	worker := dev.getNode("worker-1")
+	killNode(t, worker)
+	w.startNode(&worker)
+	w.putRows(100, 1)
+	assert.NotEqual(t, leader.Name, w.getStatus().Leader)
+}

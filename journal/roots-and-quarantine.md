@@ -25,3 +25,5 @@ So any report starts an audit, and two gateways suffice without one, up to a thi
 - **The backoff stopped small fleets.** Every quarantine quadrupled the next, disk errors included. With three operators and one disk that hangs for 80 s twice an hour, edits took 58 min at the median, and 85 of 239 never finished. A disk error now has no backoff, and no backoff applies while the fleet has no operator or space to spare. The same run: median 2.0 s, worst 72 s, none unfinished. With four operators, 272 violations of P11 became none.
 - **A linked version's object was never read.** An import with a mistyped URL became visible from hard links, and `origin gc` would then have deleted the only object. Now the schedulers check any addition whose bytes a former version has, and workers link no other pending version.
 - **Object checks made the leader's access to the origin a single point of failure.** Running the checks on followers would not have helped uploads, and a blind transfer of leadership would flap in every outage. So after a failure the leader asks each follower to repeat the access, and transfers leadership only to one that succeeds.
+- **The same held for its path to the workers.** A leader that could not dial kept every restarted worker out. A peer now repeats a failed probe or audit, and its success counts. Here leadership stays, or a worker could move it at will by refusing the leader alone. It moves only if the leader can dial neither peer.
+  The regression test then still failed: as a follower, that scheduler relayed heartbeats but forwarded no report, so its workers stayed and were declared dead. A follower now releases its nodes once forwarding has failed for three heartbeats.

@@ -14,6 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
@@ -31,11 +32,22 @@ var errRefusedRead = errors.New("the worker refused the read")
 func (s *server) AuditWorker(audit schedulercore.Audit) {
 	s.tasks.Go(func() {
 		result := s.auditWorker(audit)
+		if isDialFailure(result.Err) && s.passesOnPeer(describeAudit(audit), auditTimeoutFactor*s.getTimeout()) {
+			result = schedulercore.AuditResult{Outcome: schedulercore.AuditPassed}
+		}
 		if s.ctx.Err() == nil {
 			s.metrics.audits.WithLabelValues(string(result.Outcome)).Inc()
 			s.runEvent(func(now time.Duration) { s.core.AuditFinished(audit, result, now) })
 		}
 	})
+}
+
+func describeAudit(audit schedulercore.Audit) *pb.InspectWorkerRequest {
+	request := &pb.InspectWorkerRequest{Name: audit.Name, Address: audit.Address}
+	for _, chunk := range audit.Copies {
+		request.Copies = append(request.Copies, &pb.FoundVersion{Version: chunk.Version, Order: &pb.DownloadOrder{Chunk: chunk.Spec, KeyField: chunk.KeyField}})
+	}
+	return request
 }
 
 func (s *server) auditWorker(audit schedulercore.Audit) schedulercore.AuditResult {

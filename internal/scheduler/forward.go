@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -162,7 +161,7 @@ func convertRelayError(err error) error {
 		}
 		return connect.NewError(answer.Code(), answer.Message())
 	}
-	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+	if isDialFailure(err) {
 		return consensus.ErrNotLeader
 	}
 	return consensus.ErrLeadershipLost

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -39,6 +40,8 @@ type leaderRoute struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	batches chan *pb.ReportBatch
+	// failingSince is nil, or the time of the first of the consecutive batches that were lost.
+	failingSince atomic.Pointer[time.Time]
 	// api has its own connection, so that a large request cannot delay the batches.
 	api *connect.Client
 }
@@ -82,7 +85,7 @@ func (s *server) watchLeader(ctx context.Context) {
 	for ctxtime.Sleep(ctx, leaderPollInterval) {
 		isReady := s.node.IsReady()
 		if wasReady && !isReady {
-			s.runEvent(func(time.Duration) { s.core.ReleaseNodes() })
+			s.runEvent(func(time.Duration) { s.core.ReleaseNodes("this scheduler's disk has failed") })
 		}
 		wasReady = isReady
 		if s.getLeaderRoute() != nil {
@@ -146,12 +149,28 @@ func (s *server) sendBatches(route *leaderRoute) {
 				defer slots.Release(1)
 				ctx, cancel := context.WithTimeout(route.ctx, s.getTimeout())
 				defer cancel()
-				if _, err := leader.ForwardReports(ctx, batch); err != nil {
-					s.metrics.lostBatches.Inc()
-					s.logger.Debug("cannot forward reports", "leader", route.name, "error", err)
-				}
+				_, err := leader.ForwardReports(ctx, batch)
+				s.observeForwarding(route, err)
 			})
 		}
+	}
+}
+
+// observeForwarding releases the nodes of a follower that receives the log but cannot
+// forward reports. Their heartbeats arrive, so they would stay, and count as silent.
+func (s *server) observeForwarding(route *leaderRoute, err error) {
+	if err == nil {
+		route.failingSince.Store(nil)
+		return
+	}
+	s.metrics.lostBatches.Inc()
+	s.logger.Debug("cannot forward reports", "leader", route.name, "error", err)
+	route.failingSince.CompareAndSwap(nil, new(time.Now()))
+	since := route.failingSince.Load()
+	isLasting := since != nil && time.Since(*since) > s.getTimeout() && route.ctx.Err() == nil
+	if isLasting && route.failingSince.CompareAndSwap(since, nil) {
+		s.logger.Error("cannot forward reports, so workers and gateways are sent to another scheduler", "leader", route.name, "error", err)
+		s.runEvent(func(time.Duration) { s.core.ReleaseNodes("this scheduler cannot forward reports to the leader") })
 	}
 }
 

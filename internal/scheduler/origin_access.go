@@ -34,19 +34,10 @@ func (s *server) observeOriginFailure(probe *pb.ProbeOriginRequest) {
 
 // findPeerWithOriginAccess returns the name of another scheduler whose probe succeeds, or "".
 func (s *server) findPeerWithOriginAccess(probe *pb.ProbeOriginRequest) string {
-	for _, member := range s.node.ListMembers(s.ctx) {
-		if member.Name == s.name {
-			continue
-		}
-		ctx, cancel := context.WithTimeout(s.ctx, s.getTimeout())
-		peer := chunkschedv1connect.NewPeerServiceClient(s.newPeerClient(ctx, member.Name, member.Address))
+	return s.findSucceedingPeer(s.getTimeout(), func(ctx context.Context, peer chunkschedv1connect.PeerServiceClient) error {
 		_, err := peer.ProbeOrigin(ctx, probe)
-		cancel()
-		if err == nil {
-			return member.Name
-		}
-	}
-	return ""
+		return err
+	})
 }
 
 func (s *server) probeOrigin(ctx context.Context, probe *pb.ProbeOriginRequest) error {

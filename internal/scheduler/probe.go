@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
 const (
@@ -22,6 +25,8 @@ const (
 // its period of leadership is dropped, as is the core's record of it.
 func (s *server) Probe(name, address string, session uint64) {
 	period := s.leadership
+	// The first failure is committed at once, so that the worker learns of a wrong address.
+	hasFailedBefore := s.machine.State().WorkerByName(name).ProbeError != ""
 	s.tasks.Go(func() {
 		if s.probeSlots.Acquire(s.ctx, 1) != nil {
 			return
@@ -33,6 +38,9 @@ func (s *server) Probe(name, address string, session uint64) {
 			return
 		}
 		err := s.probeWorker(name, address)
+		if err != nil && hasFailedBefore && s.passesOnPeer(&pb.InspectWorkerRequest{Name: name, Address: address}, s.getTimeout()) {
+			err = nil
+		}
 		s.probeSlots.Release(1)
 		if s.ctx.Err() == nil {
 			s.runQueuedEvent(&s.workerQueue, func(now time.Duration) { s.core.ProbeFinished(name, session, err, now) })
@@ -54,6 +62,25 @@ func (s *server) probeWorker(name, address string) error {
 		return fmt.Errorf("%s answered with status %d", response.Request.URL, response.StatusCode)
 	}
 	return nil
+}
+
+// passesOnPeer keeps a fault in this scheduler's own network path from counting against a worker.
+func (s *server) passesOnPeer(request *pb.InspectWorkerRequest, timeout time.Duration) bool {
+	return s.findSucceedingPeer(timeout, func(ctx context.Context, peer chunkschedv1connect.PeerServiceClient) error {
+		_, err := peer.InspectWorker(ctx, request)
+		return err
+	}) != ""
+}
+
+func (s peerService) InspectWorker(_ context.Context, request *pb.InspectWorkerRequest) (*pb.InspectWorkerResponse, error) {
+	if len(request.GetCopies()) == 0 {
+		return &pb.InspectWorkerResponse{}, s.probeWorker(request.GetName(), request.GetAddress())
+	}
+	audit := schedulercore.Audit{Name: request.GetName(), Address: request.GetAddress()}
+	for _, found := range request.GetCopies() {
+		audit.Copies = append(audit.Copies, schedulercore.StoredChunk{Version: found.GetVersion(), Spec: found.GetOrder().GetChunk(), KeyField: found.GetOrder().GetKeyField()})
+	}
+	return &pb.InspectWorkerResponse{}, s.auditWorker(audit).Err
 }
 
 // workerClient sends a request only after the handshake has verified the worker's

@@ -65,7 +65,7 @@ func (l *replicatedLog) hangDisk(host *schedulerHost, until time.Duration) {
 		l.updateMembership()
 		if p := host.process; p != nil {
 			p.isServing = false
-			p.runAfter(0, p.scheduler.ReleaseNodes)
+			p.runAfter(0, func() { p.scheduler.ReleaseNodes("its disk has failed") })
 		}
 	})
 }

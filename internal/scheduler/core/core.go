@@ -218,8 +218,8 @@ func (c *Core) ReleaseGateways() {
 }
 
 // ReleaseNodes sends every worker and gateway to another scheduler.
-func (c *Core) ReleaseNodes() {
-	c.closeStreams(func(string) error { return state.Errorf(state.Unavailable, "this scheduler's disk has failed") })
+func (c *Core) ReleaseNodes(reason string) {
+	c.closeStreams(func(string) error { return state.Errorf(state.Unavailable, "%s", reason) })
 }
 
 func (c *Core) closeStream(id StreamID, reason error) {

@@ -3128,6 +3128,103 @@ func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
+type InspectWorkerRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// With chunk and key_field only. None selects a probe of the address.
+	Copies        []*FoundVersion `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectWorkerRequest) Reset() {
+	*x = InspectWorkerRequest{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectWorkerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectWorkerRequest) ProtoMessage() {}
+
+func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
+func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *InspectWorkerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *InspectWorkerRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *InspectWorkerRequest) GetCopies() []*FoundVersion {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+type InspectWorkerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectWorkerResponse) Reset() {
+	*x = InspectWorkerResponse{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectWorkerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectWorkerResponse) ProtoMessage() {}
+
+func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
+func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+}
+
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
@@ -3386,7 +3483,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x16ForwardReportsResponse\"F\n" +
 	"\x12ProbeOriginRequest\x120\n" +
 	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\"\x15\n" +
-	"\x13ProbeOriginResponse*x\n" +
+	"\x13ProbeOriginResponse\"y\n" +
+	"\x14InspectWorkerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x123\n" +
+	"\x06copies\x18\x03 \x03(\v2\x1b.chunksched.v1.FoundVersionR\x06copies\"\x17\n" +
+	"\x15InspectWorkerResponse*x\n" +
 	"\x0fWorkerFaultKind\x12!\n" +
 	"\x1dWORKER_FAULT_KIND_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fWORKER_FAULT_KIND_INVALID_PROOF\x10\x01\x12\x1d\n" +
@@ -3400,10 +3502,11 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
 	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse\x12W\n" +
-	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\xb8\x01\n" +
+	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\x94\x02\n" +
 	"\vPeerService\x12S\n" +
 	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponse\x12T\n" +
-	"\vProbeOrigin\x12!.chunksched.v1.ProbeOriginRequest\x1a\".chunksched.v1.ProbeOriginResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\vProbeOrigin\x12!.chunksched.v1.ProbeOriginRequest\x1a\".chunksched.v1.ProbeOriginResponse\x12Z\n" +
+	"\rInspectWorker\x12#.chunksched.v1.InspectWorkerRequest\x1a$.chunksched.v1.InspectWorkerResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_node_proto_rawDescOnce sync.Once
@@ -3418,7 +3521,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -3458,23 +3561,25 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*ForwardReportsResponse)(nil),  // 35: chunksched.v1.ForwardReportsResponse
 	(*ProbeOriginRequest)(nil),      // 36: chunksched.v1.ProbeOriginRequest
 	(*ProbeOriginResponse)(nil),     // 37: chunksched.v1.ProbeOriginResponse
-	nil,                             // 38: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 39: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 40: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 41: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 42: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 43: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 44: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 45: chunksched.v1.WorkerSpec
-	(ChunkFormat)(0),                // 46: chunksched.v1.ChunkFormat
-	(TransferSource)(0),             // 47: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 48: google.protobuf.Duration
-	(*Dataset)(nil),                 // 49: chunksched.v1.Dataset
-	(Liveness)(0),                   // 50: chunksched.v1.Liveness
-	(ObjectState)(0),                // 51: chunksched.v1.ObjectState
+	(*InspectWorkerRequest)(nil),    // 38: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 39: chunksched.v1.InspectWorkerResponse
+	nil,                             // 40: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 41: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 42: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 43: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 44: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 45: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 46: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 47: chunksched.v1.WorkerSpec
+	(ChunkFormat)(0),                // 48: chunksched.v1.ChunkFormat
+	(TransferSource)(0),             // 49: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 50: google.protobuf.Duration
+	(*Dataset)(nil),                 // 51: chunksched.v1.Dataset
+	(Liveness)(0),                   // 52: chunksched.v1.Liveness
+	(ObjectState)(0),                // 53: chunksched.v1.ObjectState
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	40, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	42, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	12, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -3483,24 +3588,24 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	10, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	41, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	40, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	42, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	43, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	42, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	44, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	11, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	43, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	44, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	45, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	46, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
 	29, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	19, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	45, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	47, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	15, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	16, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	17, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
 	13, // 21: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
 	14, // 22: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	46, // 23: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
+	48, // 23: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 24: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,  // 25: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	47, // 26: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	49, // 26: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
 	29, // 27: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	22, // 28: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	11, // 29: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
@@ -3511,42 +3616,45 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	5,  // 34: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	4,  // 35: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	26, // 36: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	48, // 37: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	50, // 37: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	14, // 38: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	40, // 39: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	49, // 40: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	42, // 39: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	51, // 40: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
 	29, // 41: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
 	30, // 42: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
 	28, // 43: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	46, // 44: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	50, // 45: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	46, // 46: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	48, // 44: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	52, // 45: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	48, // 46: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
 	34, // 47: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
 	12, // 48: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
 	25, // 49: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
 	32, // 50: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	51, // 51: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	46, // 52: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	38, // 53: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	39, // 54: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	43, // 55: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	6,  // 56: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	23, // 57: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	18, // 58: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	20, // 59: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	31, // 60: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	36, // 61: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	7,  // 62: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	24, // 63: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	19, // 64: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	21, // 65: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	35, // 66: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	37, // 67: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	62, // [62:68] is the sub-list for method output_type
-	56, // [56:62] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	53, // 51: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	48, // 52: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	40, // 53: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	41, // 54: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	45, // 55: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	22, // 56: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 57: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	23, // 58: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	18, // 59: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	20, // 60: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	31, // 61: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	36, // 62: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	38, // 63: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 64: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	24, // 65: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	19, // 66: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	21, // 67: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	35, // 68: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	37, // 69: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	39, // 70: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	64, // [64:71] is the sub-list for method output_type
+	57, // [57:64] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -3583,7 +3691,7 @@ func file_chunksched_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

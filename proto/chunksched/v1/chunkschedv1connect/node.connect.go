@@ -39,6 +39,8 @@ const (
 	PeerServiceForwardReportsProcedure = "/chunksched.v1.PeerService/ForwardReports"
 	// PeerServiceProbeOriginProcedure is the procedure name of the PeerService's ProbeOrigin RPC.
 	PeerServiceProbeOriginProcedure = "/chunksched.v1.PeerService/ProbeOrigin"
+	// PeerServiceInspectWorkerProcedure is the procedure name of the PeerService's InspectWorker RPC.
+	PeerServiceInspectWorkerProcedure = "/chunksched.v1.PeerService/InspectWorker"
 )
 
 var (
@@ -338,6 +340,13 @@ var (
 			Procedure:  PeerServiceProbeOriginProcedure,
 		}
 	})
+	peerServiceInspectWorkerSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_node_proto.Services().ByName("PeerService").Methods().ByName("InspectWorker"),
+			Procedure:  PeerServiceInspectWorkerProcedure,
+		}
+	})
 )
 
 // PeerServiceClient is a client for the chunksched.v1.PeerService service.
@@ -345,6 +354,8 @@ type PeerServiceClient interface {
 	ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error)
 	// ProbeOrigin succeeds if this scheduler can use the origin.
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
+	// InspectWorker succeeds if this scheduler reaches a worker, and verifies its copies.
+	InspectWorker(context.Context, *v1.InspectWorkerRequest) (*v1.InspectWorkerResponse, error)
 }
 
 // NewPeerServiceClient constructs a client for the chunksched.v1.PeerService service. Multiple
@@ -358,6 +369,8 @@ type PeerServiceHandler interface {
 	ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error)
 	// ProbeOrigin succeeds if this scheduler can use the origin.
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
+	// InspectWorker succeeds if this scheduler reaches a worker, and verifies its copies.
+	InspectWorker(context.Context, *v1.InspectWorkerRequest) (*v1.InspectWorkerResponse, error)
 }
 
 // RegisterPeerServiceHandler registers svc as the chunksched.v1.PeerService implementation on
@@ -367,6 +380,7 @@ func RegisterPeerServiceHandler(server *connect.Server, svc PeerServiceHandler) 
 	server.Register(
 		connect.Method{Spec: peerServiceForwardReportsSpec(), Handler: adapter.forwardReports},
 		connect.Method{Spec: peerServiceProbeOriginSpec(), Handler: adapter.probeOrigin},
+		connect.Method{Spec: peerServiceInspectWorkerSpec(), Handler: adapter.inspectWorker},
 	)
 }
 
@@ -379,6 +393,10 @@ func (UnimplementedPeerServiceHandler) ForwardReports(context.Context, *v1.Repor
 
 func (UnimplementedPeerServiceHandler) ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.ProbeOrigin is not implemented")
+}
+
+func (UnimplementedPeerServiceHandler) InspectWorker(context.Context, *v1.InspectWorkerRequest) (*v1.InspectWorkerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.InspectWorker is not implemented")
 }
 
 type peerServiceClient struct {
@@ -396,6 +414,14 @@ func (c *peerServiceClient) ForwardReports(ctx context.Context, req *v1.ReportBa
 func (c *peerServiceClient) ProbeOrigin(ctx context.Context, req *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error) {
 	var res v1.ProbeOriginResponse
 	if err := c.client.CallUnary(ctx, peerServiceProbeOriginSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *peerServiceClient) InspectWorker(ctx context.Context, req *v1.InspectWorkerRequest) (*v1.InspectWorkerResponse, error) {
+	var res v1.InspectWorkerResponse
+	if err := c.client.CallUnary(ctx, peerServiceInspectWorkerSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -421,6 +447,18 @@ func (h peerServiceHandler) probeOrigin(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	res, err := h.svc.ProbeOrigin(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h peerServiceHandler) inspectWorker(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.InspectWorkerRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.InspectWorker(ctx, &req)
 	if err != nil {
 		return err
 	}
