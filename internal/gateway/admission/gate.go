@@ -107,12 +107,24 @@ func (g *Gate) acquireOrEnqueue(slot *Slot, client httpserver.Client) (*waiter, 
 	if g.limiters[slot.class].tryAcquire(slot) {
 		return nil, nil
 	}
-	if !g.queueSlots.Acquire(client) {
+	now := time.Now()
+	mayQueue := !g.tryRefuse(slot.class, client, now) && g.queueSlots.Acquire(client)
+	if !mayQueue {
 		return nil, ErrOverloaded
 	}
-	queued := &waiter{slot: slot, client: client, queuedAt: time.Now(), result: make(chan error, 1)}
+	queued := &waiter{slot: slot, client: client, queuedAt: now, result: make(chan error, 1)}
 	g.limiters[slot.class].addWaiter(queued)
 	return queued, nil
+}
+
+// tryRefuse charges the budget if it returns true.
+func (g *Gate) tryRefuse(class Class, client httpserver.Client, now time.Time) bool {
+	if !g.limiters[class].isClientQueueFull(client, now) || g.budget.getRefusalAllowance(now) <= 0 {
+		return false
+	}
+	g.budget.chargeRefusals(1, now)
+	g.limiters[class].detector.refusedAt = now
+	return true
 }
 
 func (g *Gate) cancelWaiter(cancelled *waiter) {

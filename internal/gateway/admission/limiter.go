@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
 const (
@@ -145,12 +147,26 @@ func (l *limiter) getMaxWait(queryTimeout time.Duration, now time.Time) time.Dur
 	return min(maxQueueDelay, queryTimeout*19/20)
 }
 
+// getExemptLength keeps a flood from causing refusals for a client with a much shorter queue.
+func (l *limiter) getExemptLength() int { return l.queue.getMeanLength() / 2 }
+
+// isClientQueueFull reports whether an overloaded class has enough recent queries of the client.
+// A further one is refused at once, which costs much less than a refusal after a wait.
+func (l *limiter) isClientQueueFull(client httpserver.Client, now time.Time) bool {
+	queued := l.queue.byClient[client]
+	if !l.detector.isOverloaded || queued == nil {
+		return false
+	}
+	// Expired queries need the shedding budget first.
+	areRefusalsOverdue := now.Sub(getOldest(queued).queuedAt) >= 2*delayTarget
+	maxLength := max(congestedLengthPerProcessor*l.processorCount, l.getExemptLength())
+	return !areRefusalsOverdue && getWaiters(queued).Len() >= maxLength
+}
+
 func (l *limiter) refuseExpired(queryTimeout time.Duration, maxCount int, now time.Time) (refusalCount int) {
 	expired := l.queue.popQueuedBefore(now.Add(-l.getMaxWait(queryTimeout, now)), 0, maxCount)
 	if l.detector.isOverloaded {
-		// A flood must not cause refusals for a client with a much shorter queue.
-		exemptLength := l.queue.getMeanLength() / 2
-		expired = append(expired, l.queue.popQueuedBefore(now.Add(-delayTarget), exemptLength, maxCount-len(expired))...)
+		expired = append(expired, l.queue.popQueuedBefore(now.Add(-delayTarget), l.getExemptLength(), maxCount-len(expired))...)
 	}
 	for _, refused := range expired {
 		refused.result <- ErrOverloaded

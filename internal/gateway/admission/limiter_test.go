@@ -84,6 +84,11 @@ func (s *simulation) addQueries(clients []httpserver.Client) {
 			s.waits[client] = append(s.waits[client], 0)
 			continue
 		}
+		isRefused := s.gate.tryRefuse(ClassSmall, client, s.now)
+		if isRefused {
+			s.refusalCount++
+			continue
+		}
 		added := &waiter{slot: slot, client: client, queuedAt: s.now, result: make(chan error, 1)}
 		s.addWaiter(added)
 		s.queued = append(s.queued, added)
@@ -117,6 +122,7 @@ func TestOverloadStartsFreshQueriesAndEndsWithinASecond(t *testing.T) {
 	assert.LessOrEqual(t, slices.Max(s.waits[heavyClient]), adjustInterval)
 	assert.Len(t, s.running, s.minLimit)
 	assert.GreaterOrEqual(t, s.refusalCount, 10_000)
+	assert.LessOrEqual(t, s.queue.length, congestedLengthPerProcessor)
 
 	s.runPhase(time.Second, 2*time.Millisecond, heavyClient)
 	assert.False(t, s.needsAdjustment())
