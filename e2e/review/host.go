@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -145,15 +146,16 @@ func (p *process) injectFault(ctx context.Context, f fault) error {
 		p.waitForPartialFile(ctx)
 	case "empty-disk":
 		p.stopProcess(signal)
-		err = os.RemoveAll(p.directory)
+		err = errors.Join(p.removeCopies(), os.RemoveAll(p.directory))
 	case "old-disk":
 		p.stopProcess(signal)
 		err = errors.Join(os.RemoveAll(oldDirectory), exec.Command("cp", "-a", p.directory, oldDirectory).Run(), p.startProcess())
 		<-ctx.Done()
 		p.stopProcess(signal)
-		err = errors.Join(err, os.RemoveAll(p.directory), os.Rename(oldDirectory, p.directory), exec.Command("sync", "-f", p.directory).Run())
+		err = errors.Join(err, p.removeCopies(), os.RemoveAll(p.directory), os.Rename(oldDirectory, p.directory), exec.Command("sync", "-f", p.directory).Run())
 	case "vanish-disk":
-		for _, name := range []string{"chunks", "metadata", "trees", "partial", "resume"} {
+		err = p.removeCopies()
+		for _, name := range []string{"metadata", "trees", "partial", "resume"} {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(p.directory, name)))
 		}
 		<-ctx.Done()
@@ -178,6 +180,16 @@ func (p *process) injectFault(ctx context.Context, f fault) error {
 	p.stopProcess(signal)
 	<-ctx.Done()
 	return errors.Join(err, p.startProcess())
+}
+
+// removeCopies takes them from the worker at once, and keeps them until watchFiles has seen the newest.
+func (p *process) removeCopies() error {
+	if p.Role != "worker" {
+		return nil
+	}
+	removedDirectory := p.directory + ".removed"
+	time.AfterFunc(watchDelay, func() { p.recordFailure(p.Name, os.RemoveAll(removedDirectory)) })
+	return os.Rename(filepath.Join(p.directory, "chunks"), removedDirectory)
 }
 
 func (p *process) injectSystemCalls(ctx context.Context, calls, effect string) error {
@@ -223,7 +235,7 @@ func (p *process) watchFiles(ctx context.Context) {
 	p.addCount("partial files at a host's start", len(p.listFiles("partial/[0-9]*")))
 	for sleepFor(ctx, 200*time.Millisecond) {
 		current, diskBytes := map[string]bool{}, int64(0)
-		for _, path := range append(p.listFiles("chunks/[0-9]*"), p.listFiles("objects/*/*")...) {
+		for _, path := range slices.Concat(p.listFiles("chunks/[0-9]*"), p.listFiles("../"+p.Name+".removed/[0-9]*"), p.listFiles("objects/*/*")) {
 			name := filepath.Base(path)
 			current[name] = known[name] || p.recordFile(path)
 		}
