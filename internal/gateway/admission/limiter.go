@@ -148,7 +148,7 @@ func (l *limiter) getMaxWait(queryTimeout time.Duration, now time.Time) time.Dur
 }
 
 // getExemptLength keeps a flood from causing refusals for a client with a much shorter queue.
-func (l *limiter) getExemptLength() int { return l.queue.getMeanLength() / 2 }
+func (l *limiter) getExemptLength() int { return l.queue.getMeanLength() * 3 / 4 }
 
 // isClientQueueFull reports whether an overloaded class has enough recent queries of the client.
 // A further one is refused at once, which costs much less than a refusal after a wait.

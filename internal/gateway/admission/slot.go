@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -46,6 +47,10 @@ func (s *Slot) BeginWrite() { s.remainingLease.Store(0) }
 func (s *Slot) EndWrite(sentBytes int64) {
 	s.remainingLease.Store(leaseIntervals)
 	s.gate.limiters[s.class].hasAnswered.Store(true)
+	if s.class == ClassLarge {
+		// A transfer that never blocks would run for 10 ms, and so delay each step of every short query.
+		runtime.Gosched()
+	}
 	if ClassifySize(sentBytes) <= s.class {
 		return
 	}
