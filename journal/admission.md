@@ -28,13 +28,35 @@ A concurrency limit, a fair queue with a delay target, and a token bucket for re
 - **Newest first whenever the queue is slow** starves the backlog of an outage, which could have been served in time.
 - **Detection within a second** refused queries at a cold start.
 
+## Slow clients and workers
+
+That design failed `stalls` at 700/s on four cores with 2,019 avoidable failures, where `b376605` passes. Single runs with seed 9101:
+
+| change | result |
+| --- | --- |
+| a query that is in a write, or has sent nothing for 1 s, does not count toward the minimum limit | `stalls`: 503. Before, a saturated gateway lowered its limit below the number of stalled scans, and admitted nothing |
+| the pool replaces a connection that is held for 250 ms without a token; a CUSUM replaces the score; a backlog may wait 95% of the timeout, but only 75% during an outage | `stalls` passes, as do `partitions` on four cores (before: 49) and `silences` (81, 143). These were not measured apart. Each stalled scan holds four connections: 200 a second, against a budget of about 50 |
+| under overload, a client's queries beyond 256 queued ones are refused at once | `overload`: from 15,000 and 25,000 answers, with uneven windows, to between 30,000 and 42,000 |
+| an answer above 16 MiB yields after each write | `downloads` on a busy machine: from 3,208 refusals to none. In both runs no download completed, which fails the test |
+| a client is exempt from refusals below 3/4 of the mean queue, not 1/2 | not measured on an idle machine; `flood` still failed on a busy one |
+
+A third class for 1 to 16 MiB was tried again (`f9cc83d`, branch `experiments/admission-medium-class`). No small query then failed in `stalls`, but `silences` had 6,441 avoidable failures and `pauses` 4,359.
+
 ## Last measurements
 
-They precede the score, a budget of 800 instead of 1,000, and counting only first bytes as progress; those three are not measured yet. One run each, on a quiet VM, with seed 9101.
+These are of `87a04c6`, before the last two rows above, with seed 9101. Five tests ran at a time on separate cores of a 32-core VM. Counts are avoidable failures.
 
-| scenario | result |
-| --- | --- |
-| `overload`, `pauses` (1,000/s on four cores), `downloads`; `surge` and `partitions` one step earlier | pass |
-| `silences`, 1,000/s on four cores | 151 avoidable failures. The cores complete at most 1,740 queries/s, so the 3 s between the outages serve at most 5,200 of 9,500 queries, and the second outage ends with the oldest at their timeout. That leaves no slack, but does not prove a pass impossible |
-| `flood`, 300/s | one violation: the first 5 s, in which thousands of connections open, have under half of the best window's bytes |
-| `stalls`, 700/s on four cores | 2,019 avoidable failures and 206 late answers. Its 600 slow scans probably exceed those cores, but they also share the limit of small queries. Not resolved |
+| scenario, queries/s | runs | `b376605`, one run |
+| --- | --- | --- |
+| `overload`, 5,000 | pass, pass, pass | pass, with 49,000 answers |
+| `pauses`, 1,000 on four cores | pass, pass, pass | |
+| `silences`, 1,000 on four cores | pass, pass, 7 | 129 |
+| `stalls`, 700 on four cores | 415, pass, pass | pass |
+| `restarts` and `partitions`, 1,000 on six cores | pass | |
+| `flood`, 300; and 250 | 366, 158, 172; and 148 | pass at 300, with 55,000 answers against 30,000 |
+| `surge`, 500 | one window with too little goodput | |
+| `downloads`, 700 | 3,305, which led to the yield | |
+
+- `stalls` keeps its cores 94 to 98% busy for 12 s, and `silences` 96 to 99% while its last backlog drains. Neither has slack, but both can pass.
+- `flood` refuses 1 to 3% of the other client's queries. Three gateways share one core, and refusals take much of it. Each answers about 240 queries/s, so that client's 100 are near its fair half, and its queue is sometimes too long to be exempt.
+- The CUSUM lets a mild excess accumulate 2 s of work. That is the likely cause of the slower recovery at 1.5 times the capacity ([figures](../docs/performance-queries.md)): with the score, two runs had 80 and 95% at 1 KiB, and every recovery took at most 1.5 s.

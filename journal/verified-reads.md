@@ -26,6 +26,8 @@ The price is that a long rows answer has no known length.
 | --- | --- | --- | --- |
 | 1a6fea1 | idle | +35%, +39%, +64% | 61%, 62%, 56% |
 | after 470302b | load average 30 to 200 | +9%, +25%, +23% | 87%, 72%, 78% |
+| the same | idle | +32% | 62% |
+| one system call for an HTTP chunk, and for a batch of a proof | idle | +51%, +30% | 67%, 60% |
 
 A 4 KiB query moves 2.0 kB more, under 1.5 times the worker's bytes. A large read moves 0.2% more.
 
@@ -35,6 +37,10 @@ The first guess was that hashing caused the first row. In the profiles, verifica
 - The admission gate no longer scans `/proc`, which was 4% of a short query.
 - Hashing without copying nodes, and one key less for each frame: below the noise.
 - Not kept: 256 KiB buffers (416 MB), and withholding each HTTP chunk's last two bytes (456 MB).
+
+The busy machine flattered the second row: on an idle one, both limits (+25% and 70%) are missed, and the last row's change is within the noise.
+In a profile of 8 MiB, hashing is 15%, copies 6% and the check of line ends 5%. In one of 4 KiB, verification is 12 µs of a difference of 33 µs.
+The rest is spread over unchanged code, such as the system calls; its cause is unknown. A concurrency limit of 64, at which nothing queues, gave +28% in one run.
 
 ## Each check is necessary
 
