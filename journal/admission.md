@@ -60,3 +60,4 @@ These are of `87a04c6`, before the last two rows above, with seed 9101. Five tes
 - `stalls` keeps its cores 94 to 98% busy for 12 s, and `silences` 96 to 99% while its last backlog drains. Neither has slack, but both can pass.
 - `flood` refuses 1 to 3% of the other client's queries. Three gateways share one core, and refusals take much of it. Each answers about 240 queries/s, so that client's 100 are near its fair half, and its queue is sometimes too long to be exempt.
 - The CUSUM lets a mild excess accumulate 2 s of work. That is the likely cause of the slower recovery at 1.5 times the capacity ([figures](../docs/performance-queries.md)): with the score, two runs had 80 and 95% at 1 KiB, and every recovery took at most 1.5 s.
+- With the yield, `downloads` failed a second time on a shared machine, because no download completed. At 645 MB for each CPU-second, the 16 need 3.7 s of CPU time within their timeout of 10 s, on the core that also serves 700 queries/s.
