@@ -161,8 +161,11 @@ func TestLeaderWithWrongS3CredentialsTransfersLeadership(t *testing.T) {
 		}
 		return []string{"AWS_ACCESS_KEY_ID=" + s3.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + secret, "CHUNKSCHED_S3_ENDPOINT=" + s3.Endpoint}
 	}})
-	addNode(t, cluster, newWorkerSpec())
-	w.runCommand("dataset create events --replicas 1")
+	// With six workers, one almost always has its stream to the faulty scheduler.
+	for range 6 {
+		addNode(t, cluster, newWorkerSpec())
+	}
+	w.runCommand("dataset create events --replicas 6")
 	w.waitUntilSchedulersRecover()
 	if w.getStatus().Leader != faultyName {
 		w.runCommand("leader transfer %s", faultyName)

@@ -27,3 +27,4 @@ So any report starts an audit, and two gateways suffice without one, up to a thi
 - **Object checks made the leader's access to the origin a single point of failure.** Running the checks on followers would not have helped uploads, and a blind transfer of leadership would flap in every outage. So after a failure the leader asks each follower to repeat the access, and transfers leadership only to one that succeeds.
 - **The same held for its path to the workers.** A leader that could not dial kept every restarted worker out. A peer now repeats a failed probe or audit, and its success counts. Here leadership stays, or a worker could move it at will by refusing the leader alone. It moves only if the leader can dial neither peer.
   The regression test then still failed: as a follower, that scheduler relayed heartbeats but forwarded no report, so its workers stayed and were declared dead. A follower now releases its nodes once forwarding has failed for three heartbeats.
+- **A scheduler with wrong S3 credentials gave its workers useless URLs**, for ever. The test of the leadership transfer failed whenever its one worker had chosen that scheduler. A worker now asks the next scheduler once the origin refuses a fresh signature.

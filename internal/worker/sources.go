@@ -41,6 +41,10 @@ type sourceCache struct {
 	known *pb.GetChunkSourcesResponse
 	// isCurrent is cleared when a range fails: a URL can expire, and an origin can move.
 	isCurrent atomic.Bool
+	// isSignerSuspect means that the origin has refused a fresh signature. The next lookup
+	// then raises skipCount, and so asks another scheduler.
+	isSignerSuspect atomic.Bool
+	skipCount       int
 }
 
 func newFetcher(credentials *pki.Credentials, schedulers *controlstream.Client, proxy *url.URL) *fetcher {
@@ -74,7 +78,10 @@ func (f *fetcher) refreshSources(ctx context.Context, cache *sourceCache, versio
 	lookupContext, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
-	sources, err := f.schedulers.GetChunkSources(lookupContext, version)
+	if cache.isSignerSuspect.Swap(false) {
+		cache.skipCount++
+	}
+	sources, err := f.schedulers.GetChunkSources(lookupContext, version, cache.skipCount)
 	if err != nil {
 		return &origin.Error{Rejected: true, Err: err}
 	}
@@ -131,7 +138,10 @@ func (f *fetcher) openOriginRange(ctx context.Context, cache *sourceCache, reque
 	body, err := sendRequest()
 	if origin.GetKind(err) == origin.KindExpired {
 		cache.isCurrent.Store(false)
-		return sendRequest()
+		body, err = sendRequest()
+	}
+	if origin.GetKind(err) == origin.KindExpired {
+		cache.isSignerSuspect.Store(true)
 	}
 	return body, err
 }

@@ -17,31 +17,35 @@ import (
 // one succeeds: a lagging one may not know the version yet. The error has
 // connect.CodeNotFound only if no scheduler gave another one. The timeout of an
 // attempt grows while attempts time out, so the caller should retry.
-func (c *Client) GetChunkSources(ctx context.Context, version uint64) (*pb.GetChunkSourcesResponse, error) {
-	return callSchedulers(ctx, c, fmt.Sprintf("get the sources of version %d", version),
+//
+// skipCount moves that many schedulers to the end of the order, for a caller whose
+// URL the origin has refused: one scheduler's credentials may be wrong.
+func (c *Client) GetChunkSources(ctx context.Context, version uint64, skipCount int) (*pb.GetChunkSourcesResponse, error) {
+	return callSchedulers(ctx, c, skipCount, fmt.Sprintf("get the sources of version %d", version),
 		chunkschedv1connect.NodeServiceClient.GetChunkSources, &pb.GetChunkSourcesRequest{Version: version})
 }
 
 // FindVersionsByHash asks each scheduler in turn, like GetChunkSources.
 func (c *Client) FindVersionsByHash(ctx context.Context, sha256 []string) (*pb.FindVersionsResponse, error) {
-	return callSchedulers(ctx, c, "find versions by hash", chunkschedv1connect.NodeServiceClient.FindVersions, &pb.FindVersionsRequest{Sha256: sha256})
+	return callSchedulers(ctx, c, 0, "find versions by hash", chunkschedv1connect.NodeServiceClient.FindVersions, &pb.FindVersionsRequest{Sha256: sha256})
 }
 
 // FindVersionsByID asks each scheduler in turn, like GetChunkSources.
 func (c *Client) FindVersionsByID(ctx context.Context, ids []uint64) (*pb.FindVersionsResponse, error) {
-	return callSchedulers(ctx, c, "find versions by ID", chunkschedv1connect.NodeServiceClient.FindVersions, &pb.FindVersionsRequest{Ids: ids})
+	return callSchedulers(ctx, c, 0, "find versions by ID", chunkschedv1connect.NodeServiceClient.FindVersions, &pb.FindVersionsRequest{Ids: ids})
 }
 
 type unaryMethod[Request, Response any] = func(chunkschedv1connect.NodeServiceClient, context.Context, *Request) (*Response, error)
 
-func callSchedulers[Request, Response any](ctx context.Context, c *Client, action string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
+func callSchedulers[Request, Response any](ctx context.Context, c *Client, skipCount int, action string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	shared, addresses := c.established.Load(), c.addresses.GetShuffled()
 	if shared != nil {
 		// Only without a stream can an address that is no longer announced be the last one that works.
 		addresses = slices.Insert(slices.DeleteFunc(c.addresses.GetCurrent(), func(address string) bool { return address == shared.address }), 0, shared.address)
 	}
 	var failure error
-	for _, address := range addresses {
+	for index := range addresses {
+		address := addresses[(skipCount+index)%len(addresses)]
 		response, err := callScheduler(ctx, c, shared, address, method, request)
 		if err == nil {
 			return response, nil

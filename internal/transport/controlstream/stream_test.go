@@ -204,17 +204,17 @@ func TestGetChunkSourcesFailsOver(t *testing.T) {
 	f.establishStream()
 	for _, client := range []*Client{f.stream.client, f.newClient()} {
 		for version := range uint64(3) {
-			response, err := client.GetChunkSources(t.Context(), version)
+			response, err := client.GetChunkSources(t.Context(), version, 0)
 			require.NoError(t, err)
 			assert.Equal(t, fmt.Sprint("s", version), response.Url)
 		}
-		_, err := client.GetChunkSources(t.Context(), 9)
+		_, err := client.GetChunkSources(t.Context(), 9, 0)
 		assert.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
 	}
 	assert.Empty(t, f.errors, "unary calls must leave the shared connection open")
 	assert.Empty(t, f.timeouts)
 	f.schedulers[1].SetRevokedNames([]string{"w1"})
-	_, err := f.newClient().GetChunkSources(t.Context(), 9)
+	_, err := f.newClient().GetChunkSources(t.Context(), 9, 0)
 	assert.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
 }
 
@@ -222,9 +222,9 @@ func TestGetChunkSourcesAdaptsToSlowScheduler(t *testing.T) {
 	f := newFixture(t, 1)
 	f.heartbeatInterval = shortInterval
 	client := f.newClient()
-	_, err := client.GetChunkSources(t.Context(), slowVersion)
+	_, err := client.GetChunkSources(t.Context(), slowVersion, 0)
 	for retryCount := 0; err != nil && retryCount < 6; retryCount++ {
-		_, err = client.GetChunkSources(t.Context(), slowVersion)
+		_, err = client.GetChunkSources(t.Context(), slowVersion, 0)
 	}
 	assert.NoError(t, err)
 }
