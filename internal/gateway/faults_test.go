@@ -200,6 +200,8 @@ func TestBlockedQueriesDoNotFailThoseOfOtherChunks(t *testing.T) {
 	cluster.PutChunks(0, 10, 20)
 	g := startGateway(t, cluster)
 	release := make(chan struct{})
+	unblock := sync.OnceFunc(func() { close(release) })
+	defer unblock()
 	cluster.SetFaults(func(_ *fakecluster.Worker, version uint64) fakecluster.Fault {
 		if version == 1 {
 			<-release
@@ -214,7 +216,7 @@ func TestBlockedQueriesDoNotFailThoseOfOtherChunks(t *testing.T) {
 		return g.hasMetric(fmt.Sprint("queries_in_flight ", blockedCount)) && g.hasMetric("queries_queued 0")
 	})
 	other := g.getRows(10, 20)
-	close(release)
+	unblock()
 	requireBody(t, other, http.StatusOK, cluster.FormatAnswer(10, 20))
 	for range blockedCount {
 		requireBody(t, <-answers, http.StatusOK, []byte("1 0 10 \n"))

@@ -124,7 +124,8 @@ func (l *limiter) ageLeases() (blockedCount int) {
 func (l *limiter) adjustLimit(utilization float64) {
 	blockedCount := l.ageLeases()
 	maxIncrease := increasePerAnswer * l.progressCount
-	floor := min(l.minLimit+blockedCount, l.limit+maxIncrease)
+	// If every running query is blocked, only a further one can make progress.
+	floor := min(l.minLimit+blockedCount, l.limit+1+maxIncrease)
 	switch {
 	case l.queue.length == 0:
 		l.limit = max(min(l.limit, 2*len(l.running)+l.minLimit), floor)
