@@ -40,7 +40,7 @@ That design failed `stalls` at 700/s on four cores with 2,019 avoidable failures
 | an answer above 16 MiB yields after each write | `downloads` on a busy machine: from 3,208 refusals to none. In both runs no download completed, which fails the test |
 | a client is exempt from refusals below 3/4 of the mean queue, not 1/2 | not measured on an idle machine; `flood` still failed on a busy one |
 
-A third class for 1 to 16 MiB was tried again (`f9cc83d`, branch `experiments/admission-medium-class`). No small query then failed in `stalls`, but `silences` had 6,441 avoidable failures and `pauses` 4,359.
+A third class for 1 to 16 MiB was tried again ([a patch](admission-medium-class.patch) for `a53586a`). No small query then failed in `stalls`, but `silences` had 6,441 avoidable failures and `pauses` 4,359.
 
 ## Last measurements
 
@@ -61,3 +61,7 @@ These are of `87a04c6`, before the last two rows above, with seed 9101. Five tes
 - `flood` refuses 1 to 3% of the other client's queries. Three gateways share one core, and refusals take much of it. Each answers about 240 queries/s, so that client's 100 are near its fair half, and its queue is sometimes too long to be exempt.
 - The CUSUM lets a mild excess accumulate 2 s of work. That is the likely cause of the slower recovery at 1.5 times the capacity ([figures](../docs/performance-queries.md)): with the score, two runs had 80 and 95% at 1 KiB, and every recovery took at most 1.5 s.
 - With the yield, `downloads` failed a second time on a shared machine, because no download completed. At 645 MB for each CPU-second, the 16 need 3.7 s of CPU time within their timeout of 10 s, on the core that also serves 700 queries/s.
+
+## A limit that could not rise
+
+On a contended machine, `TestBlockedQueriesDoNotFailThoseOfOtherChunks` hung. The limit's step followed the progress, all 256 running queries were blocked, and the idle branch, which adds one anyway, never ran. Both branches now add at least one slot for each interval. On one core shared with six busy loops, the test did not end in 25 s before, and takes 2.9 s now. The audit's open-loop tests were not run again after this.

@@ -68,3 +68,7 @@ The history of the second shows that all three replicas of its chunk forged. For
 A header used to count as a success, so a worker that stalled after it was never ejected. Only a whole answer counts now.
 A refusal counts only once another replica has completed that read, so an invalid query ejects nobody.
 A slow transfer is replaced without a token: one trickling replica of three would otherwise empty the budget and then keep its reads.
+
+## Two more guesses about the cost
+
+At `8d3f02d`, two runs side by side on a lightly loaded machine gave +35% for 4 KiB and 75% for 8 MiB, and with `GOGC=1600` +35% and 69%. So the removed GC tuner is not the cause. A `perf` comparison with b376605 is flat: BLAKE3 is 6% of the samples, and no other new function reaches 1%.
