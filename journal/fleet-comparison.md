@@ -1,0 +1,39 @@
+# Patches and the new planner on 1,000 processes
+
+Each comparison alternates with b376605, three times, on an otherwise idle 32-core AMD EPYC virtual machine. The runs are shortened to 8 s of warmup, 45 s measured and 10 to 12 s to settle,
+with the crashes, the pauses and the loss of the leader at 10, 20 and 30 s. Each has 60 corrections, and most end before their last repairs. Each commit runs its own `bench`.
+No run had a violation, a wrong answer, a failed query or an unfinished change.
+
+## Edits
+
+`scenarios/extra/fleet-1000-edits.yaml`, at 40,000 queries/s. b376605 has no patches, so it downloads each correction whole.
+
+| | b376605 | cf6751d |
+| --- | --- | --- |
+| correction p50, s | 3.92, 3.92, 3.92 | 0.066, 0.086, 0.056 |
+| slowest correction, s | 4.0, 6.0, 8.3 | 3.7, 3.7, 2.1 |
+| bytes for changes, MB (18 are appends) | 198, 198, 199 | 20, 20, 19 |
+| share of moved bytes from the origin | not reported | 11%, 11%, 12% |
+| repair p99, s | 20.1, 29.8, 20.0 | 20.7, 20.7, 20.9 |
+| query p50, ms | 0.88, 0.86, 0.88 | 1.4, 3.0, 1.6 |
+| query p99, ms | 5.8, 2.9, 2.9 | **34, 90, 37** |
+| CPU time of the whole run, s | 2,324, 2,231, 2,289 | 2,609, 2,705, 2,609 |
+
+The query p99 misses its target of 10 ms. The likely cause is that 14% more CPU time saturates the machine: at half the rate, below, it is under 4 ms. One query took 6.9 s, which was not investigated.
+
+## An unequal fleet
+
+`scenarios/extra/fleet-1000-unequal.yaml` with 2,200 chunks, three quarters of the capacities and 20,000 queries/s, and without `slow_workers`, for which b376605's `bench` has too few file descriptors.
+
+| | b376605 | 891328d |
+| --- | --- | --- |
+| start and initial load, s | 63, 60, 63 | 37, 38, 38 |
+| rewrite p50, s | 8.5, 8.4, 8.5 | 0.76, 0.64, 0.64 |
+| slowest rewrite, s | 17.0, 25.1, 17.0 | 1.5, 2.1, 1.4 |
+| repair p99, s | 37, 37, 39 | 30, 26, 23 |
+| amplification | 1.16, 1.15, 1.09 | **3.49, 3.48, 3.45** |
+| max/mean fill | 1.19, 1.17, 1.33 | 1.32, 1.43, 1.33 |
+| query p99, ms | 2.9, 2.7, 2.6 | 3.7, 3.5, 3.4 |
+
+The speed costs bytes. Changes go to the fast workers, and are moved off them afterwards: 740 to 750 MB for balance, against 30 to 50 MB.
+The measured changes are only 204 MB, so most of that probably follows the initial load, which had ended 8 s before the measurement.
