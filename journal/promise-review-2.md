@@ -52,8 +52,8 @@ Faults 2, 3 and 7 are one kind: work that only the leader does, and whose failur
 
 Smaller findings, at 76255e3:
 
-- With a leader transfer every 3 s and `repair_delay=15s`, a killed worker was dead after 45 to 60 s.
-- `chunk import` replaced live rows by a blank line, or by a Parquet file without rows. Decimal and floating-point key columns were not checked.
+- With a leader transfer every 3 s and `repair_delay=15s`, a killed worker was dead after 45 to 60 s, also at 09377f2.
+- `chunk import` replaced live rows by a blank line, or by a Parquet file without rows. Decimal and floating-point key columns were not checked. Both are fixed.
 - `restore` accepts a backup whose objects were collected, without a warning; the chunks are unavailable until they are put again.
   Objects uploaded after a restored backup are never collected.
 - After a restore, workers log that another process has registered under their name.
@@ -88,6 +88,13 @@ Every changed or removed test function since b376605 was compared. No existing s
 | ef9c32f | separate machines, at most 45% busy | 7211, 7212 (restores), 7213 (upgrade) | 116,864 | 639 | 0, see a |
 | 7a9d1e2 | one machine, about 50% busy | 7105, 7106 (restores) | 160,599 | 1,405 | see b |
 | ff72939 | one machine, about 50 to 70% busy | 7105, 7108 (restores), 7109 (upgrade) | 229,357 | 1,737 | see c |
+| 09377f2 | one machine, at most 53% busy | 7105, 7112 (restores), 7113 (upgrade), 7114 (upgrade in reverse order, restores) | 326,387 | 3,003 | 0 |
+| 09377f2 | separate machines, at most 42% busy | 7221, 7222 (restores), 7223 (upgrade) | 114,659 | 685 | 0 |
+| 932802a | one machine, 30 to 71% busy | 7115, 7116 (restores), 7117 (upgrade), 7118 | 166,520 | 1,336 | 0 |
+| 932802a | separate machines, at most 39% busy | 7231, 7232 (restores), 7233 (upgrade) | 79,355 | 405 | 0 |
+
+Loads are those before the faults. Faults lasted 180 to 240 s, but at 932802a only 100 s on one machine, which left its upgrade without other faults, and 150 s on separate ones,
+without the power loss of a single scheduler. The longest change took 35 s. The reproductions of all seven findings, and the four scenario files, passed at 09377f2.
 
 The checker raised three alarms that were faults of the test:
 
