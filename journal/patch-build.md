@@ -35,3 +35,5 @@ after the first step, it took 4.75 s (5.06 s), and the query p99 rose to 44 ms.
 - The patch is fetched whole before the build, so it shares the ranges, budget and retries of a download. Overlapping the two would save the shorter of them.
 - One build runs at a time, for at most the time of a whole download or 30 s: a valid patch of one-byte copies could otherwise run for hours.
 - The order carries its URLs, which saves a round trip to a scheduler. Connections to the origin are not kept warm; a cold one costs two round trips.
+
+A link now reads its base; see [link-verification.md](link-verification.md).

@@ -49,3 +49,5 @@ A proven copy from a peer with the same budget, on loopback, took 37.3 s and no 
 - I expected a warm connection to deliver a range in one burst. BBR spread 868 kB over 100 ms on a 1 Gbit/s link.
 - Sizing ranges only as a share of B gave 1,000 workers at 55 kB a cycle 32 connections each, and the fleet run ran out of descriptors.
   A plain floor of 256 KiB then lost up to 29% at 1 MB a cycle, in remainders too small to request. So only the splitting has that floor.
+
+The estimated delay broke P5, and [download-budget.md](download-budget.md) has the rule that replaced it.
