@@ -64,4 +64,6 @@ These are of `87a04c6`, before the last two rows above, with seed 9101. Five tes
 
 ## A limit that could not rise
 
-On a contended machine, `TestBlockedQueriesDoNotFailThoseOfOtherChunks` hung. The limit's step followed the progress, all 256 running queries were blocked, and the idle branch, which adds one anyway, never ran. Both branches now add at least one slot for each interval. On one core shared with six busy loops, the test did not end in 25 s before, and takes 2.9 s now. The audit's open-loop tests were not run again after this.
+On a contended machine, `TestBlockedQueriesDoNotFailThoseOfOtherChunks` hung. The limit's step followed the progress, all 256 running queries were blocked, and the idle branch, which adds one anyway, never ran. Both branches now add at least one slot for each interval. On one core shared with six busy loops, the test did not end in 25 s before, and takes 2.9 s now.
+
+After it, at `932802a`, each on its own 8-core VM and once: `silences` and `pauses` pass. `overload` fails two goodput windows, the first with 1,510 answers. `flood` fails one window, and has 398 avoidable failures.

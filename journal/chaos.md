@@ -145,3 +145,12 @@ This commit has the fast path, the query restart, the new pings and the schedule
 ## The 20 seeds on 0c5a0d8
 
 This commit has the gateway's [admission](admission.md). Each seed ran once, on six or seven cores of a busy machine. **All 20 passed.** Two earlier series were stopped for a further change, with no failure: 15 seeds at 7e20444, and 9 at 818f874.
+
+## With proofs, patches and the new planner
+
+| commit | seeds | conditions | result |
+| --- | --- | --- | --- |
+| ef9c32f | 1 to 3 | side by side, at a load average of up to 260 on 32 cores | 1,994, 0 and 140 avoidable failures; no wrong answer |
+| 8ae484c | 1, 3 | the same machine, at a load of 60 to 110 and a higher priority | pass |
+| f7b5196 | 1 to 20 | one 8-core VM each | 20 pass |
+| 932802a | 1 to 20 | the same | 20 pass |
