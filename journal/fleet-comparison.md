@@ -37,3 +37,12 @@ The query p99 misses its target of 10 ms. The likely cause is that 14% more CPU 
 
 The speed costs bytes. Changes go to the fast workers, and are moved off them afterwards: 740 to 750 MB for balance, against 30 to 50 MB.
 The measured changes are only 204 MB, so most of that probably follows the initial load, which had ended 8 s before the measurement.
+
+## The unchanged file
+
+Both runs are of `932802a`, on another 32-core machine than the above. Neither had a violation or a wrong answer. b376605 had [no failed query](figures-b376605.md), but was not run beside them. Saturation is the likely cause; no profile was taken.
+
+| cores | failed queries | query p50 | correction p99 | repair p99 |
+| --- | --- | --- | --- | --- |
+| 30, with tests on the other two | 918,113 of 19.4 million | 4.4 s | 5.2 s | 22.4 s |
+| 32 | 1,002,971 of 19.2 million | 1.9 s | 5.4 s | 25.3 s |
