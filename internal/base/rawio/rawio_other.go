@@ -2,7 +2,13 @@
 
 package rawio
 
-import "net"
+import (
+	"net"
+	"os"
+)
+
+// ReadCached reads nothing.
+func ReadCached(*os.File, []byte, int64) (isComplete bool) { return false }
 
 // WrapConn returns connection unchanged.
 func WrapConn(connection net.Conn) net.Conn { return connection }

@@ -22,11 +22,23 @@ type workload struct {
 	clientCount int
 }
 
+var workloads = []workload{{"4KiB", 32, 64}, {"8MiB", costChunkRows, 8}, {"64MiB-scan", 8 * costChunkRows, 4}}
+
+func listWorkloadNames() (names []string) {
+	for _, current := range workloads {
+		names = append(names, current.name)
+	}
+	return names
+}
+
 // compareCost saturates the frontends in alternation, and divides each one's work by its CPU time.
 func compareCost(ctx context.Context, o options) error {
 	return runTestbed(ctx, o, layout{workerCount: 6, chunkCount: 8, rowCount: costChunkRows}, func(t *testbed) error {
-		fmt.Println("workload   frontend     requests/CPU-s: median     worst      best  MB/CPU-s  cores")
-		for _, current := range []workload{{"4KiB", 32, 64}, {"8MiB", costChunkRows, 8}, {"64MiB-scan", 8 * costChunkRows, 4}} {
+		fmt.Println("workload   frontend     requests/CPU-s: median     worst      best  MB/CPU-s  cores  worker µs/request")
+		for _, current := range workloads {
+			if !slices.Contains(o.workloadNames, current.name) {
+				continue
+			}
 			if err := t.measureCost(ctx, o, current); err != nil {
 				return err
 			}
@@ -37,9 +49,11 @@ func compareCost(ctx context.Context, o options) error {
 
 func (t *testbed) measureCost(ctx context.Context, o options, current workload) error {
 	rates, cores := make([][]float64, len(t.frontends)), make([]float64, len(t.frontends))
+	workerCosts := make([][]float64, len(t.frontends))
 	// Round 0 only fills the connection pools.
 	for round := range o.roundCount + 1 {
 		for index, target := range t.frontends {
+			workerCPUBefore := t.readWorkerCPUSeconds()
 			startedAt, cpuBefore := time.Now(), readCPUSeconds(target.pid)
 			requestCount, err := t.runClosedLoop(ctx, target, current.rowCount, current.clientCount, o.duration)
 			if err != nil {
@@ -48,16 +62,25 @@ func (t *testbed) measureCost(ctx context.Context, o options, current workload) 
 			if cpu := readCPUSeconds(target.pid) - cpuBefore; round > 0 {
 				rates[index] = append(rates[index], requestCount/cpu)
 				cores[index] += cpu / time.Since(startedAt).Seconds() / float64(o.roundCount)
+				workerCosts[index] = append(workerCosts[index], (t.readWorkerCPUSeconds()-workerCPUBefore)/requestCount)
 			}
 		}
 	}
 	for index, samples := range rates {
 		slices.Sort(samples)
+		slices.Sort(workerCosts[index])
 		median := samples[len(samples)/2]
-		fmt.Printf("%-10s %-12s %22.1f  %8.1f  %8.1f  %8.0f  %5.2f\n", current.name, t.frontends[index].name,
-			median, samples[0], samples[len(samples)-1], median*float64(current.rowCount*rowSize)/1e6, cores[index])
+		fmt.Printf("%-10s %-12s %22.1f  %8.1f  %8.1f  %8.0f  %5.2f  %17.0f\n", current.name, t.frontends[index].name,
+			median, samples[0], samples[len(samples)-1], median*float64(current.rowCount*rowSize)/1e6, cores[index], workerCosts[index][len(samples)/2]*1e6)
 	}
 	return nil
+}
+
+func (t *testbed) readWorkerCPUSeconds() (seconds float64) {
+	for _, worker := range t.workers {
+		seconds += readCPUSeconds(worker.PID())
+	}
+	return seconds
 }
 
 // drawFirstKey returns the start of rowCount rows that touch as few chunks as possible.

@@ -28,6 +28,7 @@ type options struct {
 	binary, oldBinary, directory string
 	duration                     time.Duration
 	roundCount                   int
+	workloadNames                []string
 	skipNginx, skipHAProxy       bool
 	clientTimeout                time.Duration
 	// The remaining fields are for the fault comparison.
@@ -48,7 +49,7 @@ func (o options) validate() error {
 	if slices.Min(o.tryTimeouts) < time.Millisecond {
 		return fmt.Errorf("invalid --try-timeout %s: expected at least 1ms", o.tryTimeouts)
 	}
-	return errors.Join(checkChoices("--faults", o.faultNames, faultNames),
+	return errors.Join(checkChoices("--faults", o.faultNames, faultNames), checkChoices("--workloads", o.workloadNames, listWorkloadNames()),
 		checkChoices("--nginx-upstreams", o.nginxUpstreams, []string{upstreamPerWorker, upstreamPerChunk}))
 }
 
@@ -68,6 +69,7 @@ func main() {
 	pflag.IntVar(&o.roundCount, "rounds", 3, "the number of repetitions")
 	pflag.BoolVar(&o.skipHAProxy, "skip-haproxy", false, "leave HAProxy out")
 	pflag.BoolVar(&o.skipNginx, "skip-nginx", false, "leave nginx out")
+	pflag.StringSliceVar(&o.workloadNames, "workloads", listWorkloadNames(), "cost: the answer sizes to measure")
 	pflag.DurationVar(&o.clientTimeout, "client-timeout", 2*time.Second, "overload: the time after which a client closes its connection")
 	pflag.IntVar(&o.workerCount, "workers", 40, "faults: the number of workers, of which 5% are faulty")
 	pflag.StringSliceVar(&o.faultNames, "faults", faultNames, "faults: the cases to measure")
