@@ -291,7 +291,7 @@ components:
         end: {$ref: "#/components/schemas/Key"}
         version: {$ref: "#/components/schemas/Number"}
         size: {type: integer, format: int64}
-        format: {type: string, enum: [json_lines, parquet, opaque], description: Like sha256 it can be absent during an upgrade.}
+        format: {type: string, enum: [jsonl, parquet, opaque], description: Like sha256 it can be absent during an upgrade.}
         sha256: {$ref: "#/components/schemas/SHA256"}
         url: {type: string, format: uri-reference}
         replicas: {type: array, description: Worker names., items: {type: string}}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 	"github.com/fathom-archive/chunksched/internal/scheduler/forecast"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
@@ -84,9 +85,9 @@ func writeForecast(output table, request forecast.Request, result *forecast.Resu
 	}
 	output.addField("bytes to move", "%s", strings.Join(moved, "; "))
 	output.addField("from the origin", "%s", units.FormatSize(result.OriginBytes))
-	output.addField("time", "%s until the last download ends", formatSeconds(result.Seconds))
+	output.addField("time", "%s until the last download ends", describe.FormatSeconds(result.Seconds))
 	if result.RemovalSeconds != nil {
-		output.addField("removal", "%s until the drained workers can be switched off", formatSeconds(*result.RemovalSeconds))
+		output.addField("removal", "%s until the drained workers can be switched off", describe.FormatSeconds(*result.RemovalSeconds))
 	} else if result.RemovedWorkers > 0 && !request.IsAbrupt {
 		output.addField("removal", "the drain does not finish")
 	}

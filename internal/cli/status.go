@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -132,10 +131,6 @@ func writeSchedulers(output table, schedulers []*pb.SchedulerInfo) {
 		}
 		output.addRow(scheduler.Name, scheduler.Address, scheduler.State, safety)
 	}
-}
-
-func formatSeconds(seconds float64) string {
-	return time.Duration(seconds * float64(time.Second)).Round(100 * time.Millisecond).String()
 }
 
 func formatBoolean(value bool) string {

@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/fathom-archive/chunksched/internal/base/enumname"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
@@ -124,7 +124,7 @@ func newChunkEntry(pinned *router.Snapshot, chunk *router.Chunk, datasetURL stri
 		URL: formatVersionURL(datasetURL, pinned, chunk), Replicas: make([]string, len(chunk.Replicas)),
 	}
 	if chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
-		entry.Format = enumname.Format(chunk.Format)
+		entry.Format = format.GetName(chunk.Format)
 	}
 	if chunk.HasSHA256() {
 		entry.SHA256 = hex.EncodeToString(chunk.SHA256[:])

@@ -43,6 +43,6 @@ func TestListingWithoutLimitStreamsEveryChunk(t *testing.T) {
 	for index, chunk := range page.Chunks {
 		require.Equal(t, int64(index), chunk.Start)
 	}
-	assert.Equal(t, "json_lines", page.Chunks[7].Format)
+	assert.Equal(t, "jsonl", page.Chunks[7].Format)
 	assert.Equal(t, fmt.Sprintf("%x", sha256.Sum256(cluster.FormatAnswer(7, 8))), page.Chunks[7].SHA256)
 }

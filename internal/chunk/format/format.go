@@ -43,7 +43,8 @@ func ReadPrefix(object io.ReaderAt) ([]byte, error) {
 	return prefix[:count], err
 }
 
-// GetByExtension returns the format that a file name implies, or Unspecified.
+// GetByExtension returns the format that a file name implies, or Unspecified. The
+// replicated state machine calls it, so a new extension needs a new command version.
 func GetByExtension(name string) pb.ChunkFormat {
 	switch strings.ToLower(path.Ext(name)) {
 	case ".jsonl", ".ndjson":

@@ -50,7 +50,7 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	l.markPostponedSuspects(now)
 	step.MassFailure = l.isMassFailure(now)
 	l.addWorkerOperations(step)
-	if l.state.CommandVersion() >= proofsCommandVersion {
+	if l.state.HasVersion2() {
 		l.advanceUpgrade(step)
 		l.addRootOperations(step)
 		l.addObjectOperations(step)

@@ -18,8 +18,7 @@ import (
 //  2. Proofs are mandatory. At the timeout, the roots that are still missing come from the origin.
 
 const (
-	proofsCommandVersion = 2
-	proofsFeatureLevel   = 1
+	proofsFeatureLevel = 1
 	// upgradeDelays is the timeout of a stage, in multiples of repair_delay.
 	upgradeDelays = 30
 	// maxOutdatedShare is the share of the listed bytes that the first stage may copy,

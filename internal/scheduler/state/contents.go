@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"path"
 	"slices"
 	"strings"
 
-	"github.com/fathom-archive/chunksched/internal/base/enumname"
+	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -77,7 +76,7 @@ func (s *State) setRoot(version *Version, root []byte, format pb.ChunkFormat) bo
 		s.setDatasetFormat(dataset, format)
 	case version.Phase == Pending && dataset.Format != formatUnknown && format != dataset.Format:
 		s.abortChange(version.Change, pb.ChangeState_CHANGE_STATE_FAILED, fmt.Sprintf("chunk %d:%d has the format %s, and dataset %q has %s",
-			version.Start, version.End, enumname.Format(format), dataset.Name, enumname.Format(dataset.Format)))
+			version.Start, version.End, chunkformat.GetName(format), dataset.Name, chunkformat.GetName(dataset.Format)))
 	}
 	return true
 }
@@ -123,18 +122,8 @@ func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
 
 // resolveFormat returns the format that workers check a new version against.
 func (v *Version) resolveFormat() pb.ChunkFormat {
-	return cmp.Or(v.declaredFormat, v.Dataset.Format, getFormatByExtension(v.URL))
-}
-
-func getFormatByExtension(url string) pb.ChunkFormat {
-	name, _, _ := strings.Cut(url, "?")
-	switch strings.ToLower(path.Ext(name)) {
-	case ".jsonl", ".ndjson":
-		return pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
-	case ".parquet":
-		return pb.ChunkFormat_CHUNK_FORMAT_PARQUET
-	}
-	return formatUnknown
+	name, _, _ := strings.Cut(v.URL, "?")
+	return cmp.Or(v.declaredFormat, v.Dataset.Format, chunkformat.GetByExtension(name))
 }
 
 func (s *State) setDatasetFormat(dataset *Dataset, format pb.ChunkFormat) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	chunkpatch "github.com/fathom-archive/chunksched/internal/chunk/patch"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -18,11 +19,8 @@ import (
 // one with the same bytes, or every base of its patch. Such copies belong to former
 // versions, which a pending or visible change has removed from the catalog.
 
-const (
-	maxPatchBases = 64
-	// maxSameContents bounds a search among many versions with equal bytes, such as empty ones.
-	maxSameContents = 8
-)
+// maxSameContents bounds a search among many versions with equal bytes, such as empty ones.
+const maxSameContents = 8
 
 // Patch is the decoded pb.Patch. It is never modified.
 type Patch struct {
@@ -37,8 +35,8 @@ func parsePatch(message *pb.Patch) (*Patch, error) {
 	}
 	patch := &Patch{URL: message.GetUrl(), Size: message.GetSize(), Bases: make([][sha256.Size]byte, len(message.GetBaseSha256()))}
 	switch {
-	case len(patch.Bases) == 0 || len(patch.Bases) > maxPatchBases:
-		return nil, Errorf(Invalid, "the patch has %d bases, expected 1 to %d", len(patch.Bases), maxPatchBases)
+	case len(patch.Bases) == 0 || len(patch.Bases) > chunkpatch.MaxBaseCount:
+		return nil, Errorf(Invalid, "the patch has %d bases, expected 1 to %d", len(patch.Bases), chunkpatch.MaxBaseCount)
 	case patch.URL == "" || len(patch.URL) > maxURLLength:
 		return nil, Errorf(Invalid, "the patch's url must have 1 to %d characters", maxURLLength)
 	case patch.Size <= 0 || patch.Size > maxChunkSize:
