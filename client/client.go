@@ -53,7 +53,8 @@ type Config struct {
 	RetryTimeout time.Duration
 	// AttemptTimeout is how long a node may take before the next one is tried. A
 	// scheduler that answers no probe is left after about a third of it. It doubles
-	// after each timeout, so that a slow call completes too.
+	// after each timeout, so that a slow call completes too. A request to a scheduler
+	// gets it once more for each 256 KiB.
 	AttemptTimeout time.Duration
 
 	// credentials is set by LoadConfig, for renewal and for uploads to a file origin.
@@ -62,8 +63,9 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	config     Config
-	schedulers *addresslist.List
+	config           Config
+	schedulers       *addresslist.List
+	schedulerTraffic trafficMeter
 
 	schedulerHTTP, originHTTP, gatewayHTTP *http.Client
 	// The indexes of the nodes to try first.
@@ -103,7 +105,9 @@ func New(config Config) (*Client, error) {
 		originHTTP:  origin.NewHTTPClient(config.credentials),
 		gatewayHTTP: &http.Client{Transport: newTransport(config.GatewayTLS)},
 	}
-	c.schedulerHTTP = &http.Client{Transport: addresslist.Transport{Transport: newTransport(config.SchedulerTLS), List: c.schedulers}}
+	schedulerTransport := newTransport(config.SchedulerTLS)
+	schedulerTransport.DialContext = c.schedulerTraffic.dialAddress
+	c.schedulerHTTP = &http.Client{Transport: addresslist.Transport{Transport: schedulerTransport, List: c.schedulers}}
 	// Short-lived clients would otherwise all load the first gateway.
 	c.gatewayIndex.Store(rand.Int64N(int64(max(1, len(config.Gateways)))))
 	return c, nil

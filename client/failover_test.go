@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -102,4 +103,50 @@ func startProxy(t *testing.T, target string) *proxy.Proxy {
 	require.NoError(t, err)
 	t.Cleanup(link.Close)
 	return link
+}
+
+// startSlowUplink returns the address of a proxy that sends bytesPerSecond to target.
+func startSlowUplink(t *testing.T, target string, bytesPerSecond int64) string {
+	const writesPerSecond = 50
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	forwardBytes := func(source net.Conn) {
+		defer source.Close()
+		destination, err := net.Dial("tcp", target)
+		if err != nil {
+			return
+		}
+		defer destination.Close()
+		go func() { _, _ = io.Copy(source, destination) }()
+		for ; err == nil; time.Sleep(time.Second / writesPerSecond) {
+			_, err = io.CopyN(destination, source, bytesPerSecond/writesPerSecond)
+		}
+	}
+	go func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go forwardBytes(connection)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// The transfer outlasts the attempt timeout, and each probe waits behind it.
+func TestLargeRequestOnASlowLinkIsSentOnce(t *testing.T) {
+	t.Parallel()
+	const attemptTimeout, transferSeconds, bytesPerSecond = 10 * time.Second, 11, 200_000
+	keys := make(chan string, 100)
+	config := serveSchedulers(t, newSubmitMock(1, 0, keys), newSubmitMock(2, 0, keys))
+	config.Schedulers[0], config.AttemptTimeout = startSlowUplink(t, config.Schedulers[0], bytesPerSecond), attemptTimeout
+	client := newTestClient(t, config)
+	client.lastAttemptAnswered.Store(true)
+	chunks := []*pb.ChunkSpec{{Url: strings.Repeat("x", transferSeconds*bytesPerSecond)}}
+	change, err := client.Submit(t.Context(), "blocks", chunks, ChangeOptions{})
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, change.Id)
+	assert.Len(t, keys, 1)
 }

@@ -59,15 +59,24 @@ func (c *Client) selectScheduler(ctx context.Context, addresses []string, firstI
 	return firstIndex, nil
 }
 
-// runWatched runs call, and cancels it once another scheduler answers a probe
-// before the one at index. A slow call on a live scheduler therefore continues, and
-// so does one behind a slow link, which delays every probe.
+// isSchedulerSilent reports whether another scheduler answers a probe before the one at
+// index sends anything. Its probe may be queued behind a large request or response on the
+// same connection, but then HTTP/2 window updates or the response's data arrive.
+func (c *Client) isSchedulerSilent(ctx context.Context, addresses []string, index int, stagger time.Duration) bool {
+	receivedBytes := c.schedulerTraffic.getCounter(addresses[index])
+	bytesBeforeProbe := receivedBytes.Load()
+	winner, err := c.probeSchedulers(ctx, addresses, index, stagger)
+	return err == nil && winner != index && receivedBytes.Load() == bytesBeforeProbe
+}
+
+// runWatched runs call, and cancels it once the scheduler at index is silent. A slow call on a
+// live scheduler therefore continues, and so does one behind a slow link, which delays every probe.
 func (c *Client) runWatched(ctx context.Context, addresses []string, index int, timeout time.Duration, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
 		for ctxtime.Sleep(ctx, timeout/probeIntervalDivisor) {
-			if winner, err := c.probeSchedulers(ctx, addresses, index, timeout/probeStaggerDivisor); err == nil && winner != index {
+			if c.isSchedulerSilent(ctx, addresses, index, timeout/probeStaggerDivisor) {
 				cancel(errSilentScheduler)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -20,6 +21,10 @@ import (
 const (
 	initialBackoff = 20 * time.Millisecond
 	maxBackoff     = 250 * time.Millisecond
+	// requestBytesPerTimeout is the size of a log entry. A scheduler commits a larger request
+	// one entry at a time, and each commit may take as long as a small call. At
+	// DefaultAttemptTimeout, the first attempt thus also allows for a link of 0.7 Mbit/s.
+	requestBytesPerTimeout = 256 << 10
 )
 
 // ErrUnavailable means that every attempt failed for a transient reason. A change
@@ -137,16 +142,17 @@ func (c *Client) renewCertificate(ctx context.Context) {
 }
 
 // callScheduler makes a unary call that is safe to repeat.
-func callScheduler[Request, Response any](ctx context.Context, c *Client,
-	method func(schedulerService, context.Context, *Request) (*Response, error), request *Request,
+func callScheduler[Request proto.Message, Response any](ctx context.Context, c *Client,
+	method func(schedulerService, context.Context, Request) (*Response, error), request Request,
 ) (*Response, error) {
 	return callSchedulerWithTimeoutFactor(ctx, c, 1, method, request)
 }
 
 // callSchedulerWithTimeoutFactor multiplies each attempt's timeout for the answer, but not those of the probes.
-func callSchedulerWithTimeoutFactor[Request, Response any](ctx context.Context, c *Client, timeoutFactor int,
-	method func(schedulerService, context.Context, *Request) (*Response, error), request *Request,
+func callSchedulerWithTimeoutFactor[Request proto.Message, Response any](ctx context.Context, c *Client, timeoutFactor int,
+	method func(schedulerService, context.Context, Request) (*Response, error), request Request,
 ) (response *Response, err error) {
+	timeoutFactor += proto.Size(request) / requestBytesPerTimeout
 	err = c.retryScheduler(ctx, func(addresses []string, index int, timeout time.Duration) error {
 		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(timeoutFactor)*timeout)
 		defer cancel()

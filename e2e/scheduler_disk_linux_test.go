@@ -83,6 +83,17 @@ func TestSchedulersWithSlowDisksPublishAndElect(t *testing.T) {
 	w.putRows(100, 2)
 }
 
+// The change takes 40 log entries, whose commits together outlast the client's 15 s of retries.
+func TestSchedulersWithSlowDisksCommitALargeChange(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	for _, scheduler := range dev.listNodes("scheduler") {
+		defer w.injectFault(scheduler, "fsync,fdatasync", "delay_enter=100ms")()
+	}
+	w.importLargeChange(dev, 5000)
+	assert.Len(t, runJSONCommand[struct{ Changes []any }](w, "change list filler").Changes, 1)
+}
+
 func TestTwoSchedulersContinueThroughRestartsAndAReboot(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")

@@ -24,16 +24,21 @@ func (w workspace) waitUntilSchedulersRecover() {
 	})
 }
 
-// compactLog submits and cancels a change that exceeds the log's limit of 32 MiB.
-func (w workspace) compactLog(dev *devCluster) {
+// importLargeChange pauses downloads, and submits one change of 2 kB for each chunk to the dataset "filler".
+func (w workspace) importLargeChange(dev *devCluster, chunkCount int) {
 	var manifest strings.Builder
-	for key := range 18_000 {
+	for key := range chunkCount {
 		fmt.Fprintf(&manifest, "%d,%d,%s/%s,1,%064x\n", key, key+1, dev.getNode("origin").URL, strings.Repeat("x", 1900), key)
 	}
 	w.writeFile("large.csv", manifest.String())
 	w.runCommand("pause downloads")
 	w.runCommand("dataset create filler --replicas 1")
 	w.runCommand("chunk import filler large.csv --atomic")
+}
+
+// compactLog submits and cancels a change that exceeds the log's limit of 32 MiB.
+func (w workspace) compactLog(dev *devCluster) {
+	w.importLargeChange(dev, 18_000)
 	w.runCommand("change cancel 2")
 	w.runCommand("resume downloads")
 	for _, scheduler := range dev.listNodes("scheduler") {

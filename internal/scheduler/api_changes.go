@@ -101,8 +101,12 @@ func (s apiService) admitChange(ctx context.Context, request *pb.ChangeRequest) 
 	return nil
 }
 
-// commitChanges proposes one entry at a time, so that cycles commit in between.
 func (s apiService) commitChanges(ctx context.Context, requests []*pb.ChangeRequest) ([]state.Submission, error) {
+	return s.submissions.commitOnce(requests, func() ([]state.Submission, error) { return s.proposeChanges(ctx, requests) })
+}
+
+// proposeChanges proposes one entry at a time, so that cycles commit in between.
+func (s apiService) proposeChanges(ctx context.Context, requests []*pb.ChangeRequest) ([]state.Submission, error) {
 	// An abandoned staging would hold memory on every scheduler until the term ends.
 	ctx = context.WithoutCancel(ctx)
 	var submissions []state.Submission

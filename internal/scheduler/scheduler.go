@@ -82,6 +82,7 @@ type server struct {
 	metrics         *metrics
 	events          chan event
 	transfers       transferTable
+	submissions     submissionGroup
 
 	// settings and isInitialized follow the committed state.
 	settings      atomic.Pointer[settings.Settings]
