@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 )
 
 // retentionMargin is longer than the retention of shortRetention.
@@ -59,9 +61,7 @@ func TestLostSchedulerIsReplacedAtANewAddressAfterCompaction(t *testing.T) {
 	require.NoError(t, os.RemoveAll(lost.DataDirectory))
 	w.putRows(100, 1)
 
-	reservation := listenOnLoopback(t)
-	address := reservation.Addr().String()
-	require.NoError(t, reservation.Close())
+	address := portstest.ReserveAddress(t)
 	w.startNode(&lost, "--listen", address, "--advertise-address", address)
 	w.waitUntilSchedulersRecover()
 	assert.Regexp(t, lost.Name+" +"+address, w.runCommand("status"))

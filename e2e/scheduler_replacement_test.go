@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 )
 
 // removeFlag returns command without the flag and its value.
@@ -30,11 +32,9 @@ func TestNodesAndClientsFollowTheReplacementOfEveryScheduler(t *testing.T) {
 		addresses[scheduler.Name] = getAddress(scheduler)
 	}
 	for round, lost := range schedulers {
-		reservation := listenOnLoopback(t)
 		killNode(t, lost)
 		require.NoError(t, os.RemoveAll(lost.DataDirectory))
-		addresses[lost.Name] = reservation.Addr().String()
-		require.NoError(t, reservation.Close())
+		addresses[lost.Name] = portstest.ReserveAddress(t)
 		var peers []string
 		for name, address := range addresses {
 			peers = append(peers, name+"="+address)

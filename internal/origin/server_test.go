@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 	"github.com/fathom-archive/chunksched/internal/origin"
-	"github.com/fathom-archive/chunksched/internal/origin/origintest"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 )
@@ -28,7 +28,7 @@ const waitTimeout = 2 * time.Minute
 
 // startOrigin runs a file origin until stop is called or the test ends.
 func startOrigin(t *testing.T, config origin.Config) (address string, stop func()) {
-	config.ListenAddress, config.Logger = origintest.FindFreeAddresses(t, 1)[0], slog.New(slog.DiscardHandler)
+	config.ListenAddress, config.Logger = portstest.ReserveAddress(t), slog.New(slog.DiscardHandler)
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error, 1)
 	go func() { stopped <- origin.Run(ctx, config) }()

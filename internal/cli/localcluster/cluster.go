@@ -22,6 +22,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/fathom-archive/chunksched/internal/base/ports"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
@@ -61,7 +62,7 @@ type Cluster struct {
 	authority *pki.Authority
 
 	mutex  sync.Mutex
-	ports  *portAllocator
+	ports  *ports.Allocator
 	nodes  []*Node
 	closed bool
 }
@@ -81,7 +82,7 @@ func Open(config Config) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
-	cluster := &Cluster{config: config, ports: newPortAllocator()}
+	cluster := &Cluster{config: config, ports: ports.NewAllocator()}
 	if err := cluster.lockDirectory(); err != nil {
 		return nil, err
 	}
@@ -185,7 +186,7 @@ func (c *Cluster) assignAddresses(nodes []*Node) (err error) {
 	var unassigned []*string
 	for _, node := range nodes {
 		for _, address := range []*string{&node.Address, &node.MetricsAddress} {
-			if !c.ports.reclaim(*address) {
+			if !c.ports.Reclaim(*address) {
 				unassigned = append(unassigned, address)
 				if node.Role == RoleOrigin && address == &node.Address && node.Address != "" {
 					node.FormerURLs = append(node.FormerURLs, node.URL())
@@ -194,7 +195,7 @@ func (c *Cluster) assignAddresses(nodes []*Node) (err error) {
 		}
 	}
 	for _, address := range unassigned {
-		if *address, err = c.ports.allocate(); err != nil {
+		if *address, err = c.ports.Allocate(); err != nil {
 			return err
 		}
 	}
@@ -272,7 +273,7 @@ func (c *Cluster) Close() error {
 		stopping.Go(node.close)
 	}
 	stopping.Wait()
-	c.ports.release()
+	c.ports.Release()
 	return errors.Join(err, c.lock.Unlock())
 }
 

@@ -164,18 +164,3 @@ func TestWaitUntilReadyReportsAnExit(t *testing.T) {
 	assert.ErrorContains(t, err, "worker-1 exited (exit status 3)")
 	assert.ErrorContains(t, err, "failure of the mock node")
 }
-
-func TestAllocatorsNeverShareAPort(t *testing.T) {
-	allocators := []*portAllocator{newPortAllocator(), newPortAllocator()}
-	seen := map[string]bool{}
-	for index := range 4 * blockSize {
-		address, err := allocators[index%2].allocate()
-		require.NoError(t, err)
-		require.False(t, seen[address], "%s was allocated twice", address)
-		require.False(t, allocators[1-index%2].reclaim(address), "%s is unbound, but reserved", address)
-		seen[address] = true
-	}
-	for _, allocator := range allocators {
-		allocator.release()
-	}
-}

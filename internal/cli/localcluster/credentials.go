@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/base/ports"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
@@ -27,7 +28,7 @@ func openAuthority(directory string, schedulers []*Node, isNew bool) (*pki.Autho
 		identities = append(identities, pki.Identity{Role: pki.RoleScheduler, Name: node.Name})
 	}
 	for _, identity := range identities {
-		credentials, err := authority.Issue(identity, loopbackHost, "localhost")
+		credentials, err := authority.Issue(identity, ports.LoopbackHost, "localhost")
 		if err != nil {
 			return nil, err
 		}

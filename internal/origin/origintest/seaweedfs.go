@@ -3,12 +3,10 @@ package origintest
 
 import (
 	"context"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 	"github.com/fathom-archive/chunksched/internal/origin"
 )
 
@@ -40,8 +39,9 @@ func StartSeaweedFS(t *testing.T) (origin.S3Config, *minio.Client) {
 		"-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
 	}
 	flags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
-	addresses := FindFreeAddresses(t, len(flags))
+	addresses := make([]string, len(flags))
 	for index, flag := range flags {
+		addresses[index] = portstest.ReserveAddress(t)
 		_, port, _ := net.SplitHostPort(addresses[index])
 		arguments = append(arguments, "-"+flag+"="+port)
 		if service, isGRPC := strings.CutSuffix(flag, ".port.grpc"); isGRPC {
@@ -82,17 +82,4 @@ func StartSeaweedFS(t *testing.T) (origin.S3Config, *minio.Client) {
 		ready = err == nil
 	}
 	return origin.S3Config{Endpoint: "http://" + addresses[0], Region: "us-east-1", AccessKeyID: "access", SecretAccessKey: "secret", PartSize: 5 << 20}, client
-}
-
-// FindFreeAddresses avoids the ephemeral ports, one of which any outgoing
-// connection could take before the server binds it.
-func FindFreeAddresses(t *testing.T, count int) (addresses []string) {
-	for attempt := 0; len(addresses) < count; attempt++ {
-		require.Less(t, attempt, 1000, "no free port")
-		if listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(2000+rand.IntN(8000))); err == nil {
-			defer listener.Close()
-			addresses = append(addresses, listener.Addr().String())
-		}
-	}
-	return addresses
 }

@@ -1,4 +1,5 @@
-package localcluster
+// Package ports reserves loopback ports across the processes of a machine.
+package ports
 
 import (
 	"errors"
@@ -10,10 +11,11 @@ import (
 )
 
 const (
-	loopbackHost = "127.0.0.1"
+	// LoopbackHost is the host of every reserved address.
+	LoopbackHost = "127.0.0.1"
 
 	// Ports are reserved in aligned blocks. The first port of a block is its lock:
-	// the owner listens on it, so the kernel arbitrates between the clusters of a
+	// the owner listens on it, so the kernel arbitrates between the allocators of a
 	// machine and releases the block when the owner dies.
 	blockSize = 64
 	// The range ends below the default ephemeral range of every supported system.
@@ -21,28 +23,28 @@ const (
 	blockCount = 29952/blockSize - firstBlock
 )
 
-// portAllocator hands out loopback ports that no other cluster takes while their
-// node is down, and that the kernel does not use for outgoing connections.
-type portAllocator struct {
+// Allocator hands out loopback ports that no other Allocator takes while their
+// server is down, and that the kernel does not use for outgoing connections.
+type Allocator struct {
 	locks map[int]net.Listener // by block number
 	used  map[int]bool         // by port
 	// candidates are the unexamined ports of the locked blocks.
 	candidates []int
 }
 
-func newPortAllocator() *portAllocator {
-	return &portAllocator{locks: map[int]net.Listener{}, used: map[int]bool{}}
+func NewAllocator() *Allocator {
+	return &Allocator{locks: map[int]net.Listener{}, used: map[int]bool{}}
 }
 
-// reclaim reserves an address of an earlier run, and reports whether it was free.
-func (a *portAllocator) reclaim(address string) bool {
+// Reclaim reserves an address of an earlier run, and reports whether it was free.
+func (a *Allocator) Reclaim(address string) bool {
 	_, portText, _ := net.SplitHostPort(address)
 	port, err := strconv.Atoi(portText)
 	return err == nil && a.lockBlock(port/blockSize) && a.take(port)
 }
 
-// allocate reserves a free address.
-func (a *portAllocator) allocate() (string, error) {
+// Allocate reserves a free address.
+func (a *Allocator) Allocate() (string, error) {
 	for {
 		if len(a.candidates) == 0 && !a.lockFreeBlock() {
 			return "", errors.New("no free loopback port from 10240 to 29951")
@@ -55,7 +57,7 @@ func (a *portAllocator) allocate() (string, error) {
 	}
 }
 
-func (a *portAllocator) take(port int) bool {
+func (a *Allocator) take(port int) bool {
 	if a.used[port] {
 		return false
 	}
@@ -70,7 +72,7 @@ func (a *portAllocator) take(port int) bool {
 // lockFreeBlock starts at a random block, so that a stopped cluster is likely to
 // find its ports free again. It takes a block inside the ephemeral range only if
 // the system is configured to leave no other.
-func (a *portAllocator) lockFreeBlock() bool {
+func (a *Allocator) lockFreeBlock() bool {
 	low, high := readEphemeralRange()
 	offset := rand.IntN(blockCount)
 	for _, allowEphemeral := range []bool{false, true} {
@@ -85,7 +87,7 @@ func (a *portAllocator) lockFreeBlock() bool {
 	return false
 }
 
-func (a *portAllocator) lockBlock(block int) bool {
+func (a *Allocator) lockBlock(block int) bool {
 	if a.locks[block] != nil {
 		return true
 	}
@@ -100,11 +102,11 @@ func (a *portAllocator) lockBlock(block int) bool {
 	return true
 }
 
-func (a *portAllocator) release() {
+func (a *Allocator) Release() {
 	for _, lock := range a.locks {
 		_ = lock.Close()
 	}
-	*a = *newPortAllocator()
+	*a = *NewAllocator()
 }
 
 // readEphemeralRange returns the ports of outgoing connections, inclusive.
@@ -116,4 +118,4 @@ func readEphemeralRange() (low, high int) {
 	return low, high
 }
 
-func formatAddress(port int) string { return net.JoinHostPort(loopbackHost, strconv.Itoa(port)) }
+func formatAddress(port int) string { return net.JoinHostPort(LoopbackHost, strconv.Itoa(port)) }
