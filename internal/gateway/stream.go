@@ -10,8 +10,10 @@ import (
 	"github.com/fathom-archive/chunksched/router"
 )
 
-// copyBuffer takes eight TLS records. Only the part that an answer uses is ever touched.
-type copyBuffer [128 << 10]byte
+// copyBuffer, with its HTTP and TLS framing, fits two of the kernel's 64 KiB packets. At 128 KiB,
+// each write ends in a third packet of a few bytes (journal/verified-reads.md).
+// Only the part that an answer uses is ever touched.
+type copyBuffer [127 << 10]byte
 
 var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
 

@@ -10,13 +10,40 @@ import (
 )
 
 // batchSize is the amount of data that Encode reads and writes at once. With its hashes it
-// fits socket.MaxBatchSize, and so takes one system call, not one for each TLS record.
-const batchSize = 8 * GroupSize
+// fits socket.MaxBatchSize and two of the kernel's 64 KiB packets. Eight groups need a third packet.
+const batchSize = 7 * GroupSize
+
+// CachedObject is an object whose bytes from Start on are already in Data. Encode uses those in place.
+type CachedObject struct {
+	Object io.ReaderAt
+	Data   []byte
+	Start  int64
+}
+
+// findBytes returns nil unless Data holds all of part.
+func (o *CachedObject) findBytes(part byteRange) []byte {
+	cached := byteRange{o.Start, o.Start + int64(len(o.Data))}
+	if !cached.contains(part) {
+		return nil
+	}
+	return o.Data[part.start-o.Start : part.end-o.Start]
+}
+
+// ReadAt implements io.ReaderAt.
+func (o *CachedObject) ReadAt(destination []byte, offset int64) (int, error) {
+	data := o.findBytes(byteRange{offset, offset + int64(len(destination))})
+	if data == nil {
+		return o.Object.ReadAt(destination, offset)
+	}
+	return copy(destination, data), nil
+}
 
 type encoder struct {
 	tree     treeReader
 	siblings [maxFrameHashes]byteRange
-	input    [batchSize]byte
+	buffer   [batchSize]byte
+	// input is a part of buffer, or of a CachedObject.
+	input []byte
 	// inputRange is the part of the object that input holds: whole groups.
 	inputRange byteRange
 	output     []byte
@@ -45,9 +72,8 @@ func encodeAfterPrefix(output io.Writer, prefix []byte, object, tree io.ReaderAt
 		return err
 	}
 	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
+	defer e.release()
 	e.tree.reset(tree, size)
-	defer e.tree.reset(nil, 0)
 	e.output = append(e.output[:0], prefix...)
 	for offset := start; offset < end; offset = e.inputRange.end {
 		batch := byteRange{offset, min(end, offset&^(GroupSize-1)+batchSize)}
@@ -61,6 +87,11 @@ func encodeAfterPrefix(output io.Writer, prefix []byte, object, tree io.ReaderAt
 	return e.flushOutput(output)
 }
 
+func (e *encoder) release() {
+	e.tree.tree, e.input = nil, nil
+	encoders.Put(e)
+}
+
 func (e *encoder) flushOutput(output io.Writer) (err error) {
 	if len(e.output) > 0 {
 		_, err = output.Write(e.output)
@@ -71,16 +102,29 @@ func (e *encoder) flushOutput(output io.Writer) (err error) {
 
 // appendBatch appends the frames that hold batch, a part of requested.
 func (e *encoder) appendBatch(object io.ReaderAt, requested, batch byteRange) error {
-	e.inputRange = alignRange(batch, GroupSize, e.tree.size)
-	input := e.getInput(e.inputRange)
-	count, err := object.ReadAt(input, e.inputRange.start)
-	if count < len(input) {
-		return fmt.Errorf("read the object at offset %d: %w", e.inputRange.start, err)
+	if err := e.loadInput(object, alignRange(batch, GroupSize, e.tree.size)); err != nil {
+		return err
 	}
 	for offset := e.inputRange.start; offset < batch.end; offset += GroupSize {
 		if err := e.appendFrame(getFrame(e.tree.size, requested, offset)); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (e *encoder) loadInput(object io.ReaderAt, groups byteRange) error {
+	e.input, e.inputRange = nil, groups
+	if cached, isCached := object.(*CachedObject); isCached {
+		e.input = cached.findBytes(groups)
+	}
+	if e.input != nil {
+		return nil
+	}
+	e.input = e.buffer[:groups.getSize()]
+	count, err := object.ReadAt(e.input, groups.start)
+	if count < len(e.input) {
+		return fmt.Errorf("read the object at offset %d: %w", groups.start, err)
 	}
 	return nil
 }
@@ -91,7 +135,7 @@ func (e *encoder) getInput(part byteRange) []byte {
 
 func (e *encoder) appendFrame(next frame) error {
 	group := alignRange(next.leaves, GroupSize, e.tree.size)
-	for _, sibling := range appendSiblings(e.siblings[:0], next.anchor, next.leaves) {
+	for _, sibling := range next.appendSiblings(e.siblings[:0], e.tree.size) {
 		if group.contains(sibling) {
 			hash := encodeHash(guts.ChainingValue(hashLeaves(e.getInput(sibling), sibling.start)))
 			e.output = append(e.output, hash[:]...)

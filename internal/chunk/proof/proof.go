@@ -95,15 +95,26 @@ func (r byteRange) contains(other byteRange) bool {
 	return r.start <= other.start && other.end <= r.end
 }
 
-func (r byteRange) overlaps(other byteRange) bool {
-	return r.start < other.end && other.start < r.end
+// getFirstSubtree returns the largest subtree that starts part, a run of whole leaves of an
+// object of size bytes. Only a subtree at the object's end can have a size other than a power of two.
+func getFirstSubtree(part byteRange, size int64) byteRange {
+	subtreeSize := part.getSize()
+	if part.end < size {
+		subtreeSize = 1 << (bits.Len64(uint64(subtreeSize)) - 1)
+	}
+	if part.start > 0 {
+		subtreeSize = min(subtreeSize, 1<<bits.TrailingZeros64(uint64(part.start)))
+	}
+	return byteRange{part.start, part.start + subtreeSize}
 }
 
-// splitSubtree returns the children of a subtree of at least two leaves. The size of
-// the left one is a power of two.
-func splitSubtree(subtree byteRange) (left, right byteRange) {
-	middle := subtree.start + 1<<(bits.Len64(uint64(subtree.getSize()-1))-1)
-	return byteRange{subtree.start, middle}, byteRange{middle, subtree.end}
+// appendSubtrees appends the fewest subtrees that make up part.
+func appendSubtrees(subtrees []byteRange, part byteRange, size int64) []byteRange {
+	for part.start < part.end {
+		first := getFirstSubtree(part, size)
+		subtrees, part.start = append(subtrees, first), first.end
+	}
+	return subtrees
 }
 
 // alignRange widens a range to multiples of unit, a power of two, within the object.
@@ -133,20 +144,13 @@ func getFrame(size int64, requested byteRange, offset int64) frame {
 	if leaves.start == covered.start {
 		return frame{leaves, byteRange{0, size}}
 	}
-	anchorSize := min(size-group.start, group.start&-group.start)
-	return frame{leaves, byteRange{group.start, group.start + anchorSize}}
+	return frame{leaves, getFirstSubtree(byteRange{group.start, size}, size)}
 }
 
-// appendSiblings appends the largest subtrees of subtree that hold none of leaves.
-func appendSiblings(siblings []byteRange, subtree, leaves byteRange) []byteRange {
-	switch {
-	case !leaves.overlaps(subtree):
-		return append(siblings, subtree)
-	case leaves.contains(subtree):
-		return siblings
-	}
-	left, right := splitSubtree(subtree)
-	return appendSiblings(appendSiblings(siblings, left, leaves), right, leaves)
+// appendSiblings appends the subtrees whose hashes the frame holds.
+func (f frame) appendSiblings(siblings []byteRange, size int64) []byteRange {
+	siblings = appendSubtrees(siblings, byteRange{f.anchor.start, f.leaves.start}, size)
+	return appendSubtrees(siblings, byteRange{f.leaves.end, f.anchor.end}, size)
 }
 
 // GetEncodedSize returns the size of the encoding of the bytes [start, end) of an
@@ -156,7 +160,7 @@ func GetEncodedSize(size, start, end int64) int64 {
 	var encodedSize int64
 	for offset := start; offset < min(end, size); {
 		next := getFrame(size, byteRange{start, end}, offset)
-		hashCount := len(appendSiblings(siblings[:0], next.anchor, next.leaves))
+		hashCount := len(next.appendSiblings(siblings[:0], size))
 		encodedSize += int64(hashCount)*hashSize + next.leaves.getSize()
 		offset = next.leaves.end
 	}

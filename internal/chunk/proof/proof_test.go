@@ -79,6 +79,22 @@ func TestBuilderDoesNotDependOnWriteSizes(t *testing.T) {
 	})
 }
 
+func TestCachedObjectHasTheSameEncoding(t *testing.T) {
+	object := newTestObject(3*GroupSize + 7)
+	boundaries := rapid.SampledFrom([]int64{0, 1, GroupSize - 1, GroupSize, 2 * GroupSize, 3 * GroupSize, object.size})
+	ranges := rapid.Custom(func(t *rapid.T) byteRange {
+		first, second := boundaries.Draw(t, "first"), boundaries.Draw(t, "second")
+		return byteRange{min(first, second), max(first, second)}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		cached, requested := ranges.Draw(t, "cached"), ranges.Draw(t, "requested")
+		file := &CachedObject{Object: bytes.NewReader(object.data), Data: bytes.Clone(object.data[cached.start:cached.end]), Start: cached.start}
+		var encoding bytes.Buffer
+		require.NoError(t, Encode(&encoding, file, bytes.NewReader(object.tree), object.size, requested.start, requested.end))
+		require.Equal(t, object.encodeRange(t, requested.start, requested.end), encoding.Bytes())
+	})
+}
+
 func TestVerifierImplementsReader(t *testing.T) {
 	object := newTestObject(3 * GroupSize)
 	source := iotest.HalfReader(bytes.NewReader(object.encodeRange(t, 100, 40000)))

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
-
-	"lukechampine.com/blake3/guts"
 )
 
 // ErrInvalid means that the sender's bytes are not those of the object.
@@ -45,8 +43,7 @@ type Verifier struct {
 	anchors  [maxTreeHeight + 1]chainingValue
 	siblings [maxFrameHashes]byteRange
 	hashes   [maxFrameHashes * hashSize]byte
-	// unusedHashes is the part of hashes that hashSubtree has not consumed.
-	unusedHashes []byte
+	stack    hashStack
 	// buffer has the spare capacity with which any part of a group is hashed in place.
 	buffer [2 * GroupSize]byte
 }
@@ -88,16 +85,16 @@ func (v *Verifier) Read(destination []byte) (int, error) {
 // readFrame reads the leaves of the next frame into buffer, and returns the requested part.
 func (v *Verifier) readFrame(buffer []byte) ([]byte, error) {
 	next := getFrame(v.size, v.requested, v.offset)
-	hashCount := len(appendSiblings(v.siblings[:0], next.anchor, next.leaves))
-	v.unusedHashes = v.hashes[:hashCount*hashSize]
+	siblings := next.appendSiblings(v.siblings[:0], v.size)
 	data := buffer[:next.leaves.getSize()]
-	if err := readFull(v.source, v.unusedHashes); err != nil {
+	if err := readFull(v.source, v.hashes[:len(siblings)*hashSize]); err != nil {
 		return nil, err
 	}
 	if err := readFull(v.source, data); err != nil {
 		return nil, err
 	}
-	if !v.verifyFrame(next, data) {
+	isValid := v.verifyFrame(next, siblings, data)
+	if !isValid {
 		return nil, fmt.Errorf("%w: the bytes [%d, %d) do not match the root %s", ErrInvalid, next.leaves.start, next.leaves.end, v.root)
 	}
 	start, end := v.offset, min(next.leaves.end, v.requested.end)
@@ -113,46 +110,39 @@ func readFull(source io.Reader, buffer []byte) error {
 	return err
 }
 
-func (v *Verifier) verifyFrame(next frame, data []byte) bool {
-	var hash chainingValue
-	if next.anchor.start == 0 {
-		v.hashSubtree(&hash, next.anchor, next.leaves, data, guts.FlagRoot)
-		return encodeHash(hash) == v.root
+// verifyFrame hashes the frame's anchor from v.hashes, which are those of siblings, and the bytes of its leaves.
+//
+// It records the anchors of later frames before they are proven. That is safe because no
+// frame follows one that fails.
+func (v *Verifier) verifyFrame(next frame, siblings []byteRange, data []byte) bool {
+	v.stack.reset(next.anchor)
+	leftCount := bits.OnesCount64(uint64(next.leaves.start - next.anchor.start))
+	for index, sibling := range siblings[:leftCount] {
+		v.stack.pushHash(sibling, v.getHash(index))
 	}
-	v.hashSubtree(&hash, next.anchor, next.leaves, data, 0)
-	return hash == v.anchors[getAnchorIndex(next.anchor)]
+	for part := next.leaves; part.start < part.end; {
+		subtree := getFirstSubtree(part, v.size)
+		v.stack.pushLeaves(subtree, data[:subtree.getSize()])
+		part.start, data = subtree.end, data[subtree.getSize():]
+	}
+	for index := leftCount; index < len(siblings); index++ {
+		if siblings[index].start < v.requested.end {
+			decodeHash(&v.anchors[getAnchorIndex(siblings[index])], v.getHash(index))
+		}
+		v.stack.pushHash(siblings[index], v.getHash(index))
+	}
+	if next.anchor.start == 0 {
+		return encodeHash(*v.stack.getHash(0)) == v.root
+	}
+	return *v.stack.getHash(0) == v.anchors[getAnchorIndex(next.anchor)]
+}
+
+func (v *Verifier) getHash(index int) *[hashSize]byte {
+	return (*[hashSize]byte)(v.hashes[index*hashSize:])
 }
 
 // getAnchorIndex differs among the right siblings on any path, and among a subtree
 // and the right siblings inside it.
 func getAnchorIndex(subtree byteRange) int {
 	return bits.TrailingZeros64(uint64(subtree.start / LeafSize))
-}
-
-// hashSubtree sets hash from the frame's hashes and its leaves, whose bytes are data. Children
-// write into their parent's block, because copying nodes costs as much as compressing them.
-//
-// It records the anchors of later frames before they are proven. That is safe because no
-// frame follows one that fails.
-func (v *Verifier) hashSubtree(hash *chainingValue, subtree, leaves byteRange, data []byte, flags uint32) {
-	var output [16]uint32
-	switch {
-	case !leaves.overlaps(subtree):
-		decodeHash(hash, (*[hashSize]byte)(v.unusedHashes))
-		v.unusedHashes = v.unusedHashes[hashSize:]
-		if subtree.start >= leaves.end && subtree.start < v.requested.end {
-			v.anchors[getAnchorIndex(subtree)] = *hash
-		}
-		return
-	case leaves.contains(subtree):
-		node := hashLeaves(data[subtree.start-leaves.start:subtree.end-leaves.start], subtree.start)
-		guts.Compress(&output, &node.CV, &node.Block, node.Counter, node.BlockLen, node.Flags|flags)
-	default:
-		var children [16]uint32
-		left, right := splitSubtree(subtree)
-		v.hashSubtree((*chainingValue)(children[:len(hash)]), left, leaves, data, 0)
-		v.hashSubtree((*chainingValue)(children[len(hash):]), right, leaves, data, 0)
-		guts.Compress(&output, &guts.IV, &children, 0, guts.BlockSize, guts.FlagParent|flags)
-	}
-	*hash = chainingValue(output[:len(hash)])
 }

@@ -83,15 +83,29 @@ func (x *Index) findFirstRow(file io.ReaderAt, key int64) (Position, error) {
 			return Position{}, err
 		}
 	}
+	if x.Normalized && span.Size() <= searchBufferSize {
+		return x.searchShortSpan(file, span.Start.FileOffset, key, buffer[:span.Size()])
+	}
 	result := span.End
 	err := scanRows(file, span, buffer[:], func(position Position, row []byte) (bool, error) {
-		rowKey, err := parseKey(row, x.KeyField, false)
+		rowKey, err := findKey(row, x.KeyField)
 		if rowKey >= key {
 			result = position
 		}
 		return rowKey < key, err
 	})
 	return result, err
+}
+
+// searchShortSpan is findFirstRow for the rows of a normalized file that fill buffer from offset on.
+func (x *Index) searchShortSpan(file io.ReaderAt, offset, key int64, buffer []byte) (Position, error) {
+	count, err := file.ReadAt(buffer, offset)
+	if count < len(buffer) {
+		return Position{}, err
+	}
+	skippedSize, err := bisectRows(buffer, x.KeyField, key)
+	offset += int64(skippedSize)
+	return Position{offset, offset}, err
 }
 
 // bisectSpan narrows a wide index interval around the first row with at least key.
@@ -108,7 +122,7 @@ func (x *Index) bisectSpan(file io.ReaderAt, span Span, key int64, buffer []byte
 		if !isWhole {
 			break
 		}
-		rowKey, err := parseKey(row, x.KeyField, false)
+		rowKey, err := findKey(row, x.KeyField)
 		if err != nil {
 			return span, err
 		}

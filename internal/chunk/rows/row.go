@@ -70,6 +70,15 @@ func validateRow(row []byte, keyField string) (int64, error) {
 	return parseRow(row, keyField)
 }
 
+// findKey returns the key of a row that has been validated.
+func findKey(row []byte, keyField string) (int64, error) {
+	key, isAccepted := scanKey(row, keyField)
+	if isAccepted {
+		return key, nil
+	}
+	return parseKey(row, keyField, false)
+}
+
 // parseRow decides on any row, and names the defect of an invalid one.
 func parseRow(row []byte, keyField string) (int64, error) {
 	// gjson is faster but recurses without a limit, so it gets only rows that

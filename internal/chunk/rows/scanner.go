@@ -33,7 +33,26 @@ func scanRow(row []byte, keyField string) (key int64, isAccepted bool) {
 	if s.skipValue(0, 0) != len(row) || s.keyEnd == 0 || !utf8.Valid(row) {
 		return 0, false
 	}
-	key, err := strconv.ParseInt(string(row[s.keyStart:s.keyEnd]), 10, 64)
+	return s.decodeKey()
+}
+
+// scanKey is scanRow for a row that is known to be valid. It stops after the key.
+func scanKey(row []byte, keyField string) (key int64, isAccepted bool) {
+	s := rowScanner{row: row[:min(len(row), MaxLineSize)], keyField: keyField}
+	offset, delimiter := 0, byte('{')
+	for s.keyEnd == 0 && s.getByte(offset) == delimiter {
+		memberEnd := s.skipMember(s.skipSpace(offset+1), 1)
+		offset, delimiter = s.skipSpace(memberEnd), ','
+	}
+	isDelimited := s.getByte(offset) == ',' || s.getByte(offset) == '}'
+	if s.keyEnd == 0 || !isDelimited {
+		return 0, false
+	}
+	return s.decodeKey()
+}
+
+func (s *rowScanner) decodeKey() (key int64, isInteger bool) {
+	key, err := strconv.ParseInt(string(s.row[s.keyStart:s.keyEnd]), 10, 64)
 	return key, err == nil
 }
 

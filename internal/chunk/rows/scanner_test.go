@@ -18,13 +18,19 @@ var validRows = []string{
 	`{"key":1,"text":"0123456789abcdef \"\\\/\b\f\n\r\t\u00e9\uD83d größe € 0123456789"}`,
 }
 
-// compareWithParser requires scanRow to accept only what the parsers accept, with the same key.
+// compareWithParser requires scanRow to accept only what the parsers accept, with the same key,
+// and findKey to return the key of every valid row.
 func compareWithParser(t *testing.T, row []byte) {
+	foundKey, findErr := findKey(row, DefaultKeyField)
+	expected, err := parseRow(row, DefaultKeyField)
+	if err == nil && (findErr != nil || foundKey != expected) {
+		t.Fatalf("findKey returned %d and error %v for %q, expected %d", foundKey, findErr, row, expected)
+	}
 	key, isAccepted := scanRow(row, DefaultKeyField)
 	if !isAccepted {
 		return
 	}
-	if expected, err := parseRow(row, DefaultKeyField); err != nil || key != expected || !json.Valid(row) {
+	if err != nil || key != expected || !json.Valid(row) {
 		t.Fatalf("scanRow accepted %q with key %d; parseRow returned %d and error %v", row, key, expected, err)
 	}
 }

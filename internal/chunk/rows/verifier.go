@@ -175,7 +175,7 @@ func (v *Verifier) trimLeadingRow(rows []byte) ([]byte, error) {
 		return rows, nil
 	}
 	first, others, _ := bytes.Cut(rows, []byte{'\n'})
-	key, err := parseKey(first, v.query.KeyField, false)
+	key, err := findKey(first, v.query.KeyField)
 	isFirstRow := v.isBeforeFirstRow
 	v.isBeforeFirstRow, v.hasReachedFrom = false, key >= v.query.From
 	switch {
@@ -191,18 +191,18 @@ func (v *Verifier) trimLeadingRow(rows []byte) ([]byte, error) {
 	return rows, nil
 }
 
-// findAnswerEnd returns the offset of the first row after the answer. In the middle of
-// a long answer it parses one row.
+// findAnswerEnd returns the offset of the first row after the answer. It searches
+// backward, because a span of FindProofSpan has one such row at most.
 func (v *Verifier) findAnswerEnd(rows []byte) (int, error) {
-	if len(rows) == 0 {
-		return 0, nil
+	for len(rows) > 0 {
+		lastStart := bytes.LastIndexByte(rows[:len(rows)-1], '\n') + 1
+		lastKey, err := findKey(rows[lastStart:], v.query.KeyField)
+		if err != nil || lastKey < v.query.To {
+			return len(rows), err
+		}
+		rows = rows[:lastStart]
 	}
-	lastStart := bytes.LastIndexByte(rows[:len(rows)-1], '\n') + 1
-	lastKey, err := parseKey(rows[lastStart:], v.query.KeyField, false)
-	if err != nil || lastKey < v.query.To {
-		return len(rows), err
-	}
-	return bisectRows(rows[:lastStart], v.query.KeyField, v.query.To)
+	return 0, nil
 }
 
 // normalizeLines converts whole lines to rows, in place.

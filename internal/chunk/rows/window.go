@@ -39,7 +39,7 @@ func bisectRows(window []byte, keyField string, key int64) (int, error) {
 	for low < high {
 		start := low + bytes.LastIndexByte(window[low:(low+high)/2], '\n') + 1
 		row, _, _ := bytes.Cut(window[start:high], []byte{'\n'})
-		rowKey, err := parseKey(row, keyField, false)
+		rowKey, err := findKey(row, keyField)
 		if err != nil {
 			return 0, err
 		}

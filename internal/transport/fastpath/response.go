@@ -50,6 +50,8 @@ func (r *response) WriteHeader(status int) {
 	_, hasContentType := r.header["Content-Type"]
 	r.status, r.mustSniff = status, !hasContentType
 	r.fastHeader.SetStatusCode(status)
+	// net/http also sends the names as they are in the map.
+	r.fastHeader.DisableNormalizing()
 	for name, values := range r.header {
 		for _, value := range values {
 			if name == "Content-Length" {

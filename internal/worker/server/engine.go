@@ -63,7 +63,7 @@ func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, versi
 	if s.engine == nil {
 		return newStatusError(workerapi.StatusNoEngine, "the worker was started without --engine-url")
 	}
-	from, to, err := parseRange(response.request.URL.Query(), workerapi.FromParameter, workerapi.ToParameter)
+	from, to, err := parseRange(response.request.URL.RawQuery, workerapi.FromParameter, workerapi.ToParameter)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func serveProof(response *response, pin *chunkstore.Pin) error {
-	start, end, err := parseRange(response.request.URL.Query(), workerapi.StartParameter, workerapi.EndParameter)
+	start, end, err := parseRange(response.request.URL.RawQuery, workerapi.StartParameter, workerapi.EndParameter)
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,9 @@ func serveRowsProof(response *response, pin *chunkstore.Pin, version uint64) err
 	if end-start > chunkstore.MaxViewSize {
 		return sendSpan(pin)
 	}
-	return pin.View(start, end, func(data []byte) error { return sendSpan(&cachedFile{pin, data, start}) })
+	return pin.View(start, end, func(data []byte) error {
+		return sendSpan(&proof.CachedObject{Object: pin, Data: data, Start: start})
+	})
 }
 
 // sendProof reads the bytes from file, and the tree from pin.
@@ -62,19 +64,4 @@ func sendProof(response *response, pin *chunkstore.Pin, file io.ReaderAt, start,
 		pin.DiscardTree()
 	}
 	return err
-}
-
-// cachedFile is an io.ReaderAt that holds the bytes from start on in data.
-type cachedFile struct {
-	file  io.ReaderAt
-	data  []byte
-	start int64
-}
-
-func (f *cachedFile) ReadAt(destination []byte, offset int64) (int, error) {
-	index := offset - f.start
-	if index < 0 || index+int64(len(destination)) > int64(len(f.data)) {
-		return f.file.ReadAt(destination, offset)
-	}
-	return copy(destination, f.data[index:]), nil
 }

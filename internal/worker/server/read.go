@@ -2,7 +2,6 @@ package server
 
 import (
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 
@@ -67,11 +66,12 @@ type rowsRequest struct {
 
 // parseRowsRequest takes resumeOffset from the optional parameter resumeParameter.
 func parseRowsRequest(request *http.Request, pin *chunkstore.Pin, version uint64, resumeParameter string) (parsed rowsRequest, err error) {
-	parameters := request.URL.Query()
+	rawQuery := request.URL.RawQuery
+	_, isResumed := findParameter(rawQuery, resumeParameter)
 	parsed.index = pin.Index()
-	parsed.from, parsed.to, err = parseRange(parameters, workerapi.FromParameter, workerapi.ToParameter)
-	if err == nil && parameters.Has(resumeParameter) {
-		parsed.resumeOffset, err = parseInteger(parameters, resumeParameter)
+	parsed.from, parsed.to, err = parseRange(rawQuery, workerapi.FromParameter, workerapi.ToParameter)
+	if err == nil && isResumed {
+		parsed.resumeOffset, err = parseInteger(rawQuery, resumeParameter)
 	}
 	if err == nil && parsed.index == nil {
 		err = newStatusError(workerapi.StatusNotRows, "version %d is not in the JSON Lines format", version)
@@ -112,22 +112,34 @@ func serveRows(response *response, pin *chunkstore.Pin, version uint64) error {
 	return rows.WriteRows(response, pin, span, skip)
 }
 
-func parseRange(parameters url.Values, startName, endName string) (start, end int64, err error) {
-	start, err = parseInteger(parameters, startName)
+func parseRange(rawQuery, startName, endName string) (start, end int64, err error) {
+	start, err = parseInteger(rawQuery, startName)
 	if err != nil {
 		return 0, 0, err
 	}
-	end, err = parseInteger(parameters, endName)
+	end, err = parseInteger(rawQuery, endName)
 	if err == nil && start > end {
 		err = newStatusError(http.StatusBadRequest, "%s %d is above %s %d", startName, start, endName, end)
 	}
 	return start, end, err
 }
 
-func parseInteger(parameters url.Values, name string) (int64, error) {
-	value, err := strconv.ParseInt(parameters.Get(name), 10, 64)
+func parseInteger(rawQuery, name string) (int64, error) {
+	text, _ := findParameter(rawQuery, name)
+	value, err := strconv.ParseInt(text, 10, 64)
 	if err != nil {
-		return 0, newStatusError(http.StatusBadRequest, "invalid %s %q: expected a 64-bit integer", name, parameters.Get(name))
+		return 0, newStatusError(http.StatusBadRequest, "invalid %s %q: expected a 64-bit integer", name, text)
 	}
 	return value, nil
+}
+
+// findParameter avoids the map of url.ParseQuery. The protocol's values are integers, which have no escapes.
+func findParameter(rawQuery, name string) (value string, isFound bool) {
+	for pair := range strings.SplitSeq(rawQuery, "&") {
+		key, value, _ := strings.Cut(pair, "=")
+		if key == name {
+			return value, true
+		}
+	}
+	return "", false
 }

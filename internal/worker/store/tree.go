@@ -20,7 +20,12 @@ import (
 // A tree file is a treeHeader with its CRC-32C, and then the nodes of proof.Builder. It can
 // be derived from the copy, so a missing or damaged one is built again.
 
-const treeMagic = 0x31545343 // "CST1"
+const (
+	treeMagic = 0x31545343 // "CST1"
+	// maxCachedTreeSize bytes at the end of an open tree, its top, stay in memory. A proof then
+	// reads no page of the tree of a copy of up to 15 MiB, and one page for up to 496 MiB.
+	maxCachedTreeSize = 64 << 10
+)
 
 type treeHeader struct {
 	Magic uint32
@@ -41,8 +46,9 @@ type tree struct {
 	err    error
 	root   proof.Root
 	nodes  io.ReaderAt
-	// file is nil if the disk has refused the tree, whose memorySize bytes are then in memory.
-	file       *trackedFile
+	// file is nil if the disk has refused the tree.
+	file *trackedFile
+	// memorySize counts the bytes of nodes that are in memory.
 	memorySize int
 }
 
@@ -117,14 +123,18 @@ func (p *Pin) openTreeFile() error {
 	}
 	var header treeHeader
 	data, nodesSize := make([]byte, treeHeaderSize), proof.GetTreeSize(p.Size())
-	_, readErr := file.ReadAt(data, 0)
+	top := make([]byte, min(nodesSize, maxCachedTreeSize))
+	topOffset := nodesSize - int64(len(top))
+	_, headerErr := file.ReadAt(data, 0)
+	_, topErr := file.ReadAt(top, treeHeaderSize+topOffset)
 	size, sizeErr := file.getSize()
-	err = errors.Join(readErr, sizeErr, decodeRecord(data, &header))
+	err = errors.Join(headerErr, topErr, sizeErr, decodeRecord(data, &header))
 	isValid := header.Magic == treeMagic && header.SHA256 == p.entry.sha256 && size == treeHeaderSize+nodesSize
 	if err != nil || !isValid {
 		return errors.Join(proof.ErrCorruptTree, err, file.Close())
 	}
-	p.tree.root, p.tree.file, p.tree.nodes = header.Root, file, io.NewSectionReader(file, treeHeaderSize, nodesSize)
+	p.tree.root, p.tree.file, p.tree.memorySize = header.Root, file, len(top)
+	p.tree.nodes = &proof.CachedObject{Object: io.NewSectionReader(file, treeHeaderSize, nodesSize), Data: top, Start: topOffset}
 	return nil
 }
 

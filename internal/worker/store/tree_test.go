@@ -52,6 +52,13 @@ func TestUnusableTreeIsBuiltAgain(t *testing.T) {
 	}
 }
 
+func TestTreeLargerThanItsCacheIsProvable(t *testing.T) {
+	store, data := openStore(t, t.TempDir()), make([]byte, 17<<20)
+	require.Greater(t, proof.GetTreeSize(int64(len(data))), int64(maxCachedTreeSize))
+	putCopy(t, store, 1, data)
+	requireProvable(t, store, 1, data)
+}
+
 func TestDiscardedTreeIsBuiltAgain(t *testing.T) {
 	store, data := openStore(t, t.TempDir()), generateRows(200_000)
 	putCopy(t, store, 1, data)
