@@ -47,7 +47,10 @@ func (d *localDeployment) open(ctx context.Context) (result endpoints, err error
 	}
 	r.interceptor = intercept.New(ctx, d.cluster.Authority())
 	d.network.Interceptor, d.network.FindOtherVersion = r.interceptor, d.findOtherVersion
-	r.origin.SetTunnelHandler(&intercept.Relay{Interceptor: r.interceptor, FindWorker: d.network.FindWorker, OnTransfer: r.observePeerTransfer})
+	r.origin.SetTunnelHandler(&intercept.Relay{
+		Interceptor: r.interceptor, FindWorker: d.network.FindWorker, OnTransfer: r.observePeerTransfer,
+		PollInterval: r.scenario.Settings.Cycle / uploadPollsPerCycle,
+	})
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	// Nodes that start before there is a leader would only back off.

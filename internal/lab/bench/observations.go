@@ -9,6 +9,9 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/report"
 )
 
+// uploadPollsPerCycle sets the resolution of the times at which workers send to peers.
+const uploadPollsPerCycle = 4
+
 func (r *run) observeDownload(download httporigin.Download) {
 	started := r.log.ConvertTime(download.Started)
 	r.log.Record(checker.Event{Time: checker.FromDuration(started), Origin: &checker.OriginRequest{
@@ -26,10 +29,14 @@ func (r *run) observeDownload(download httporigin.Download) {
 }
 
 func (r *run) observePeerTransfer(transfer intercept.Transfer) {
-	r.log.Record(checker.Event{Peer: &checker.PeerTransfer{
+	peer := &checker.PeerTransfer{
 		Worker: transfer.Worker, Source: transfer.Source, Version: transfer.Version,
 		Requested: checker.FromDuration(r.log.ConvertTime(transfer.Requested)), Bytes: transfer.Bytes,
-	}})
+	}
+	if transfer.SentAfter.After(transfer.Requested) {
+		peer.SentAfter = checker.FromDuration(r.log.ConvertTime(transfer.SentAfter))
+	}
+	r.log.Record(checker.Event{Peer: peer})
 	r.transfers.AddBytes(transfer.Worker, r.store.GetByVersion(transfer.Version), transfer.Bytes)
 }
 

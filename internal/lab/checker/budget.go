@@ -28,10 +28,11 @@ func (c *Checker) addOriginRequest(request *OriginRequest, now Time) {
 func (c *Checker) addPeerTransfer(peer *PeerTransfer, now Time) {
 	receiver, source := c.getWorker(peer.Worker), c.getWorker(peer.Source)
 	receiver.transfers = append(receiver.transfers, transfer{peer.Requested, peer.Requested, peer.Bytes})
-	source.transfers = append(source.transfers, transfer{min(peer.Requested, now), now, peer.Bytes})
+	source.transfers = append(source.transfers, transfer{min(max(peer.Requested, peer.SentAfter), now), now, peer.Bytes})
 }
 
 // window is a run of consecutive cycles and the bytes of the transfers that lie within it.
+// A download is one instant, so only an upload can lie partly outside.
 type window struct {
 	start      Time
 	cycleCount int64

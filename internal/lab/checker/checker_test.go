@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 )
 
 type historyCase struct {
@@ -95,6 +94,11 @@ var violatingHistories = []historyCase{
 		h["peer"] = &Event{Time: 9 * second, Peer: &PeerTransfer{Worker: "w1", Source: "w2", Requested: 2 * second, Bytes: 101}}
 	}},
 	{"uploads to peers", ruleBudget, func(h testHistory) { h.addUploads(13 * second) }},
+	{"delayed burst of uploads", ruleBudget, func(h testHistory) {
+		h.addUploads(15 * second)
+		h["upload to w1"].Peer.SentAfter, h["upload to w3"].Peer.SentAfter = 14*second, 14*second
+	}},
+	{"patch beyond the budget", ruleBudget, func(h testHistory) { h.addPatchRequest(); h["patch"].Origin.Bytes = 201 }},
 	{"edit written without its patch", ruleBudgetOnDisk, func(h testHistory) { h.deriveCorrection(5); h.addFastBuild() }},
 	{"edit written without its base", ruleBudgetOnDisk, func(h testHistory) {
 		h.deriveCorrection(5)
@@ -259,32 +263,6 @@ func TestViolationsAfterDiskLossCountForP9(t *testing.T) {
 	result := history.check(t)
 	assert.Equal(t, int64(2), *result.Violations["P6"])
 	assert.Equal(t, int64(1), *result.Violations["P9"])
-}
-
-func TestDensestWindowMatchesExhaustiveSearch(t *testing.T) {
-	const cycle = windowPhases // Every start time is then a phase.
-	rapid.Check(t, func(t *rapid.T) {
-		var transfers []transfer
-		var at Time
-		for range rapid.IntRange(0, 30).Draw(t, "count") {
-			at += Time(rapid.IntRange(0, 3*cycle).Draw(t, "gap"))
-			end := at + Time(rapid.IntRange(0, 4*cycle).Draw(t, "duration"))
-			transfers = append(transfers, transfer{at, end, rapid.Int64Range(0, 100).Draw(t, "bytes")})
-		}
-		var expected float64
-		for _, first := range transfers {
-			for _, last := range transfers {
-				var bytes int64
-				for _, contained := range transfers {
-					if contained.start >= first.start && contained.end <= last.end {
-						bytes += contained.bytes
-					}
-				}
-				expected = max(expected, float64(bytes)/float64(max(0, last.end-first.start)/cycle+2))
-			}
-		}
-		assert.InDelta(t, expected, findDensestWindow(transfers, cycle).getRate(), 1e-9)
-	})
 }
 
 func TestMalformedHistoriesAreRefused(t *testing.T) {

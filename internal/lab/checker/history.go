@@ -227,7 +227,9 @@ type PeerTransfer struct {
 	Source    string `json:"source"`
 	Version   uint64 `json:"version"`
 	Requested Time   `json:"requested"`
-	Bytes     int64  `json:"bytes"`
+	// SentAfter is a time after Requested at which Source had not sent these bytes, or zero.
+	SentAfter Time  `json:"sent_after,omitempty"`
+	Bytes     int64 `json:"bytes"`
 }
 
 // DiskScan lists how a worker's complete chunk files differ from the previous scan.

@@ -46,7 +46,7 @@ func TestThroughputIsCloseToBudget(t *testing.T) {
 			t.Logf("%.3f x size/rate, %d requests", ratio, len(h.requests))
 			assert.Less(t, ratio, 1.2)
 			if test.linkRate == 0 {
-				assert.LessOrEqual(t, int64(len(h.requests)), test.chunkCount*(test.chunkSize/testRate+2)+delaySampleCount)
+				assert.LessOrEqual(t, int64(len(h.requests)), test.chunkCount*(test.chunkSize/testRate+2))
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -80,9 +81,12 @@ func (h *harness) Fetch(request FetchRequest) {
 	}
 	require.Positive(h.t, request.Length)
 	require.LessOrEqual(h.t, request.Offset+request.Length, file.size)
-	fetch := &testFetch{FetchRequest: request}
+	fetch := &testFetch{FetchRequest: request, requestedAt: h.now}
+	if request.Proven {
+		fetch.proofBytes = proof.GetEncodedSize(file.size, request.Offset, request.Offset+request.Length) - request.Length
+	}
 	h.fetches, h.requests = append(h.fetches, fetch), append(h.requests, request)
-	h.checkBudget(h.roundTrip - h.serverDelay)
+	h.checkBudget(min(request.MinDelay, h.networkRoundTrip))
 	switch fault := h.getFetchFault(request); fault {
 	case faultHang:
 		fetch.hangs = true
@@ -113,9 +117,13 @@ func (h *harness) deliverPiece(fetch *testFetch) {
 		} else {
 			h.files[fetch.Version].length += length
 		}
-		h.recordTransfer(length)
+		h.recordTransfer(length + fetch.proofBytes)
+		fetch.proofBytes = 0
+		if fetch.requestedAt > h.limitChangedAt {
+			h.checkArrivals()
+		}
 		if fetch.received == fetch.Length {
-			h.finishFetch(fetch, FetchResult{ResponseDelay: h.roundTrip, RoundTrip: h.roundTrip - h.serverDelay})
+			h.finishFetch(fetch, FetchResult{ResponseDelay: h.roundTrip, RoundTrip: h.networkRoundTrip})
 			return
 		}
 		h.core.RangeProgressed(fetch.Version, fetch.Offset, fetch.received, h.now)
@@ -128,7 +136,7 @@ func (h *harness) finishFetch(fetch *testFetch, result FetchResult) {
 		return
 	}
 	if !result.Rejected {
-		h.recordArrival(fetch.Length-fetch.received, max(h.now, fetch.lastArrival))
+		h.recordArrival(fetch.countOutstandingBytes(), max(h.now, fetch.lastArrival))
 	}
 	h.fetches = removeElement(h.fetches, fetch)
 	result.Received = fetch.received

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -40,12 +41,17 @@ type transfer struct {
 
 type testFetch struct {
 	FetchRequest
-	received int64
+	requestedAt time.Duration
+	received    int64
+	// proofBytes is the size of the proof until it arrives, with the first piece.
+	proofBytes int64
 	// hangs means that the source never answers.
 	hangs bool
 	// lastArrival is when the last byte of a cancelled range can arrive.
 	lastArrival time.Duration
 }
+
+func (f *testFetch) countOutstandingBytes() int64 { return f.Length - f.received + f.proofBytes }
 
 // harness is the driver of one Core: a disk, a network and a scheduler in virtual
 // time. It checks the budget, the capacity and every deletion from its own records.
@@ -70,8 +76,11 @@ type harness struct {
 	completedAt   map[uint64]time.Duration
 
 	roundTrip, verifyTime, deleteTime time.Duration
-	// serverDelay is the part of roundTrip that could vanish at any time.
-	serverDelay time.Duration
+	// networkRoundTrip is the part of roundTrip that no answer can undercut. By default it is
+	// zero, so each request is checked as if all outstanding bytes arrived at once.
+	networkRoundTrip time.Duration
+	// limitChangedAt is the time of the last change of the cycle or the budget.
+	limitChangedAt time.Duration
 	// linkRate is in bytes per second; zero is unlimited.
 	linkRate   float64
 	linkFreeAt time.Duration
@@ -111,7 +120,7 @@ func formatHash(version uint64) string { return fmt.Sprintf("%064x", version) }
 // startProcess starts a Core on the current disk, and abandons the previous one.
 func (h *harness) startProcess() {
 	for _, fetch := range h.fetches {
-		h.recordTransfer(fetch.Length - fetch.received)
+		h.recordTransfer(fetch.countOutstandingBytes())
 	}
 	// A new process cannot know of bytes that are still in flight.
 	for index := range h.transfers {
@@ -266,7 +275,7 @@ func (h *harness) recordArrival(byteCount int64, at time.Duration) {
 }
 
 func (h *harness) setCycle(cycle time.Duration) {
-	h.settings.Cycle = cycle
+	h.settings.Cycle, h.limitChangedAt = cycle, h.now
 	h.number++
 	message := h.buildAssignment()
 	message.Settings = h.settings.ToProto()
@@ -275,23 +284,39 @@ func (h *harness) setCycle(cycle time.Duration) {
 
 func (h *harness) setBudget(bytesPerSecond float64) {
 	h.spec = &pb.WorkerSpec{Capacity: h.spec.Capacity, DownloadBudget: bytesPerSecond}
+	h.limitChangedAt = h.now
 	h.core.SetSpec(h.spec, h.now)
 	h.connectStream()
 }
 
 // checkBudget checks the cycle that ends after delay, as if every outstanding byte arrived then.
 func (h *harness) checkBudget(delay time.Duration) {
-	var used int64
+	var outstanding int64
 	for _, fetch := range h.fetches {
-		used += fetch.Length - fetch.received
+		outstanding += fetch.countOutstandingBytes()
 	}
+	used := outstanding + h.countTransferredBytes(h.now+delay-h.settings.Cycle, timeline.Never)
+	require.LessOrEqual(h.t, float64(used), h.getCycleBudget(), "budget at %s", h.now)
+}
+
+// checkArrivals checks the bytes that have arrived or left in the cycle that ends now.
+func (h *harness) checkArrivals() {
+	used := h.countTransferredBytes(h.now-h.settings.Cycle, h.now)
+	require.LessOrEqual(h.t, float64(used), h.getCycleBudget(), "bytes in the cycle that ends at %s", h.now)
+}
+
+func (h *harness) getCycleBudget() float64 { return h.spec.DownloadBudget * h.settings.Cycle.Seconds() }
+
+func (h *harness) countTransferredBytes(from, to time.Duration) (byteCount int64) {
 	for _, past := range slices.Backward(h.transfers) {
-		if past.at < h.now+delay-h.settings.Cycle {
+		if past.at < from {
 			break
 		}
-		used += past.byteCount
+		if past.at <= to {
+			byteCount += past.byteCount
+		}
 	}
-	require.LessOrEqual(h.t, float64(used), h.spec.DownloadBudget*h.settings.Cycle.Seconds(), "budget at %s", h.now)
+	return byteCount
 }
 
 func (h *harness) uploadBytes(byteCount int64) int64 {

@@ -41,7 +41,7 @@ type Network struct {
 	// workerIndexes and forgers are by worker name.
 	workerIndexes    map[string]int
 	forgers          map[string]*intercept.Forger
-	workersByAddress map[string]pki.Identity
+	workersByAddress map[string]intercept.Source
 }
 
 // NewNetwork returns a network without links.
@@ -53,7 +53,7 @@ func NewNetwork(s *scenario.Scenario) (*Network, error) {
 	network := &Network{
 		plan:           planCandidates(s, int(descriptors.Cur/2)/(descriptorsPerGateway*max(1, s.Gateways))),
 		proxiesControl: map[localcluster.Role]bool{},
-		workerIndexes:  map[string]int{}, forgers: map[string]*intercept.Forger{}, workersByAddress: map[string]pki.Identity{},
+		workerIndexes:  map[string]int{}, forgers: map[string]*intercept.Forger{}, workersByAddress: map[string]intercept.Source{},
 	}
 	for _, event := range s.Events {
 		switch event.Action {
@@ -104,12 +104,12 @@ func (n *Network) AdvertiseWorker(worker *localcluster.Node) (address string, er
 	if n.plan.data[index] {
 		address, err = n.addLink(nil, worker, address)
 	}
-	n.workersByAddress[address] = identity
+	n.workersByAddress[address] = intercept.Source{Identity: identity, IsProxied: address != worker.Address}
 	return address, err
 }
 
 // FindWorker implements intercept.Relay.FindWorker.
-func (n *Network) FindWorker(address string) (worker pki.Identity, exists bool) {
+func (n *Network) FindWorker(address string) (worker intercept.Source, exists bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	worker, exists = n.workersByAddress[address]

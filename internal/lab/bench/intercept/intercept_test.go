@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -70,8 +71,11 @@ func TestRelayCountsTransfersAndDialsOnlyWorkers(t *testing.T) {
 	worker, address := startWorker(t, cluster)
 	var byteCount atomic.Int64
 	relay := httptest.NewServer(&intercept.Relay{
-		Interceptor: intercept.New(t.Context(), cluster.Authority),
-		FindWorker:  func(advertised string) (pki.Identity, bool) { return worker, advertised == address },
+		Interceptor:  intercept.New(t.Context(), cluster.Authority),
+		PollInterval: time.Millisecond,
+		FindWorker: func(advertised string) (intercept.Source, bool) {
+			return intercept.Source{Identity: worker}, advertised == address
+		},
 		OnTransfer: func(transfer intercept.Transfer) {
 			byteCount.Add(transfer.Bytes)
 			assert.Equal(t, "receiver source 7", fmt.Sprintf("%s %s %d", transfer.Worker, transfer.Source, transfer.Version))

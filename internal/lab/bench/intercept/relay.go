@@ -18,15 +18,26 @@ type Transfer struct {
 	Worker, Source string
 	Version        uint64
 	Requested      time.Time
-	Bytes          int64
+	// SentAfter is the last time at which the connection from Source was idle, or zero.
+	SentAfter time.Time
+	Bytes     int64
+}
+
+// Source is a worker at its advertised address.
+type Source struct {
+	pki.Identity
+	// IsProxied means that the address is that of a proxy, which can delay the worker's bytes.
+	IsProxied bool
 }
 
 // Relay is the part of an HTTP proxy that serves CONNECT requests to workers.
 type Relay struct {
 	*Interceptor
 	// FindWorker returns the worker that advertises an address. The relay dials no other.
-	FindWorker func(address string) (worker pki.Identity, exists bool)
+	FindWorker func(address string) (source Source, exists bool)
 	OnTransfer func(Transfer)
+	// PollInterval is the resolution of Transfer.SentAfter. It must be positive.
+	PollInterval time.Duration
 }
 
 // ServeHTTP serves one tunnel.
@@ -48,12 +59,16 @@ func (r *Relay) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		return
 	}
 	_, _ = io.WriteString(callerSocket, "HTTP/1.1 200 OK\r\n\r\n") // The handshake fails too if this does.
-	_ = r.serveConnection(callerSocket, sourceSocket, source, func(caller pki.Identity, request *http.Request, forward forwardFunc) (*http.Response, error) {
+	trackedSocket := &idleTrackingConn{TCPConn: sourceSocket.(*net.TCPConn), pollInterval: r.PollInterval}
+	if !source.IsProxied {
+		sourceSocket = trackedSocket
+	}
+	_ = r.serveConnection(callerSocket, sourceSocket, source.Identity, func(caller pki.Identity, request *http.Request, forward forwardFunc) (*http.Response, error) {
 		version, _ := parseVersionPath(request.URL.Path)
 		transfer := Transfer{Worker: caller.Name, Source: source.Name, Version: version, Requested: time.Now()}
 		answer, err := forward(request)
 		if err == nil && answer.StatusCode < http.StatusMultipleChoices {
-			answer.Body = &reportingBody{answer.Body, transfer, r.OnTransfer}
+			answer.Body = &reportingBody{answer.Body, trackedSocket, transfer, r.OnTransfer}
 		}
 		return answer, err
 	})
@@ -69,6 +84,7 @@ func parseVersionPath(path string) (version uint64, suffix string) {
 
 type reportingBody struct {
 	io.ReadCloser
+	socket     *idleTrackingConn
 	transfer   Transfer
 	onTransfer func(Transfer)
 }
@@ -76,7 +92,7 @@ type reportingBody struct {
 func (b *reportingBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
 	if count > 0 {
-		b.transfer.Bytes = int64(count)
+		b.transfer.SentAfter, b.transfer.Bytes = b.socket.idleAt, int64(count)
 		b.onTransfer(b.transfer)
 	}
 	return count, err
