@@ -1,9 +1,11 @@
 package worker
 
 import (
+	"math"
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +16,9 @@ import (
 
 // A connection to remoteAddress crosses the emulated link, and reaches a listener on localAddress.
 const localAddress, remoteAddress = "192.0.2.1", "192.0.2.2"
+
+// offloadHeaderSize is the size of the virtio_net_hdr before each packet.
+const offloadHeaderSize = 10
 
 // emulatedLink delays, shapes and drops IP packets on a TUN device, so that the kernel's TCP,
 // with its slow start and its windows, runs as over a long distance.
@@ -46,8 +51,10 @@ func startLink(b *testing.B, roundTrip time.Duration, bytesPerSecond float64) *e
 	require.NoError(b, err)
 	request, err := unix.NewIfreq("link0")
 	require.NoError(b, err)
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
 	require.NoError(b, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
+	// With segmentation offload, the emulation needs a fraction of the system calls.
+	require.NoError(b, unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4))
 	link := &emulatedLink{device: os.NewFile(uintptr(descriptor), "link0"), roundTrip: roundTrip, bytesPerSecond: bytesPerSecond}
 	b.Cleanup(func() { link.device.Close() })
 	script := "ip link set lo up && ip address add " + localAddress + "/24 dev link0 && ip link set link0 txqueuelen 10000 up"
@@ -66,12 +73,14 @@ func (l *emulatedLink) receivePackets() {
 		defer close(directions[index])
 		go l.deliverPackets(directions[index], index == 1)
 	}
+	buffer := make([]byte, offloadHeaderSize+math.MaxUint16)
 	for {
-		data := make([]byte, 1500)
-		size, err := l.device.Read(data)
+		size, err := l.device.Read(buffer)
 		if err != nil {
 			return
 		}
+		frame := slices.Clone(buffer[:size])
+		data := frame[offloadHeaderSize:]
 		if isIPv4 := data[0] == 0x45; !isIPv4 {
 			continue
 		}
@@ -86,13 +95,13 @@ func (l *emulatedLink) receivePackets() {
 		queueDelay := max(0, freeAt[direction].Sub(now))
 		if queueDelay <= maxQueueDelay {
 			freeAt[direction] = now.Add(queueDelay + time.Duration(float64(size)/l.bytesPerSecond*1e9))
-			directions[direction] <- packet{data[:size], freeAt[direction].Add(l.roundTrip / 2)}
+			directions[direction] <- packet{frame, freeAt[direction].Add(l.roundTrip / 2)}
 		}
 	}
 }
 
 func (l *emulatedLink) deliverPackets(packets <-chan packet, isRecorded bool) {
-	const headerSize = 52 // IPv4, and TCP with timestamps.
+	const headerSize = offloadHeaderSize + 52 // IPv4, and TCP with timestamps.
 	for next := range packets {
 		time.Sleep(time.Until(next.deliverAt))
 		_, _ = l.device.Write(next.data) // TCP repeats a lost packet.
