@@ -180,6 +180,7 @@ func (s *Scenario) decodeWorkerClass(node *yaml.Node) error {
 		"capacity":        bindSize(&class.Capacity),
 		"download_budget": bindRange(&class.DownloadBudget, units.ParseByteRate, 1, 1e12),
 		"disk_rate":       bindRange(&class.DiskRate, units.ParseByteRate, 1, 1e12),
+		"disk_read_rate":  bindRange(&class.DiskReadRate, units.ParseByteRate, 1, 1e12),
 		"operators":       bindInt(&class.Operators, 1, maxWorkers),
 		"query_capacity":  bindRange(&class.QueryCapacity, units.ParseEventRate, 0.001, 1e9),
 	}, "count", "capacity", "download_budget")

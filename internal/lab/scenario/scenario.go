@@ -51,6 +51,8 @@ type WorkerClass struct {
 	DownloadBudget float64
 	// DiskRate is the rate at which a version is built from a patch, verified and synced.
 	DiskRate float64
+	// DiskReadRate is the rate at which a stored copy is read and verified. Zero means DiskRate.
+	DiskReadRate float64
 	// Operators is the number of failure domains. Zero gives each worker its own.
 	Operators int
 	// QueryCapacity is the chunk reads per second of one worker. Zero is unlimited.

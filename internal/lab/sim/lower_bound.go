@@ -119,6 +119,9 @@ func (s *simulation) computeLeastBuildTime(change *scenario.Change) time.Duratio
 	var rate float64
 	for _, class := range s.scenario.Workers {
 		rate = max(rate, class.DiskRate, class.DownloadBudget)
+		if change.Action == scenario.RevertChange {
+			rate = max(rate, class.DiskReadRate)
+		}
 	}
 	largest := slices.MaxFunc(change.Add, func(a, b scenario.Chunk) int { return cmp.Compare(a.Size, b.Size) })
 	return convertSeconds(float64(largest.Size) / rate)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 var errWrongHash = errors.New("the file has another SHA-256 than the order")
 
 func (p *workerProcess) Verify(request workercore.VerifyRequest) {
-	// A link reads its whole base, which is taken to last as long as a build.
+	// A link reads its whole base, in the same queue as the builds.
 	if request.Method == workercore.VerifyPatch || request.Method == workercore.VerifyLink {
 		p.builds = append(p.builds, request)
 		if len(p.builds) == 1 {
@@ -32,7 +33,11 @@ func (p *workerProcess) continueBuild(offset int64) {
 		p.waitForDisk(func() { p.continueBuild(offset) })
 		return
 	}
-	rate := host.Class.DiskRate * host.getSpeed()
+	rate := host.Class.DiskRate
+	if request.Method == workercore.VerifyLink {
+		rate = host.getDiskReadRate()
+	}
+	rate *= host.getSpeed()
 	end := min(request.Order.Chunk.Size, offset+max(1, int64(rate*p.s.settings.Cycle.Seconds())))
 	isLastStep := end == request.Order.Chunk.Size
 	p.runAfter(convertSeconds(float64(end-offset)/rate), func() {
@@ -49,6 +54,8 @@ func (p *workerProcess) continueBuild(offset int64) {
 		p.finishVerify(request)
 	})
 }
+
+func (h *workerHost) getDiskReadRate() float64 { return cmp.Or(h.Class.DiskReadRate, h.Class.DiskRate) }
 
 func (p *workerProcess) finishVerify(request workercore.VerifyRequest) {
 	host, version := p.host, request.Version
@@ -107,7 +114,7 @@ func (h *workerHost) canApplyPatch(request workercore.VerifyRequest) bool {
 }
 
 func (p *workerProcess) ComputeRoot(version uint64) {
-	readTime := convertSeconds(float64(p.host.disk.files[version].size) / p.host.Class.DiskRate)
+	readTime := convertSeconds(float64(p.host.disk.files[version].size) / p.host.getDiskReadRate())
 	p.runWhenReadable(readTime, func() { p.reportRoot(version) })
 }
 
