@@ -86,7 +86,7 @@ func (s apiService) RevokeNode(ctx context.Context, request *pb.RevokeNodeReques
 
 func (s apiService) TransferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.TransferLeaderResponse, error) {
 	err := s.node.TransferLeadership(ctx, request.GetName())
-	if errors.Is(err, consensus.ErrNotLeader) || errors.Is(err, consensus.ErrLeadershipLost) {
+	if errors.Is(err, consensus.ErrNotLeader) || errors.Is(err, consensus.ErrLeadershipLost) || errors.Is(err, consensus.ErrTransferTimeout) {
 		return nil, err
 	}
 	if err != nil {

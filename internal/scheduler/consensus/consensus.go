@@ -41,6 +41,8 @@ var (
 	ErrNotLeader = errors.New("this scheduler is not the leader")
 	// ErrLeadershipLost means that the outcome is unknown: the entry may still commit.
 	ErrLeadershipLost = errors.New("leadership was lost before the entry was applied; it may still commit")
+	// ErrTransferTimeout means that a transfer of leadership may succeed if it is repeated.
+	ErrTransferTimeout = errors.New("the transfer of leadership timed out")
 )
 
 // StateMachine is the replicated state. Its methods are never called concurrently.

@@ -143,7 +143,7 @@ func (n *Node) TransferLeadership(ctx context.Context, target string) error {
 	last := n.store.getLastPosition()
 	isReplicated := n.waitUntil(ctx, func() bool { return peer.progress.hasAcknowledged(last) })
 	if !isReplicated {
-		return fmt.Errorf("cannot transfer leadership to %q: it has not replicated index %d", peer.name, last.Index)
+		return fmt.Errorf("%w: %q has not replicated index %d", ErrTransferTimeout, peer.name, last.Index)
 	}
 	return n.requestTransfer(ctx, peer.name)
 }
@@ -166,7 +166,7 @@ func (n *Node) requestTransfer(ctx context.Context, target string) error {
 		return leader == target
 	})
 	if !isElected {
-		return fmt.Errorf("transfer leadership to %q: %w", target, cmp.Or(err, errors.New("it did not win the election")))
+		return fmt.Errorf("%w: %q is not the leader: %w", ErrTransferTimeout, target, cmp.Or(err, errors.New("it did not win the election")))
 	}
 	return nil
 }

@@ -217,6 +217,19 @@ func TestTransferSucceedsIfItsRequestOutlastsTheElectionTimeout(t *testing.T) {
 	})
 }
 
+func TestTransferWhoseRequestIsLostIsATimeout(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, target, _ := c.startAll()
+		time.Sleep(settleTime)
+		c.network.setRoundTrip(80 * time.Millisecond)
+		result := make(chan error, 1)
+		go func() { result <- leader.TransferLeadership(t.Context(), target) }()
+		c.waitUntil("the transfer starts", func() bool { return !c.getLeadership(leader).IsLeader })
+		c.network.cutLink(leader.name, target)
+		require.ErrorIs(t, <-result, ErrTransferTimeout)
+	})
+}
+
 func TestLeaderResumesAfterAFailedTransfer(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, target, _ := c.startAll()
