@@ -21,6 +21,7 @@ import (
 
 	// The import makes go test discard cached results when the binary changes.
 	_ "github.com/fathom-archive/chunksched/internal/cli"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 const (
@@ -47,7 +48,7 @@ func buildAndRun(m *testing.M) error {
 	if output, err := exec.Command("go", "build", "-o", binaryPath, "../cmd/chunksched").CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
 	}
-	m.Run()
+	testenv.RunTests(m)
 	return nil
 }
 

@@ -165,6 +165,7 @@ func runMigration(w workspace, m migration) {
 	w.runCommand("migration finish")
 	waitForCount(t, "visible chunks", m.objectCount, countVisible)
 	logProgress("published every chunk")
+	w.runCommand("config set max_query_duration=%s", testTimeout) // A short retention also limits the query.
 	rows := w.runCommand("query events --from 0 --to %d --min-snapshot %d", m.objectCount, w.getStatus().Snapshot)
 	assert.True(t, rows == buildRows(0, m.objectCount, 0), "the rows differ from the objects")
 	logProgress(fmt.Sprintf("read every row; origin requests: %d for held objects, %d for others", heldRequestCount.Load(), otherRequestCount.Load()))

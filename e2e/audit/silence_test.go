@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 const faultDrop = "drop"
@@ -29,7 +31,7 @@ func TestMain(m *testing.M) {
 			log.Fatal(err)
 		}
 	}
-	m.Run()
+	testenv.RunTests(m)
 }
 
 // configureNetwork routes table 7 to a link whose peer discards every packet. A blackhole route would give the sender an error.

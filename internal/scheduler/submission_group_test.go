@@ -29,7 +29,7 @@ func TestOnlyARetrySharesACommitInProgress(t *testing.T) {
 				commit := func() ([]state.Submission, error) {
 					change := &pb.Change{Id: commitCount.Add(1)}
 					<-release
-					return []state.Submission{{Change: change}}, nil
+					return []state.Submission{{Change: change}}, t.Context().Err()
 				}
 				ids := make([]uint64, len(test.requests))
 				for index, request := range test.requests {

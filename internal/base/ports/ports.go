@@ -32,6 +32,7 @@ type Allocator struct {
 	candidates []int
 }
 
+// NewAllocator returns an allocator without reservations.
 func NewAllocator() *Allocator {
 	return &Allocator{locks: map[int]net.Listener{}, used: map[int]bool{}}
 }
@@ -102,6 +103,7 @@ func (a *Allocator) lockBlock(block int) bool {
 	return true
 }
 
+// Release ends every reservation.
 func (a *Allocator) Release() {
 	for _, lock := range a.locks {
 		_ = lock.Close()

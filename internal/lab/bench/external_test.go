@@ -2,7 +2,6 @@ package bench_test
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 	"github.com/fathom-archive/chunksched/internal/lab/bench"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
@@ -32,9 +32,7 @@ events: [{at: 0s, action: correct_chunks, count: 2}]`
 	s, err := scenario.Parse([]byte(text))
 	require.NoError(t, err)
 	// The cluster must know the origin's port before the benchmark listens on it.
-	reservation, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	external := &bench.External{OriginListen: reservation.Addr().String(), FaultsPath: filepath.Join(t.TempDir(), "faults.jsonl")}
+	external := &bench.External{OriginListen: portstest.ReserveAddress(t), FaultsPath: filepath.Join(t.TempDir(), "faults.jsonl")}
 	cluster, err := localcluster.Open(localcluster.Config{
 		Directory: options.Directory, Binary: options.Binary, Settings: s.Config, OriginURL: "http://" + external.OriginListen,
 	})
@@ -57,7 +55,6 @@ events: [{at: 0s, action: correct_chunks, count: 2}]`
 	earlier.Seed++ // Workers would link equal bytes, and not download them.
 	options.External = external
 	require.NoError(t, os.WriteFile(external.FaultsPath, nil, 0o600))
-	require.NoError(t, reservation.Close())
 	_, err = bench.Run(t.Context(), earlier, options)
 	require.NoError(t, err)
 

@@ -1,0 +1,15 @@
+package testenv
+
+import "golang.org/x/sys/unix"
+
+// minFreeBytes leaves room for the files of all packages at once.
+const minFreeBytes = 6 << 30
+
+// canHoldClusters reports whether directory has minFreeBytes, and permits executables.
+func canHoldClusters(directory string) bool {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return false
+	}
+	return status.Flags&unix.ST_NOEXEC == 0 && status.Bavail*uint64(status.Bsize) >= minFreeBytes
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package testenv
+
+func canHoldClusters(string) bool { return false }
