@@ -62,7 +62,7 @@ type Explainer interface {
 	GetRemainingBytes(version *state.Version) int64
 	SumRemainingBytes() int64
 	ExplainWorker(worker *state.Worker) string
-	GetDownloadRate(worker *state.Worker) float64
+	GetDownloadRate(worker *state.Worker) (rate float64, isMeasured bool)
 	ExplainChange(change *state.Change) (readyCount int, reason string)
 	ExplainVersion(version *state.Version) string
 	ExplainDownload(version *state.Version, worker *state.Worker) string

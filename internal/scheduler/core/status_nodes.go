@@ -51,12 +51,16 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 	nodes := &pb.ListNodesResponse{}
 	for worker := range c.state.Workers() {
 		tracker, usage := l.workers.byName[worker.Name], &worker.Usage
-		nodes.Workers = append(nodes.Workers, &pb.WorkerInfo{
+		info := &pb.WorkerInfo{
 			Name: worker.Name, Operator: worker.Operator, Spec: worker.Spec, Status: worker.ToStatus(),
-			Lagging: tracker.isLagging, Applied: tracker.applied, DownloadRate: l.planner.GetDownloadRate(worker),
+			Lagging: tracker.isLagging, Applied: tracker.applied,
 			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[state.Listed], RetiredBytes: usage.Bytes[state.Retired] + usage.Bytes[state.Dropping],
 			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[state.Assigned]), Problem: l.explainWorker(worker),
-		})
+		}
+		if rate, isMeasured := l.planner.GetDownloadRate(worker); isMeasured {
+			info.DownloadRate = &rate
+		}
+		nodes.Workers = append(nodes.Workers, info)
 	}
 	slices.SortFunc(nodes.Workers, func(a, b *pb.WorkerInfo) int { return cmp.Compare(a.GetName(), b.GetName()) })
 	for name, tracker := range l.gateways.byName.Scan {

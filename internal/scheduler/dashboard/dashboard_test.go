@@ -93,7 +93,7 @@ func (e element) getText() string {
 func TestOverviewSummarizesTheFleet(t *testing.T) {
 	source := generateFleet(0)
 	slow, lagging, dead := newWorker("slow", "a", 0.1), newWorker("late", "a", 0.95), newWorker("lost", "b", 1)
-	slow.DownloadCount, slow.DownloadRate = 1, workerBudget/4
+	slow.DownloadCount, slow.DownloadRate = 1, new(workerBudget/4)
 	lagging.Lagging, lagging.Applied = true, snapshotNumber-1200
 	dead.Status.Liveness, dead.Lagging, dead.DownloadCount = pb.Liveness_LIVENESS_DEAD, true, 1
 	source.nodes.Workers = []*pb.WorkerInfo{slow, lagging, dead}
@@ -106,11 +106,25 @@ func TestOverviewSummarizesTheFleet(t *testing.T) {
 	assert.Contains(t, page.findAll(".legend")[0].getText(), "1 healthy 1 lagging 1 dead")
 	assert.Contains(t, page.findAll(".histogram")[0].getText(), "10% to 15%: 1 95% to 100%: 1 ")
 	assert.Equal(t, "Laggards 2 of 2 Node Commits behind late 1,200 edge-114 gateway 9", page.findAll("#laggards")[0].getText())
-	assert.Regexp(t, "50% in use 50 GB/h of 100 GB/h; downloading workers: 1 .* slow 1[23] GB/h 25%$", page.findAll("#budget")[0].getText())
+	assert.Regexp(t, "1[23]% in use 1[23] GB/h of 100 GB/h; downloading workers: 1 .* slow 1[23] GB/h 25%$", page.findAll("#budget")[0].getText())
 	assert.Contains(t, page.findAll("#changes")[0].getText(), "90034 traces bulk 1,412/2,000 1.0 TB chunk 9120000:9121000: queued for download")
 	for _, expected := range []string{"Paused: deletions.", "connected worker: 2.", "Watermark age 1.8s watermark 481514", "scheduler-2 leader"} {
 		assert.Contains(t, page.getText(), expected)
 	}
+}
+
+func TestStalledDownloadShowsARateOfZero(t *testing.T) {
+	source := generateFleet(0)
+	stalled, unmeasured := newWorker("stalled", "a", 0.1), newWorker("unmeasured", "b", 0.1)
+	stalled.DownloadCount, stalled.DownloadRate, unmeasured.DownloadCount = 1, new(0.0), 1
+	source.nodes.Workers = []*pb.WorkerInfo{stalled, unmeasured}
+	url := startDashboard(t, source)
+
+	budget := fetchPage(t, url, http.StatusOK).findAll("#budget")[0]
+	assert.Regexp(t, " 0% in use 0 B/. of 100 GB/h; downloading workers: 2 Slowest Rate Of budget stalled 0 B/. 0%$", budget.getText())
+	rows := fetchPage(t, url+"workers", http.StatusOK).findAll("tr")
+	assert.Contains(t, rows[1].getText(), "50 GB/h 0%")
+	assert.NotContains(t, rows[2].getText(), "50 GB/h 0%")
 }
 
 func TestEmptyClusterRenders(t *testing.T) {

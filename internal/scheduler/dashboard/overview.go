@@ -44,7 +44,7 @@ type laggingNode struct {
 	Behind uint64
 }
 
-// budgetSummary sums download budgets over the alive workers, in bytes per second.
+// budgetSummary sums download budgets and measured rates over the alive workers, in bytes per second.
 type budgetSummary struct {
 	Total, InUse     float64
 	Use              float64
@@ -125,10 +125,10 @@ func summarizeBudget(workers []worker) budgetSummary {
 		if !current.IsDownloading() {
 			continue
 		}
-		summary.InUse += current.GetSpec().GetDownloadBudget()
 		summary.DownloadingCount++
 		// The leader has no rate for a worker until it has downloaded for several cycles.
-		if current.GetDownloadRate() > 0 {
+		if current.HasRate() {
+			summary.InUse += current.GetDownloadRate()
 			summary.Slowest = append(summary.Slowest, current)
 		}
 	}

@@ -84,7 +84,7 @@ func generateWorker(index int, random *rand.Rand) *pb.WorkerInfo {
 	case draw < 0.008:
 		worker.Lagging, worker.Applied = true, snapshotNumber-7-random.Uint64N(60)
 	case draw < 0.09:
-		worker.UsedBytes, worker.DownloadCount, worker.DownloadRate = random.Int64N(0.7*workerCapacity), 2, workerBudget*min(0.4+6*random.Float64(), 1)
+		worker.UsedBytes, worker.DownloadCount, worker.DownloadRate = random.Int64N(0.7*workerCapacity), 2, new(workerBudget*min(0.4+6*random.Float64(), 1))
 	}
 	return worker
 }
@@ -142,7 +142,7 @@ func generateMarkupFleet() *mockSource {
 	m := generateFleet(1)
 	worker := m.nodes.Workers[0]
 	worker.Name, worker.Operator, worker.Spec.Address, worker.Spec.SoftwareVersion, worker.Status.ProbeError = markup, markup, markup, markup, markup
-	worker.Lagging, worker.DownloadCount, worker.DownloadRate = true, 1, 1
+	worker.Lagging, worker.DownloadCount, worker.DownloadRate = true, 1, new(1.0)
 	m.dataset, m.nodes.Gateways[0].Name, m.changes[0].Dataset, m.changes[0].WaitingReason = markup, markup, markup, markup
 	m.endedChanges = []*pb.Change{{Id: 7, State: pb.ChangeState_CHANGE_STATE_FAILED, Dataset: markup, Author: markup, Error: markup}}
 	m.belowFloor = []*pb.ChunkInfo{{Dataset: markup, WaitingReason: markup}}

@@ -55,6 +55,9 @@ func (w worker) isAlive() bool { return w.GetStatus().GetLiveness() == pb.Livene
 // IsDownloading reports whether the worker is alive and has a download.
 func (w worker) IsDownloading() bool { return w.isAlive() && w.GetDownloadCount() > 0 }
 
+// HasRate reports whether the worker is downloading at a measured rate, which is zero in a stall.
+func (w worker) HasRate() bool { return w.IsDownloading() && w.DownloadRate != nil }
+
 func getCondition(info *pb.WorkerInfo) string {
 	switch status := info.GetStatus(); {
 	case status.GetLiveness() == pb.Liveness_LIVENESS_DEAD:

@@ -67,12 +67,12 @@ func (p *Planner) ExplainWorker(worker *state.Worker) string {
 	return ""
 }
 
-// GetDownloadRate returns the worker's last observed bytes per second, or zero.
-func (p *Planner) GetDownloadRate(worker *state.Worker) float64 {
+// GetDownloadRate returns the worker's last observed bytes per second.
+func (p *Planner) GetDownloadRate(worker *state.Worker) (rate float64, isMeasured bool) {
 	if current := p.fleet.nodes[worker]; current != nil {
-		return current.throughput.rate
+		return current.throughput.rate, current.throughput.isMeasured
 	}
-	return 0
+	return 0, false
 }
 
 // ExplainChange returns how many additions of a pending change have their floor,
@@ -124,6 +124,8 @@ func (p *Planner) ExplainVersion(version *state.Version) string {
 		return downloads + "; " + task.describeFailure()
 	case downloads != "":
 		return downloads
+	case task.failureMessage != "" && p.now < task.retryAt:
+		return task.describeFailure()
 	case version.Phase == state.Pending:
 		return p.state.ExplainUnverified(version)
 	case task.isBelowFloor:

@@ -30,7 +30,8 @@ type throughput struct {
 	isDistorted bool
 
 	// rate is that of the last sample, in bytes per second.
-	rate float64
+	rate       float64
+	isMeasured bool
 	// isSlow holds until a fast sample or until slowUntil, whichever is first.
 	isSlow    bool
 	slowUntil time.Duration
@@ -184,7 +185,7 @@ func (p *Planner) sampleThroughput(current *node, report *pb.WorkerReport) {
 	if !isSameSession {
 		return
 	}
-	estimate.rate = max(float64(received)/elapsed.Seconds(), 0)
+	estimate.rate, estimate.isMeasured = max(float64(received)/elapsed.Seconds(), 0), true
 	if isDistorted {
 		return
 	}

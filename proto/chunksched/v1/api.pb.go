@@ -2963,8 +2963,8 @@ type WorkerInfo struct {
 	// A draining worker with none can be switched off.
 	ReplicaCount  uint32 `protobuf:"varint,10,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	DownloadCount uint32 `protobuf:"varint,11,opt,name=download_count,json=downloadCount,proto3" json:"download_count,omitempty"`
-	// Observed bytes per second while downloading.
-	DownloadRate float64 `protobuf:"fixed64,12,opt,name=download_rate,json=downloadRate,proto3" json:"download_rate,omitempty"`
+	// Bytes per second in the last seconds of downloading. Absent until this leader has measured it.
+	DownloadRate *float64 `protobuf:"fixed64,12,opt,name=download_rate,json=downloadRate,proto3,oneof" json:"download_rate,omitempty"`
 	// As in GetStatusResponse.faulty_workers.
 	Problem       string `protobuf:"bytes,13,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3079,8 +3079,8 @@ func (x *WorkerInfo) GetDownloadCount() uint32 {
 }
 
 func (x *WorkerInfo) GetDownloadRate() float64 {
-	if x != nil {
-		return x.DownloadRate
+	if x != nil && x.DownloadRate != nil {
+		return *x.DownloadRate
 	}
 	return 0
 }
@@ -4080,7 +4080,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"schedulers\x18\x01 \x03(\v2\x1c.chunksched.v1.SchedulerInfoR\n" +
 	"schedulers\x123\n" +
 	"\aworkers\x18\x02 \x03(\v2\x19.chunksched.v1.WorkerInfoR\aworkers\x126\n" +
-	"\bgateways\x18\x03 \x03(\v2\x1a.chunksched.v1.GatewayInfoR\bgateways\"\xc6\x03\n" +
+	"\bgateways\x18\x03 \x03(\v2\x1a.chunksched.v1.GatewayInfoR\bgateways\"\xdd\x03\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -4095,9 +4095,10 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\rretired_bytes\x18\t \x01(\x03R\fretiredBytes\x12#\n" +
 	"\rreplica_count\x18\n" +
 	" \x01(\rR\freplicaCount\x12%\n" +
-	"\x0edownload_count\x18\v \x01(\rR\rdownloadCount\x12#\n" +
-	"\rdownload_rate\x18\f \x01(\x01R\fdownloadRate\x12\x18\n" +
-	"\aproblem\x18\r \x01(\tR\aproblem\"\x81\x01\n" +
+	"\x0edownload_count\x18\v \x01(\rR\rdownloadCount\x12(\n" +
+	"\rdownload_rate\x18\f \x01(\x01H\x00R\fdownloadRate\x88\x01\x01\x12\x18\n" +
+	"\aproblem\x18\r \x01(\tR\aproblemB\x10\n" +
+	"\x0e_download_rate\"\x81\x01\n" +
 	"\vGatewayInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
@@ -4363,6 +4364,7 @@ func file_chunksched_v1_api_proto_init() {
 	}
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
+	file_chunksched_v1_api_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

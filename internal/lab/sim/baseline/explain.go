@@ -23,7 +23,7 @@ func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
 // ListEndangered returns nil: only the operator API asks for it, which no baseline serves.
 func (p *Planner) ListEndangered(int) []*state.Version { return nil }
 
-// GetRemainingBytes returns zero, for unknown: a baseline tracks no progress.
+// GetRemainingBytes reports no rate: a baseline tracks no progress.
 func (p *Planner) GetRemainingBytes(*state.Version) int64 { return 0 }
 
 // SumRemainingBytes returns zero, as GetRemainingBytes does.
@@ -33,7 +33,7 @@ func (p *Planner) SumRemainingBytes() int64 { return 0 }
 func (p *Planner) ExplainWorker(*state.Worker) string { return "" }
 
 // GetDownloadRate returns zero, for unknown: a baseline measures no throughput.
-func (p *Planner) GetDownloadRate(*state.Worker) float64 { return 0 }
+func (p *Planner) GetDownloadRate(*state.Worker) (rate float64, isMeasured bool) { return 0, false }
 
 // ExplainChange returns how many additions of a pending change have their floor,
 // and what the change waits for.
