@@ -112,3 +112,40 @@ func TestOriginGCOnS3(t *testing.T) {
 		}
 	})
 }
+
+func TestMissingObjectOfAVisibleChunkIsReported(t *testing.T) {
+	for name, loseChunk := range map[string]func(workspace, *devCluster){
+		"restore after origin gc": func(w workspace, _ *devCluster) {
+			w.runCommand("backup cluster.backup")
+			w.putRows(100, 1)
+			waitUntil(w.t, "the first object is deleted", func() bool {
+				return strings.Contains(w.runCommand("origin gc --older-than 0s"), "deleted 1 object")
+			})
+			waitUntil(w.t, "its copy is dropped", func() bool { return strings.Contains(w.runCommand("status"), " 0 B retired") })
+			_, stderr, err := w.tryCommand("restore cluster.backup")
+			require.NoError(w.t, err)
+			assert.Contains(w.t, stderr, "missing or wrong for 1 version, starting with [1]")
+		},
+		"deletion outside the cluster": func(w workspace, dev *devCluster) {
+			require.NoError(w.t, os.Remove(w.getPath("cluster/data/origin/objects/events", path.Base(w.listChunks()[0].URL))))
+			worker := dev.listNodes("worker")[0]
+			killNode(w.t, worker)
+			require.NoError(w.t, os.RemoveAll(worker.DataDirectory))
+			w.startProcess(worker.Command...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			dev := w.startDev("--workers", "1", "--gateways", "1", "--set", shortRetention)
+			w.runCommand("dataset create events --replicas 1")
+			w.putRows(100, 0)
+			loseChunk(w, dev)
+			waitUntil(t, "status warns", func() bool { return strings.Contains(w.runCommand("status"), "missing or wrong for 1 version") })
+			waitUntil(t, "the repair names the cause", func() bool { return strings.Contains(w.runCommand("chunk below-floor"), "404") })
+
+			w.putRows(100, 0)
+			requireRevision(t, dev.listNodes("gateway")[0], 0)
+			assert.NotContains(t, w.runCommand("status"), "missing or wrong")
+		})
+	}
+}

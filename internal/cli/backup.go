@@ -9,6 +9,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -62,8 +63,20 @@ deletions stay paused until 'chunksched resume deletions'.`,
 		if err != nil {
 			return err
 		}
+		warnOfWrongObjects(call)
 		return call.print(map[string]uint64{"snapshot": snapshot}, func(output table) {
 			output.addLine("restored as snapshot %d; deletions are paused until 'chunksched resume deletions'", snapshot)
 		})
 	})
+}
+
+// warnOfWrongObjects names the restored versions whose objects origin gc has deleted. It
+// does not fail the command, because a restore must not be repeated.
+func warnOfWrongObjects(call invocation) {
+	status, err := call.client.GetStatus(call.Context())
+	if err != nil {
+		call.PrintErrf("warning: cannot check for missing objects: %v\n", err)
+	} else if len(status.WrongObjects) > 0 {
+		call.PrintErrf("warning: %s\n", describe.FormatWrongObjects(status.WrongObjects))
+	}
 }

@@ -71,8 +71,8 @@ func FormatRepair(remainingBytes int64, startsInSeconds float64) string {
 	return text
 }
 
-// maxListedNodes limits the nodes that warnings of one kind name.
-const maxListedNodes = 20
+// maxListedItems limits the nodes or versions that warnings of one kind name.
+const maxListedItems = 20
 
 // ListWarnings returns what an operator has to act on, or to know of.
 func ListWarnings(status *pb.GetStatusResponse) []string {
@@ -87,20 +87,26 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 		warnings = append(warnings, "no gateway is in contact")
 	}
 	if silent := status.GetSilentGateways(); len(silent) > 0 {
-		names := strings.Join(silent[:min(len(silent), maxListedNodes)], ", ")
+		names := strings.Join(silent[:min(len(silent), maxListedItems)], ", ")
 		warnings = append(warnings, fmt.Sprintf("silent gateways (%d): %s; 'node mark-dead NAME' forgets one that is gone for good", len(silent), names))
 	}
 	faulty := status.GetFaultyWorkers()
-	for _, worker := range faulty[:min(len(faulty), maxListedNodes)] {
+	for _, worker := range faulty[:min(len(faulty), maxListedItems)] {
 		warnings = append(warnings, fmt.Sprintf("worker %s is faulty: %s", worker.GetName(), worker.GetReason()))
 	}
-	if len(faulty) > maxListedNodes {
-		warnings = append(warnings, fmt.Sprintf("%d more workers are faulty; see 'node list'", len(faulty)-maxListedNodes))
+	if len(faulty) > maxListedItems {
+		warnings = append(warnings, fmt.Sprintf("%d more workers are faulty; see 'node list'", len(faulty)-maxListedItems))
 	}
 	if versions := status.GetWrongObjects(); len(versions) > 0 {
-		warnings = append(warnings, fmt.Sprintf("the origin's object is missing or wrong for versions %v, so only workers hold their bytes; publish them again", versions))
+		warnings = append(warnings, FormatWrongObjects(versions))
 	}
 	return warnings
+}
+
+// FormatWrongObjects is the warning for pb.GetStatusResponse.WrongObjects.
+func FormatWrongObjects(versions []uint64) string {
+	return fmt.Sprintf("the origin's object is missing or wrong for %s, starting with %v; publish each again, from a gateway or from your own copy",
+		english.Plural(len(versions), "version", ""), versions[:min(len(versions), maxListedItems)])
 }
 
 // FormatMigration says what a migration is waiting for.

@@ -14,9 +14,9 @@ import (
 )
 
 // This file schedules the leader's own reads of the origin: for an object that no worker
-// may ever read because they patch or link its version, for one that workers are refused, and for
-// a root on which the holders do not agree. A new leader finds the unchecked objects in
-// the state. A check outlives the term that started it, and its result goes to the
+// may ever read because they patch or link its version, for one that workers are refused or
+// find wrong, and for a root on which the holders do not agree. A new leader finds the unchecked
+// objects in the state. A check outlives the term that started it, and its result goes to the
 // current leader, so that frequent failovers cannot starve a long one.
 
 // checkKind selects the queue of an object check.
@@ -55,6 +55,9 @@ type objectTask struct {
 	isDirty, isQueued bool
 	// isRootRequested means that the holders cannot supply the root.
 	isRootRequested bool
+	// isReportedWrong means that a worker has found a visible version's object missing or
+	// wrong, since the last check.
+	isReportedWrong bool
 	// refusedOperators have had a worker that the origin refused, since the last successful check.
 	refusedOperators []string
 	// report is the last result, until a cycle has taken it.
@@ -95,17 +98,30 @@ func (l *leader) requestRoot(version *state.Version) {
 	}
 }
 
-// receiveRefusals checks an object that workers cannot get, which would otherwise keep its change pending.
-func (l *leader) receiveRefusals(worker *state.Worker, failures []*pb.DownloadFailure) {
+// receiveDownloadFailures checks an object that workers cannot get, which would otherwise
+// keep its change pending, or its repair failing without a warning.
+func (l *leader) receiveDownloadFailures(worker *state.Worker, failures []*pb.DownloadFailure) {
 	for _, failure := range failures {
-		if failure.GetKind() != pb.FailureKind_FAILURE_KIND_ACCESS || l.findDownload(worker, failure.GetVersion()) == nil {
+		if l.findDownload(worker, failure.GetVersion()) == nil {
 			continue
 		}
-		task := l.objects.getTask(l.state.Version(failure.GetVersion()))
-		if !slices.Contains(task.refusedOperators, worker.Operator) {
-			task.refusedOperators = append(task.refusedOperators, worker.Operator)
+		version := l.state.Version(failure.GetVersion())
+		switch {
+		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS:
+			l.objects.recordRefusal(version, worker.Operator)
+		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT && version.Phase == state.Visible:
+			task := l.objects.getTask(version)
+			task.isReportedWrong = true
 			l.objects.markDirty(task)
 		}
+	}
+}
+
+func (t *objectTable) recordRefusal(version *state.Version, operator string) {
+	task := t.getTask(version)
+	if !slices.Contains(task.refusedOperators, operator) {
+		task.refusedOperators = append(task.refusedOperators, operator)
+		t.markDirty(task)
 	}
 }
 
@@ -117,12 +133,13 @@ func (t *objectTask) isWidelyRefused() bool {
 func (l *leader) getNeededCheck(task *objectTask) checkKind {
 	version := task.version
 	needsRoot := task.isRootRequested && l.state.NeedsRoot(version)
+	isUnverified := task.isReportedWrong || version.Object != state.ObjectVerified
 	switch {
 	case version.Phase == state.Pending && needsRoot:
 		return checkPendingContents
 	case version.Phase == state.Pending && (version.Object == state.ObjectUnchecked || task.isWidelyRefused()):
 		return checkSize
-	case version.Phase == state.Visible && (needsRoot || version.Object != state.ObjectVerified):
+	case version.Phase == state.Visible && (needsRoot || isUnverified):
 		return checkVisibleContents
 	}
 	return checkNothing
@@ -227,7 +244,7 @@ func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration)
 		return
 	}
 	task := l.objects.getTask(version)
-	task.report, task.lastError = report, report.GetError()
+	task.report, task.lastError, task.isReportedWrong = report, report.GetError(), false
 	l.objects.markDirty(task)
 	isWrong, isPending := report.GetState() == state.ObjectWrong, version.Phase == state.Pending
 	if isWrong || report.GetState() == state.ObjectUnchecked {

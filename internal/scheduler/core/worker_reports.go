@@ -55,7 +55,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		t.markChanged(tracker)
 	}
 	l.receiveRoots(worker, report.GetRoots())
-	l.receiveRefusals(worker, report.GetFailures())
+	l.receiveDownloadFailures(worker, report.GetFailures())
 	l.receiveWorkerFaults(tracker, report)
 	if l.extraCycleAt == timeline.Never && l.isUrgentReport(worker, report) {
 		l.requestCycle(now)

@@ -44,6 +44,7 @@ func DecodeBackup(reader io.Reader, current *State) (*State, error) {
 	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired
 	s.staged.Clear()
 	s.restartUploadAges(current)
+	s.markCollectedObjects()
 	s.revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.revoked, current.revoked))))
 	// Gateways may still route by the settings of the state that is replaced.
 	if retention := max(s.Retention(), current.Retention()); retention > s.settings.Retention() && current.clusterID == s.clusterID {

@@ -226,11 +226,15 @@ func matchRemovals(dataset *Dataset, adds []*Version, replace []*pb.KeyRange) ([
 }
 
 // subtractIdentical returns the versions that have no twin in others with the
-// same range and object. Both are in key order.
+// same range and object. Both are in key order. A version whose object is wrong is no
+// twin, so that publishing it again has the object checked and the replicas placed at once.
 func subtractIdentical(versions, others []*Version) []*Version {
 	return slices.DeleteFunc(slices.Clone(versions), func(version *Version) bool {
 		index, found := slices.BinarySearchFunc(others, version, compareStarts)
-		return found && others[index].isIdentical(version)
+		if !found || !others[index].isIdentical(version) {
+			return false
+		}
+		return version.Object != ObjectWrong && others[index].Object != ObjectWrong
 	})
 }
 

@@ -167,6 +167,16 @@ func (s *State) restartUploadAges(replaced *State) {
 	}
 }
 
+// markCollectedObjects follows restartUploadAges: a backup can name objects that have been deleted since.
+func (s *State) markCollectedObjects() {
+	for version := range s.Versions() {
+		if version.Phase == Visible && s.isCollected(version.URL) {
+			version.Object = ObjectWrong
+			s.irregular.Set(version.ID, version)
+		}
+	}
+}
+
 // countUploadReferences follows the loading of a checkpoint.
 func (s *State) countUploadReferences() {
 	for version := range s.Versions() {
