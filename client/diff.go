@@ -31,7 +31,10 @@ func WritePatch(ctx context.Context, output io.Writer, target File, bases []File
 		})
 	}
 	hashes := &pb.ChunkSpec{Size: target.Size(), Format: format.Opaque}
-	group.Go(func() error { return inspectContent(ctx, target, hashes, "", true) })
+	group.Go(func() error {
+		_, err := inspectContent(ctx, target, hashes, "", true)
+		return err
+	})
 	counter := &limitedWriter{destination: output, maxSize: math.MaxInt64}
 	group.Go(func() error { return patch.Encode(ctx, counter, target, files) })
 	if err := group.Wait(); err != nil {

@@ -176,11 +176,11 @@ func decompressRows(ctx context.Context, file File, expected pb.ChunkFormat) (lo
 }
 
 // inspectContent validates content, and concurrently sets the hashes of chunk.
-func inspectContent(ctx context.Context, content File, chunk *pb.ChunkSpec, keyField string, allowEmpty bool) error {
+func inspectContent(ctx context.Context, content File, chunk *pb.ChunkSpec, keyField string, allowEmpty bool) (result format.Result, err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		isEmpty, err := format.Validate(contextReaderAt{ctx, content}, chunk, keyField)
-		if isEmpty && !allowEmpty {
+	group.Go(func() (err error) {
+		result, err = format.Validate(contextReaderAt{ctx, content}, chunk, keyField)
+		if result.IsEmpty && !allowEmpty {
 			return ErrEmpty
 		}
 		return err
@@ -193,7 +193,8 @@ func inspectContent(ctx context.Context, content File, chunk *pb.ChunkSpec, keyF
 		chunk.Root, err = computeRoot(ctx, content)
 		return err
 	})
-	return group.Wait()
+	err = group.Wait()
+	return result, err
 }
 
 func computeSHA256(ctx context.Context, file File) (string, error) {

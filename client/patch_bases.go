@@ -19,20 +19,36 @@ import (
 // minDownloadPartSize keeps a small base in one request.
 const minDownloadPartSize = 8 << 20
 
+// replacedChunks are the visible chunks that overlap keys.
+type replacedChunks struct {
+	keys *pb.KeyRange
+	// listChunks calls the scheduler only once. Its result must not be modified.
+	listChunks func() ([]*pb.ChunkInfo, error)
+}
+
+func (c *Client) newReplacedChunks(ctx context.Context, dataset string, keys *pb.KeyRange) replacedChunks {
+	return replacedChunks{keys, sync.OnceValues(func() (chunks []*pb.ChunkInfo, _ error) {
+		for info, err := range c.ListChunks(ctx, dataset, keys) {
+			if err != nil {
+				return nil, err
+			}
+			chunks = append(chunks, info)
+		}
+		return chunks, nil
+	})}
+}
+
 // findBases returns the replaced chunks that the patch should refer to.
 func (j *patchJob) findBases(ctx context.Context) ([]*originFile, error) {
-	var replaced []*pb.ChunkInfo
-	for info, err := range j.client.ListChunks(ctx, j.dataset.Name, j.keys) {
-		if err != nil {
-			return nil, err
-		}
-		replaced = append(replaced, info)
+	replaced, err := j.replaced.listChunks()
+	if err != nil {
+		return nil, err
 	}
 	if len(replaced) == 0 {
 		return nil, errNothingReplaced
 	}
 	var bases []*originFile
-	for _, info := range selectBases(replaced, j.keys, int(j.dataset.Replicas)) {
+	for _, info := range selectBases(slices.Clone(replaced), j.replaced.keys, int(j.dataset.Replicas)) {
 		bases = append(bases, j.client.openOriginFile(ctx, info))
 	}
 	return bases, nil

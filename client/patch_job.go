@@ -45,11 +45,11 @@ type PatchResult struct {
 
 // patchJob makes and uploads a patch, while Put validates and uploads the object.
 type patchJob struct {
-	client  *Client
-	dataset *pb.Dataset
-	keys    *pb.KeyRange
-	target  File
-	options PutOptions
+	client   *Client
+	dataset  *pb.Dataset
+	replaced replacedChunks
+	target   File
+	options  PutOptions
 
 	cancel                context.CancelCauseFunc
 	uploadPermitted, done chan struct{}
@@ -58,10 +58,10 @@ type patchJob struct {
 	result PatchResult
 }
 
-func (c *Client) startPatchJob(ctx context.Context, dataset *pb.Dataset, keys *pb.KeyRange, target File, options PutOptions) *patchJob {
+func (c *Client) startPatchJob(ctx context.Context, dataset *pb.Dataset, replaced replacedChunks, target File, options PutOptions) *patchJob {
 	ctx, cancel := context.WithCancelCause(ctx)
 	job := &patchJob{
-		client: c, dataset: dataset, keys: keys, target: target, options: options,
+		client: c, dataset: dataset, replaced: replaced, target: target, options: options,
 		cancel: cancel, uploadPermitted: make(chan struct{}), done: make(chan struct{}),
 	}
 	isTooSmall := target.Size() < minPatchedSize && len(options.Bases) == 0

@@ -173,3 +173,12 @@ func TestMergeUsesOnlyBasesThatEnoughWorkersHoldTogether(t *testing.T) {
 	colocated, elsewhere, largest := newChunk(0, 100, "a", "b"), newChunk(10, 200, "a", "d"), newChunk(20, 300, "a", "b", "c")
 	assert.Equal(t, []*pb.ChunkInfo{largest, colocated}, selectBases([]*pb.ChunkInfo{colocated, elsewhere, largest}, &pb.KeyRange{End: 30}, 2))
 }
+
+func TestPutWarnsOfAFileThatIsMuchSmallerThanWhatItReplaces(t *testing.T) {
+	for content, expectedCount := range map[string]int{editedRows: 0, sortedRows: 1, baseRows[:len(baseRows)/3]: 1} {
+		var warnings []string
+		_, err := new(patchCluster).putContent(t, content, PutOptions{OnWarning: func(message string) { warnings = append(warnings, message) }})
+		require.NoError(t, err)
+		assert.Len(t, warnings, expectedCount, "%d bytes", len(content))
+	}
+}

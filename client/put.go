@@ -19,6 +19,9 @@ type PutOptions struct {
 	NoPatch bool
 	// OnPatch, if not nil, is called before the submission if a patch was attempted.
 	OnPatch func(PatchResult)
+	// OnWarning, if not nil, is called before the upload for each sign of a mistake that
+	// is no reason to refuse the object.
+	OnWarning func(message string)
 	// OnProgress, if not nil, receives the number of bytes uploaded so far. The
 	// number decreases when a part is sent again.
 	OnProgress func(uploadedBytes int64)
@@ -45,10 +48,14 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	}
 	defer content.close()
 
-	job := c.startPatchJob(ctx, definition, &pb.KeyRange{Start: object.Start, End: object.End}, content, options)
+	ctx, cancel := context.WithCancel(ctx)
+	replaced := c.newReplacedChunks(ctx, dataset, &pb.KeyRange{Start: object.Start, End: object.End})
+	job := c.startPatchJob(ctx, definition, replaced, content, options)
 	defer job.stop()
+	defer cancel() // The job may be waiting for the listing.
 	chunk := &pb.ChunkSpec{Start: object.Start, End: object.End, Size: content.Size(), Format: contentFormat}
-	if err := inspectContent(ctx, content, chunk, definition.KeyField, options.AllowEmpty); err != nil {
+	inspection, err := inspectContent(ctx, content, chunk, definition.KeyField, options.AllowEmpty)
+	if err != nil {
 		return nil, object.annotateError(err)
 	}
 	if contentFormat == format.Opaque {
@@ -65,11 +72,20 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	validation := options.ChangeOptions
 	validation.DryRun = true
 	preview, err := c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, validation)
-	if err != nil || options.DryRun {
-		return preview, err
+	if err != nil {
+		return nil, err
 	}
 	// A preview has an ID if its idempotency key repeats an earlier change.
 	addsVersion := preview.AddedCount > 0 && preview.Id == 0
+	if addsVersion && options.OnWarning != nil {
+		warnOfUncheckedContent(object, definition, inspection, options.OnWarning)
+		if !inspection.IsEmpty {
+			warnOfSmallerContent(chunk.Size, replaced, options.OnWarning)
+		}
+	}
+	if options.DryRun {
+		return preview, nil
+	}
 	if addsVersion {
 		job.permitUpload()
 	}

@@ -128,8 +128,7 @@ it is refused unless --force or --expect is given.`,
 	var flags submitFlags
 	var keys *pb.KeyRange
 	flags.bind(command)
-	addParsedFlag(command.Flags(), &keys, parseRange, "range", "", "key range `START:END`; END is exclusive")
-	markRequired(command, "range")
+	addRangeFlag(command, &keys, "key range `START:END`; END is exclusive")
 	return bindClientCommand(command, func(call invocation) error {
 		return flags.submitOneChange(call, func(ctx context.Context, _ *progressLine) (*pb.Change, error) {
 			return call.client.Delete(ctx, call.arguments[0], keys, flags.options)

@@ -41,13 +41,12 @@ the rerun of a job cannot undo it. --force reverts to them.`,
 	}
 	var flags putFlags
 	flags.bindWithAdditions(command)
-	addParsedFlag(command.Flags(), &flags.keys, parseRange, "range", "", "key range `START:END` of the chunk; END is exclusive")
+	addRangeFlag(command, &flags.keys, "key range `START:END` of the chunk; END is exclusive")
 	addParsedFlag(command.Flags(), &flags.format, manifest.ParseFormat, "format", "auto",
 		"`FORMAT`: jsonl, parquet, opaque, or auto for that of the dataset, which its first chunk sets")
 	command.Flags().StringArrayVar(&flags.basePaths, "base", nil, "local copy `FILE` of a replaced chunk, which saves reading it from the origin; repeatable")
 	command.Flags().BoolVar(&flags.noPatch, "no-patch", false, "make no patch, so that workers download the whole file")
 	command.MarkFlagsMutuallyExclusive("base", "no-patch")
-	markRequired(command, "range")
 	return bindClientCommand(command, flags.putChunk)
 }
 
@@ -70,6 +69,7 @@ func (f *putFlags) putChunk(call invocation) error {
 			Bases:         inputs.contents[1:],
 			NoPatch:       f.noPatch,
 			OnPatch:       func(result client.PatchResult) { patch = result },
+			OnWarning:     func(message string) { call.PrintErrf("warning: %s\n", message) },
 			OnProgress:    func(uploadedBytes int64) { progress.update("uploaded %s", units.FormatSize(uploadedBytes)) },
 		})
 		return []*pb.Change{change}, err

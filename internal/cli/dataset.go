@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/cli/manifest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -29,7 +30,7 @@ func newDatasetCreateCommand() *cobra.Command {
 		Args:    requireArguments("NAME"),
 	}
 	replicas := command.Flags().Uint32("replicas", 3, "replica floor: `N` confirmed copies before a chunk becomes visible")
-	keyField := command.Flags().String("key-field", rows.DefaultKeyField, "JSON `FIELD` by which rows are sorted")
+	keyField := command.Flags().String("key-field", rows.DefaultKeyField, "JSON `FIELD` or Parquet column that holds the key")
 	format := addDatasetFormatFlag(command)
 	return bindClientCommand(command, func(call invocation) error {
 		if *replicas == 0 {
@@ -118,7 +119,7 @@ func newDatasetListCommand() *cobra.Command {
 			output.addRow("NAME", "REPLICAS", "KEY FIELD", "CHUNKS", "SIZE", "FORMAT")
 			for _, info := range datasets {
 				output.addRow(info.Dataset.GetName(), info.Dataset.GetReplicas(), info.Dataset.GetKeyField(), info.VisibleChunks, units.FormatSize(info.VisibleBytes),
-					formatEnumNumber(info.Dataset.GetFormat().Descriptor(), info.Dataset.GetFormat().Number()))
+					chunkformat.GetName(info.Dataset.GetFormat()))
 			}
 		})
 	})

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
@@ -69,6 +70,30 @@ func parseRange(text string) (*pb.KeyRange, error) {
 		return nil, fmt.Errorf("invalid range %q: START must be below END, which is exclusive", text)
 	}
 	return &pb.KeyRange{Start: start, End: end}, nil
+}
+
+// addRangeFlag adds the required flag --range. It refuses a second value, which would
+// silently replace the first.
+func addRangeFlag(command *cobra.Command, keys **pb.KeyRange, usage string) {
+	addParsedFlag(command.Flags(), keys, func(text string) (*pb.KeyRange, error) {
+		if *keys != nil {
+			return nil, errors.New("expected only one range")
+		}
+		return parseRange(text)
+	}, "range", "", usage)
+	markRequired(command, "range")
+}
+
+// checkEmptyFlags refuses an empty value, such as that of an unset shell variable. It would
+// silently disable --expect or --idempotency-key, or make --config select the dev cluster.
+func checkEmptyFlags(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		list, isRepeatable := flag.Value.(pflag.SliceValue)
+		if flag.Value.String() == "" || isRepeatable && len(list.GetSlice()) == 0 {
+			err = fmt.Errorf("--%s is empty: give it a value, or omit it", flag.Name)
+		}
+	})
+	return err
 }
 
 func formatRange(chunk *pb.ChunkSpec) string {

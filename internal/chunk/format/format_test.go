@@ -78,6 +78,8 @@ func TestValidatorNamesTheDefectOfAParquetFile(t *testing.T) {
 		"it has only 0 bytes":       "",
 		`it starts with "<htm"`:     "<html>404 Not Found</html>",
 		"it is truncated":           valid[:len(valid)/2],
+		"another file starts at":    formattest.BuildParquet(t, 1000, 1500) + formattest.BuildParquet(t, 1500, 2000),
+		"not by concatenation":      valid + encodeKey[int64](t, 1000, parquet.BloomFilters(parquet.SplitBlockFilter(10, "key"))),
 		"exceed the data":           valid[:100] + valid[5000:],
 		"its footer has":            "PAR1" + valid[len(valid)-20:],
 		"key 7000 is outside":       formattest.BuildParquet(t, 7000, 8000),
@@ -96,6 +98,32 @@ func TestValidatorNamesTheDefectOfAParquetFile(t *testing.T) {
 		"lists exceed the limit":    wrapFooter("\x29\xfc\xff\xff\xff\x7f"),
 	} {
 		_, err := validateText(text, Parquet)
+		assert.ErrorContains(t, err, expected)
+		assert.True(t, IsInvalid(err), expected)
+	}
+}
+
+func TestValidatorReportsParquetKeysThatItCannotCheck(t *testing.T) {
+	type heightRow struct{ Height int64 }
+	for text, expected := range map[string]bool{
+		formattest.BuildParquet(t, 1000, 2000):                   false,
+		formattest.EncodeParquet(t, []heightRow{{7000}}):         true,
+		encodeKey(t, "7000"):                                     true,
+		encodeKey[int64](t, 7000, parquet.SkipPageBounds("key")): true,
+	} {
+		result, err := validateText(text, Parquet)
+		require.NoError(t, err)
+		assert.Equal(t, expected, result.HasUncheckedKeys)
+	}
+}
+
+func TestValidatorNamesTheEncodingOfRowsThatAreNotUTF8(t *testing.T) {
+	for expected, text := range map[string]string{
+		"the file is UTF-16": "\xff\xfe{\x00}\x00\n\x00",
+		"the file is gzip":   formattest.CompressGzip(t, `{"key":1000}`),
+		"the file is zstd":   formattest.CompressZstd(`{"key":1000}`),
+	} {
+		_, err := validateText(text, JSONLines)
 		assert.ErrorContains(t, err, expected)
 		assert.True(t, IsInvalid(err), expected)
 	}

@@ -19,19 +19,18 @@ const (
 )
 
 // Validate applies the checks of a Validator to the first chunk.Size bytes of object. It
-// checks declared JSON Lines on several cores.
-func Validate(object io.ReaderAt, chunk *pb.ChunkSpec, keyField string) (isEmpty bool, err error) {
+// checks declared JSON Lines on several cores, and may then omit Result.Index.
+func Validate(object io.ReaderAt, chunk *pb.ChunkSpec, keyField string) (Result, error) {
 	partCount := min(int64(runtime.GOMAXPROCS(0)), maxPartCount, chunk.GetSize()/minPartSize)
 	if chunk.GetFormat() == JSONLines && partCount > 1 && hasValidRows(object, chunk, keyField, partCount) {
-		return false, nil
+		return Result{Format: JSONLines}, nil
 	}
 	// Only a sequential pass knows the number of an invalid line.
 	validator := NewValidator(chunk, keyField)
 	if _, err := io.Copy(validator, io.NewSectionReader(object, 0, chunk.GetSize())); err != nil {
-		return false, err
+		return Result{}, err
 	}
-	result, err := validator.Finish(object)
-	return result.IsEmpty, err
+	return validator.Finish(object)
 }
 
 // hasValidRows reports whether object is valid JSON Lines with at least one row.

@@ -31,31 +31,73 @@ func newParquetError(message string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalidParquet, fmt.Sprintf(message, arguments...))
 }
 
+// ParquetSummary describes a valid Parquet file.
+type ParquetSummary struct {
+	RowCount int64
+	// HasUncheckedKeys means that some rows have no numeric key column with statistics.
+	HasUncheckedKeys bool
+}
+
 // ValidateParquet checks a file against the range of chunk. It reads the footer only.
-func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string) (rowCount int64, err error) {
+func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string) (summary ParquetSummary, err error) {
 	footer, err := readFooter(file)
 	if err != nil {
-		return 0, err
+		return summary, err
 	}
 	metadata, err := decodeFooter(footer)
 	if err != nil {
-		return 0, newParquetError("its footer cannot be decoded: %.200v", err)
+		return summary, newParquetError("its footer cannot be decoded: %.200v", err)
 	}
 	dataEnd := file.Size() - parquetTrailerSize - int64(len(footer))
+	if err := checkSingleFile(file, metadata.RowGroups, dataEnd); err != nil {
+		return summary, err
+	}
 	keyColumn := findKeyColumn(metadata.Schema, cmp.Or(keyField, rows.DefaultKeyField))
 	for groupIndex, group := range metadata.RowGroups {
+		isChecked := group.NumRows == 0
 		for index := range group.Columns {
 			column := &group.Columns[index].MetaData
 			err := checkColumnExtent(column, dataEnd)
 			if err == nil && keyColumn != nil && slices.Equal(column.PathInSchema, []string{keyColumn.Name}) {
+				isChecked = hasBounds(&column.Statistics)
 				err = checkKeyStatistics(&column.Statistics, keyColumn, chunk)
 			}
 			if err != nil {
-				return 0, newParquetError("row group %d, column %.80q: %v", groupIndex, strings.Join(column.PathInSchema, "."), err)
+				return summary, newParquetError("row group %d, column %.80q: %v", groupIndex, strings.Join(column.PathInSchema, "."), err)
 			}
 		}
+		summary.HasUncheckedKeys = summary.HasUncheckedKeys || !isChecked
 	}
-	return metadata.NumRows, nil
+	summary.RowCount = metadata.NumRows
+	return summary, nil
+}
+
+// checkSingleFile detects concatenated files. Their last footer has the rows of the last
+// file only, and offsets that point into the first.
+func checkSingleFile(file io.ReaderAt, groups []parquet.RowGroup, dataEnd int64) error {
+	describedEnd := int64(len(parquetMagic))
+	for _, group := range groups {
+		for index := range group.Columns {
+			column := &group.Columns[index]
+			describedEnd = max(describedEnd,
+				getColumnStart(&column.MetaData)+column.MetaData.TotalCompressedSize,
+				column.MetaData.BloomFilterOffset+int64(column.MetaData.BloomFilterLength),
+				column.ColumnIndexOffset+int64(column.ColumnIndexLength),
+				column.OffsetIndexOffset+int64(column.OffsetIndexLength))
+		}
+	}
+	lastFileStart := dataEnd - describedEnd
+	if lastFileStart < parquetTrailerSize {
+		return nil
+	}
+	var boundary [2 * len(parquetMagic)]byte
+	if err := readSection(file, boundary[:], lastFileStart-int64(len(parquetMagic))); err != nil {
+		return err
+	}
+	if string(boundary[:]) == parquetMagic+parquetMagic {
+		return newParquetError("another file starts at offset %d: merge files with a Parquet writer, not by concatenation", lastFileStart)
+	}
+	return nil
 }
 
 func readFooter(file *io.SectionReader) ([]byte, error) {
@@ -86,12 +128,16 @@ func readSection(file io.ReaderAt, buffer []byte, offset int64) error {
 	return err
 }
 
+func getColumnStart(column *parquet.ColumnMetaData) int64 {
+	if column.DictionaryPageOffset > 0 {
+		return min(column.DataPageOffset, column.DictionaryPageOffset)
+	}
+	return column.DataPageOffset
+}
+
 // checkColumnExtent detects a file that has lost bytes before its footer.
 func checkColumnExtent(column *parquet.ColumnMetaData, dataEnd int64) error {
-	start := column.DataPageOffset
-	if column.DictionaryPageOffset > 0 {
-		start = min(start, column.DictionaryPageOffset)
-	}
+	start := getColumnStart(column)
 	if start < 0 || column.TotalCompressedSize < 0 || column.TotalCompressedSize > dataEnd-start {
 		return fmt.Errorf("%d bytes at offset %d exceed the data, which ends at offset %d", column.TotalCompressedSize, start, dataEnd)
 	}

@@ -54,6 +54,10 @@ func isNumeric(column *parquet.SchemaElement) bool {
 	return plainSizes[column.Type.V] > 0
 }
 
+func hasBounds(statistics *parquet.Statistics) bool {
+	return len(statistics.MinValue)+len(statistics.Min) > 0 && len(statistics.MaxValue)+len(statistics.Max) > 0
+}
+
 func checkKeyStatistics(statistics *parquet.Statistics, column *parquet.SchemaElement, chunk *pb.ChunkSpec) error {
 	if statistics.NullCount > 0 {
 		return fmt.Errorf("%d keys are null", statistics.NullCount)

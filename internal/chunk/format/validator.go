@@ -1,12 +1,22 @@
 package format
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
+
+const maxSignatureSize = 4
+
+// encodingsBySignature has the first bytes of files that are mistaken for JSON Lines.
+var encodingsBySignature = map[string]string{
+	"\xff\xfe": "UTF-16", "\xfe\xff": "UTF-16", parquetMagic: "Parquet",
+	gzipMagic: "gzip", "\x28\xb5\x2f\xfd": "zstd", "BZh": "bzip2", "\xfd7zX": "xz", "PK\x03\x04": "ZIP",
+}
 
 // Result describes a validated object.
 type Result struct {
@@ -16,6 +26,8 @@ type Result struct {
 	Index *rows.Index
 	// IsEmpty means that the object has no bytes or no rows.
 	IsEmpty bool
+	// HasUncheckedKeys is that of ParquetSummary.
+	HasUncheckedKeys bool
 }
 
 // IsInvalid reports whether err is a defect of an object, and not a failure to read it.
@@ -27,10 +39,11 @@ func IsInvalid(err error) bool {
 // Validator is an io.Writer that checks an object. Its result does not depend on how
 // the bytes are split among writes.
 type Validator struct {
-	chunk    *pb.ChunkSpec
-	keyField string
-	rows     *rows.Validator
-	size     int64
+	chunk     *pb.ChunkSpec
+	keyField  string
+	rows      *rows.Validator
+	size      int64
+	signature [maxSignatureSize]byte
 }
 
 // NewValidator returns a validator for the format, key range and size of chunk. It
@@ -41,8 +54,23 @@ func NewValidator(chunk *pb.ChunkSpec, keyField string) *Validator {
 
 // Write consumes the next bytes. From the first invalid line on, it returns a *rows.LineError.
 func (v *Validator) Write(data []byte) (int, error) {
+	copy(v.signature[min(v.size, maxSignatureSize):], data)
 	v.size += int64(len(data))
-	return v.rows.Write(data)
+	count, err := v.rows.Write(data)
+	return count, v.addEncodingHint(err)
+}
+
+// addEncodingHint names the cause of a *rows.LineError in an object that is not UTF-8 text.
+func (v *Validator) addEncodingHint(err error) error {
+	if err == nil {
+		return nil
+	}
+	for signature, encoding := range encodingsBySignature {
+		if bytes.HasPrefix(v.signature[:], []byte(signature)) {
+			return fmt.Errorf("the file is %s, expected uncompressed JSON Lines in UTF-8: %w", encoding, err)
+		}
+	}
+	return err
 }
 
 // Finish ends the object. It reads the prefix and a Parquet footer from object, which
@@ -50,7 +78,7 @@ func (v *Validator) Write(data []byte) (int, error) {
 func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 	index, err := v.rows.Finish()
 	if err != nil {
-		return Result{}, err
+		return Result{}, v.addEncodingHint(err)
 	}
 	if index != nil {
 		return Result{Format: JSONLines, Index: index, IsEmpty: index.RowCount == 0}, nil
@@ -66,9 +94,9 @@ func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 	if result.Format != Parquet {
 		return result, nil
 	}
-	rowCount, err := ValidateParquet(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
+	summary, err := ValidateParquet(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
 	if err == nil {
-		result.IsEmpty = rowCount == 0
+		result.IsEmpty, result.HasUncheckedKeys = summary.RowCount == 0, summary.HasUncheckedKeys
 	}
 	return result, err
 }

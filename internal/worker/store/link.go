@@ -71,8 +71,8 @@ func (p *Pin) isValidFor(order *pb.DownloadOrder) bool {
 	case chunk.Format == format.Opaque:
 		return index == nil
 	case chunk.Format == format.Parquet:
-		rowCount, err := format.ValidateParquet(io.NewSectionReader(p, 0, p.Size()), chunk, keyField)
-		return err == nil && (rowCount > 0 || !order.NeedsRows)
+		summary, err := format.ValidateParquet(io.NewSectionReader(p, 0, p.Size()), chunk, keyField)
+		return err == nil && (summary.RowCount > 0 || !order.NeedsRows)
 	case index == nil || index.KeyField != keyField:
 		return false
 	case index.RowCount == 0:
