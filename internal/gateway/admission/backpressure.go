@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"net"
 	"time"
 
@@ -9,51 +10,50 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
 
+// The rates are per second and processor. None takes much more than a tenth of its time.
 const (
-	// responseRatePerProcessor is the number of responses a second that refusals make up for
-	// when answers are fewer. It reaches each of the most connections in about 10 s.
-	responseRatePerProcessor = 3600
-	// minBudgetPerProcessor takes about a tenth of a processor.
-	minBudgetPerProcessor = 800
-	// refusalShare leaves a part of the budget to connections, so that a new client is served too.
-	// Further expired queries keep waiting, and so their connections send no other request.
-	refusalShare = 0.6
-	// connectionCost is that of accepting and closing a connection without TLS.
-	connectionCost = 2
-	// budgetBurstPerProcessor keeps the rates if the goroutines that spend them run only every 300 ms.
-	budgetBurstPerProcessor = 700
-	// From congestedLengthPerProcessor queued queries on, a further connection only lengthens the queue.
-	congestedLengthPerProcessor = 256
+	// Refusals are sent at once as long as they and the answers stay below responseRate.
+	responseRate       = 2500
+	delayedRefusalRate = 250
+	connectionRate     = 400
 )
 
-// sheddingBudget bounds the CPU time that excess load takes. Its unit is one refusal.
-type sheddingBudget struct {
-	processorCount int
-	// refusals is a part of total.
-	total, refusals *rate.Limiter
-	observedAt      time.Time
+// From congestedLengthPerProcessor queries that await a response on, a further connection only adds one.
+const congestedLengthPerProcessor = 32
+
+// backpressure bounds the CPU time that excess load takes. A refusal costs
+// a large part of what a short answer does, and a connection costs more.
+type backpressure struct {
+	responses, connections *rate.Limiter
+	// delayedRefusals is no rate.Limiter, to which a cancelled wait would not return its token.
+	delayedRefusals *time.Ticker
 }
 
-func newSheddingBudget(processorCount int) *sheddingBudget {
-	limit, burst := rate.Limit(responseRatePerProcessor*processorCount), budgetBurstPerProcessor*processorCount
-	return &sheddingBudget{processorCount: processorCount, total: rate.NewLimiter(limit, burst), refusals: rate.NewLimiter(refusalShare*limit, burst)}
+func newBackpressure(processorCount int) backpressure {
+	newRateLimiter := func(perSecond int) *rate.Limiter { return rate.NewLimiter(rate.Limit(perSecond), perSecond/2) }
+	return backpressure{
+		responses:       newRateLimiter(responseRate * processorCount),
+		connections:     newRateLimiter(connectionRate * processorCount),
+		delayedRefusals: time.NewTicker(time.Second / time.Duration(delayedRefusalRate*processorCount)),
+	}
 }
 
-// observeAdmissions takes the count since the previous call.
-func (b *sheddingBudget) observeAdmissions(admissionCount int, now time.Time) {
-	processors := float64(b.processorCount)
-	admissionRate := float64(admissionCount) / now.Sub(b.observedAt).Seconds()
-	limit := rate.Limit(max(responseRatePerProcessor*processors-admissionRate, minBudgetPerProcessor*processors))
-	b.total.SetLimitAt(now, limit)
-	b.refusals.SetLimitAt(now, refusalShare*limit)
-	b.observedAt = now
+// chargeAnswers leaves a debt of at most one burst.
+func (b backpressure) chargeAnswers(answerCount int, now time.Time) {
+	burst := b.responses.Burst()
+	b.responses.ReserveN(now, min(answerCount, burst, burst+int(b.responses.TokensAt(now))))
 }
 
-func (b *sheddingBudget) getRefusalAllowance(now time.Time) int { return int(b.refusals.TokensAt(now)) }
-
-func (b *sheddingBudget) chargeRefusals(refusalCount int, now time.Time) {
-	b.refusals.ReserveN(now, refusalCount)
-	b.total.ReserveN(now, refusalCount)
+// awaitRefusal returns when a refusal may be sent. Until then, its connection sends no other request.
+func (b backpressure) awaitRefusal(ctx context.Context) {
+	hasToken := b.responses.Allow()
+	if hasToken {
+		return
+	}
+	select {
+	case <-b.delayedRefusals.C:
+	case <-ctx.Done():
+	}
 }
 
 type throttledListener struct {
@@ -61,8 +61,8 @@ type throttledListener struct {
 	gate *Gate
 }
 
-// ThrottleListener charges new connections to the shedding budget while the queue is long.
-// The excess waits in the kernel's accept queue, where it costs the process nothing.
+// ThrottleListener limits the rate of new connections while many queries wait.
+// The excess stays in the kernel's accept queue, where it costs the process nothing.
 func (g *Gate) ThrottleListener(listener net.Listener) net.Listener {
 	return throttledListener{listener, g}
 }
@@ -73,12 +73,12 @@ func (l throttledListener) Accept() (net.Conn, error) {
 		if err != nil || l.gate.QueueLength() < congestedLengthPerProcessor*l.gate.processorCount {
 			return connection, err
 		}
-		// The query of a client that has timed out in the accept queue would count as the newest.
+		// Its client has timed out in the accept queue.
 		if socket.IsClosedByPeer(connection) {
 			_ = connection.Close()
 			continue
 		}
-		time.Sleep(l.gate.budget.total.ReserveN(time.Now(), connectionCost).Delay())
+		time.Sleep(l.gate.backpressure.connections.Reserve().Delay())
 		return connection, nil
 	}
 }

@@ -1,22 +1,102 @@
 package admission
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-func TestSaturatedLimiterAdmitsBesideQueriesThatAreAllBlocked(t *testing.T) {
-	const minLimit = 4
-	current := newLimiter(minLimit, 1)
-	for range minLimit {
-		require.True(t, current.tryAcquire(&Slot{}))
+func TestBacklogOfAnOutageStaysQueuedAndDrainsInOrder(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		const outage = 6 * time.Second
+		queries := new(workload)
+		s.outageEnd = time.Now().Add(outage)
+		s.sendLoad(queries, capacity/2, outage)
+		assert.Less(t, int(s.runningCount.Load()), s.gate.QueueLength()/10)
+		s.sendLoad(queries, capacity/2, 2*outage)
+		assert.Zero(t, s.gate.QueueLength())
+		s.queries.Wait()
+		assert.Zero(t, queries.refusalCount.Load())
+		assert.LessOrEqual(t, slices.Max(queries.waits), outage)
+	})
+}
+
+func TestRestartAfterALongOutageRefusesNothing(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		const queryTimeout = 10 * time.Second
+		queries := new(workload)
+		s.queryTimeout.Store(int64(queryTimeout))
+		s.outageEnd = time.Now().Add(queryTimeout)
+		s.sendLoad(queries, capacity*6/5, queryTimeout+expiryInterval)
+		require.Positive(t, queries.refusalCount.Swap(0))
+		s.sendLoad(queries, capacity/2, queryTimeout)
+		s.queries.Wait()
+		assert.Zero(t, queries.refusalCount.Load())
+	})
+}
+
+func TestLongOutageBoundsTheWait(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		queries := new(workload)
+		s.outageEnd = time.Now().Add(2 * maxQueueDelay)
+		s.sendLoad(queries, 100, 2*maxQueueDelay)
+		s.queries.Wait()
+		assert.Positive(t, queries.refusalCount.Load())
+		assert.LessOrEqual(t, slices.Max(queries.waits), maxQueueDelay+expiryInterval)
+	})
+}
+
+func TestOutageOfASaturatedProcessIsNoOverload(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		queries := new(workload)
+		s.runnableCount.Add(100)
+		s.outageEnd = time.Now().Add(time.Hour)
+		s.sendLoad(queries, capacity, 5*time.Second)
+		assert.Zero(t, queries.refusalCount.Load())
+	})
+}
+
+func TestHighWorkerLatencyDoesNotLimitTheThroughput(t *testing.T) {
+	for _, latency := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, 450 * time.Millisecond, time.Second, 2 * time.Second} {
+		t.Run(latency.String(), func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, s *simulation) {
+				rampUp, steady := &workload{workerLatency: latency}, &workload{workerLatency: latency}
+				s.sendLoad(rampUp, capacity*4/5, 20*latency)
+				s.sendLoad(steady, capacity*4/5, 2*time.Second)
+				s.queries.Wait()
+				assert.Zero(t, rampUp.refusalCount.Load()+steady.refusalCount.Load())
+				assert.LessOrEqual(t, slices.Max(steady.waits), expiryInterval)
+			})
+		})
 	}
-	queued := &waiter{slot: &Slot{}, result: make(chan error, 1)}
-	current.addWaiter(queued)
-	for range leaseIntervals {
-		current.adjustLimit(1)
+}
+
+func TestBlockedQueriesDoNotDelayOthers(t *testing.T) {
+	for name, blocked := range map[string]*workload{"client": {clientPause: time.Minute}, "worker": {workerLatency: time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, s *simulation) {
+				others := new(workload)
+				s.startLoad(blocked, capacity/5, 5*time.Second)
+				s.sendLoad(others, capacity*4/5, 5*time.Second)
+				s.queries.Wait()
+				assert.Len(t, others.waits, 4*capacity)
+				assert.LessOrEqual(t, slices.Max(others.waits), expiryInterval)
+			})
+		})
 	}
-	require.Len(t, queued.result, 1)
-	require.NoError(t, <-queued.result)
+}
+
+func TestSaturatedProcessAdmitsBesideQueriesThatAreAllBlocked(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.runnableCount.Add(100)
+		s.sendLoad(&workload{workerLatency: time.Minute}, minSmallLimit, time.Second)
+		other := new(workload)
+		s.sendBurst(other, 1)
+		s.queries.Wait()
+		require.Len(t, other.waits, 1)
+		assert.LessOrEqual(t, other.waits[0], time.Second)
+	})
 }

@@ -1,39 +1,38 @@
 // Package admission keeps a gateway's goodput near its capacity under overload, by
 // three mechanisms (journal/admission.md):
-//   - a concurrency limit for each Class, which exempts blocked queries and rises while CPU time is idle;
-//   - a bounded fair queue with a delay target;
-//   - backpressure: refusals and new connections are rate-limited, because either
-//     costs a large part of what an answer does.
+//   - a concurrency limit that follows the length of the process's run queue;
+//   - a fair queue with a delay target for each client;
+//   - backpressure: refusals and new connections are rate-limited.
 package admission
 
 import (
 	"context"
 	"errors"
-	"runtime"
-	"slices"
+	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
 // Class selects one of the independent limits, so that long answers cannot take the slots of short ones.
 type Class int
 
-// The classes. An answer of unknown size starts as ClassSmall; see Slot.EndWrite.
+// The classes. An answer of unknown size starts as ClassSmall; see Slot.RecordWrite.
 const (
 	ClassSmall Class = iota
 	ClassLarge
 	classCount
 )
 
-// minLimits keep up to processorsPerMinLimit processors busy if the workers are near.
+// The minimum limits keep processorsPerMinLimit processors busy if the workers are near.
 // More would only need more connections to them.
-var minLimits = [classCount]int{ClassSmall: 32, ClassLarge: 16}
+const minSmallLimit, minLargeLimit, processorsPerMinLimit = 16, 4, 2
 
-const processorsPerMinLimit = 4
+// smallRunQueueMargin is added to the run queue target of ClassSmall, whose queries become runnable in batches.
+const smallRunQueueMargin = 8
 
 // maxSmallSize is the largest answer of ClassSmall, in bytes: about 25 ms of CPU time.
 const maxSmallSize = 16 << 20
@@ -50,14 +49,21 @@ func ClassifySize(size int64) Class {
 // remaining connections could take all CPU time with requests that are refused at once.
 const maxQueueLength = httpserver.DefaultMaxConnections
 
+// expiryInterval is the period of limiter.refuseExpired, which visits every queued client.
+const expiryInterval = 50 * time.Millisecond
+
 // ErrOverloaded is the error of a refused query.
 var ErrOverloaded = errors.New("the gateway could not start the query in time, because too many others are running")
 
 // Gate is safe for concurrent use.
 type Gate struct {
 	processorCount int
-	budget         *sheddingBudget
+	countRunnable  func() int
+	backpressure   backpressure
 	queueSlots     *httpserver.ClientLimit
+	queueLength    atomic.Int64
+	// yieldingCount is the part of the run queue that belongs to ClassLarge.
+	yieldingCount atomic.Int64
 	// queued wakes Run.
 	queued chan struct{}
 
@@ -67,26 +73,55 @@ type Gate struct {
 
 // NewGate returns a gate for a process that may use processorCount cores.
 func NewGate(processorCount int) *Gate {
-	g := &Gate{
+	scale := max(processorCount/processorsPerMinLimit, 1)
+	return &Gate{
 		processorCount: processorCount,
-		budget:         newSheddingBudget(processorCount),
-		queueSlots:     httpserver.NewClientLimit(maxQueueLength), queued: make(chan struct{}, 1),
+		countRunnable:  countRunnableGoroutines,
+		backpressure:   newBackpressure(processorCount),
+		queueSlots:     httpserver.NewClientLimit(maxQueueLength),
+		queued:         make(chan struct{}, 1),
+		limiters: [classCount]*limiter{
+			ClassSmall: newLimiter(minSmallLimit*scale, processorCount+smallRunQueueMargin),
+			ClassLarge: newLimiter(minLargeLimit*scale, processorCount),
+		},
 	}
-	for class := range g.limiters {
-		g.limiters[class] = newLimiter(minLimits[class]*max(processorCount/processorsPerMinLimit, 1), processorCount)
-	}
-	return g
+}
+
+// countRunnableGoroutines returns the number of goroutines that wait for a processor.
+func countRunnableGoroutines() int {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64())
 }
 
 // Acquire waits until the client's query may start, and initializes slot. It fails with
 // ErrOverloaded or the error of ctx. Otherwise the caller must release slot.
 func (g *Gate) Acquire(ctx context.Context, slot *Slot, class Class, client httpserver.Client) error {
 	slot.gate, slot.class = g, class
-	queued, err := g.acquireOrEnqueue(slot, client)
-	if queued == nil {
-		return err
+	g.mutex.Lock()
+	queued, err := g.limiters[class].acquireOrEnqueue(client, time.Now())
+	g.mutex.Unlock()
+	if queued == nil && err == nil {
+		return nil
+	}
+	mayWait := g.queueSlots.Acquire(client)
+	if !mayWait {
+		g.cancelWaiter(class, queued)
+		return ErrOverloaded
 	}
 	defer g.queueSlots.Release(client)
+	g.queueLength.Add(1)
+	defer g.queueLength.Add(-1)
+	if queued != nil {
+		err = g.awaitResult(ctx, class, queued)
+	}
+	if errors.Is(err, ErrOverloaded) {
+		g.backpressure.awaitRefusal(ctx)
+	}
+	return err
+}
+
+func (g *Gate) awaitResult(ctx context.Context, class Class, queued *waiter) error {
 	select {
 	case g.queued <- struct{}{}:
 	default:
@@ -95,61 +130,30 @@ func (g *Gate) Acquire(ctx context.Context, slot *Slot, class Class, client http
 	case err := <-queued.result:
 		return err
 	case <-ctx.Done():
-		g.cancelWaiter(queued)
+		g.cancelWaiter(class, queued)
 		return ctx.Err()
 	}
 }
 
-// acquireOrEnqueue returns no waiter if the query is admitted or refused at once.
-func (g *Gate) acquireOrEnqueue(slot *Slot, client httpserver.Client) (*waiter, error) {
+// cancelWaiter accepts nil.
+func (g *Gate) cancelWaiter(class Class, cancelled *waiter) {
+	if cancelled == nil {
+		return
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.limiters[slot.class].tryAcquire(slot) {
-		return nil, nil
-	}
-	now := time.Now()
-	mayQueue := !g.tryRefuse(slot.class, client, now) && g.queueSlots.Acquire(client)
-	if !mayQueue {
-		return nil, ErrOverloaded
-	}
-	queued := &waiter{slot: slot, client: client, queuedAt: now, result: make(chan error, 1)}
-	g.limiters[slot.class].addWaiter(queued)
-	return queued, nil
-}
-
-// tryRefuse charges the budget if it returns true.
-func (g *Gate) tryRefuse(class Class, client httpserver.Client, now time.Time) bool {
-	if !g.limiters[class].isClientQueueFull(client, now) || g.budget.getRefusalAllowance(now) <= 0 {
-		return false
-	}
-	g.budget.chargeRefusals(1, now)
-	g.limiters[class].detector.refusedAt = now
-	return true
-}
-
-func (g *Gate) cancelWaiter(cancelled *waiter) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	current := g.limiters[cancelled.slot.class]
 	if cancelled.element != nil {
-		current.queue.removeWaiter(cancelled)
+		g.limiters[class].queue.removeWaiter(cancelled)
 		return
 	}
 	wasAdmitted := <-cancelled.result == nil
 	if wasAdmitted {
-		current.releaseSlot(cancelled.slot)
+		g.limiters[class].releaseSlot(time.Now())
 	}
 }
 
 // QueueLength returns the number of queries that wait in Acquire.
-func (g *Gate) QueueLength() (length int) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for _, current := range g.limiters {
-		length += current.queue.length
-	}
-	return length
-}
+func (g *Gate) QueueLength() int { return int(g.queueLength.Load()) }
 
 // Run adjusts the limits and refuses expired queries until ctx ends. It has no timer
 // while the limits are not reached.
@@ -165,32 +169,34 @@ func (g *Gate) Run(ctx context.Context, getQueryTimeout func() time.Duration) {
 }
 
 func (g *Gate) adjustUntilSettled(ctx context.Context, getQueryTimeout func() time.Duration) {
-	meter := runtimetuner.NewLoadMeter()
-	defer meter.Close()
-	// Idle time counts only in two consecutive samples, because a delay within one shifts time to another.
-	previous := 1.0
-	for ctxtime.Sleep(ctx, adjustInterval) {
-		utilization := meter.MeasureLoad().GetUtilization(runtime.GOMAXPROCS(0))
-		needsAdjustment := g.adjustLimiters(max(utilization, previous), getQueryTimeout(), time.Now())
-		if !needsAdjustment {
-			return
+	expiredAt := time.Now()
+	for isSettled := false; !isSettled && ctxtime.Sleep(ctx, sampleInterval); {
+		now := time.Now()
+		g.adjustLimits(g.countRunnable(), now)
+		if now.Sub(expiredAt) >= expiryInterval {
+			expiredAt, isSettled = now, g.refuseExpired(getQueryTimeout(), now)
 		}
-		previous = utilization
 	}
 }
 
-func (g *Gate) adjustLimiters(utilization float64, queryTimeout time.Duration, now time.Time) (needsAdjustment bool) {
+func (g *Gate) adjustLimits(runnableCount int, now time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	admissionCount := 0
-	// The rarer class comes first, so that a flood of small queries does not delay its refusals.
-	for _, current := range slices.Backward(g.limiters[:]) {
-		admissionCount += current.admissionCount
-		current.observeUtilization(utilization, now)
-		refusalCount := current.refuseExpired(queryTimeout, g.budget.getRefusalAllowance(now), now)
-		g.budget.chargeRefusals(refusalCount, now)
-		needsAdjustment = needsAdjustment || current.needsAdjustment()
+	yieldingCount := int(g.yieldingCount.Load())
+	runnableCounts := [classCount]int{ClassSmall: max(runnableCount-yieldingCount, 0), ClassLarge: yieldingCount}
+	for class, current := range g.limiters {
+		g.backpressure.chargeAnswers(current.limit.answerCount, now)
+		current.adjustLimit(runnableCounts[class], now)
 	}
-	g.budget.observeAdmissions(admissionCount, now)
-	return needsAdjustment
+}
+
+func (g *Gate) refuseExpired(queryTimeout time.Duration, now time.Time) (isSettled bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	isSettled = true
+	for _, current := range g.limiters {
+		current.refuseExpired(queryTimeout, now)
+		isSettled = isSettled && current.isSettled()
+	}
+	return isSettled
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func fillClass(t *testing.T, gate *Gate, class Class) []Slot {
-	slots := make([]Slot, minLimits[class])
+	slots := make([]Slot, int(gate.limiters[class].limit.minValue))
 	for index := range slots {
 		require.NoError(t, gate.Acquire(t.Context(), &slots[index], class, heavyClient))
 	}
@@ -24,7 +24,7 @@ func fillClass(t *testing.T, gate *Gate, class Class) []Slot {
 func TestCancellationsLeakNoSlot(t *testing.T) {
 	gate := NewGate(1)
 	var clients sync.WaitGroup
-	for range 4 * minLimits[ClassSmall] {
+	for range 4 * minSmallLimit {
 		clients.Go(func() {
 			for range 50 {
 				ctx, cancel := context.WithTimeout(t.Context(), rand.N(2*time.Millisecond))
@@ -39,7 +39,7 @@ func TestCancellationsLeakNoSlot(t *testing.T) {
 		})
 	}
 	clients.Wait()
-	assert.Empty(t, gate.limiters[ClassSmall].running)
+	assert.Zero(t, gate.limiters[ClassSmall].limit.runningCount)
 	assert.Zero(t, gate.QueueLength())
 }
 
@@ -47,7 +47,7 @@ func TestLargeAnswersTakeNoSlotOfSmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(1)
 		fillClass(t, gate, ClassLarge)
-		fillClass(t, gate, ClassSmall)[0].EndWrite(maxSmallSize + 1)
+		fillClass(t, gate, ClassSmall)[0].RecordWrite(maxSmallSize + 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		assert.NoError(t, gate.Acquire(ctx, new(Slot), ClassSmall, heavyClient))
@@ -73,7 +73,7 @@ func TestConnectionsAreThrottledOnlyWhileTheQueueIsLong(t *testing.T) {
 		listener := gate.ThrottleListener(readyListener{})
 		measureAccepts := func() time.Duration {
 			startedAt := time.Now()
-			for range (budgetBurstPerProcessor + responseRatePerProcessor) / connectionCost {
+			for range gate.backpressure.connections.Burst() + connectionRate {
 				_, _ = listener.Accept()
 			}
 			return time.Since(startedAt).Round(time.Millisecond)

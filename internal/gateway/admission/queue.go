@@ -7,9 +7,12 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
+// A client skips a turn for each refusalsPerTurn refusals, which take about the CPU time of an answer.
+// It skips at most maxSkippedTurns in a row, so that it is not starved.
+const refusalsPerTurn, maxSkippedTurns = 4, 7
+
 // waiter is a queued query.
 type waiter struct {
-	slot     *Slot
 	client   httpserver.Client
 	queuedAt time.Time
 	// result has room for its one value.
@@ -18,69 +21,151 @@ type waiter struct {
 	element *list.Element
 }
 
-// fairQueue serves clients in round-robin order. It has no clock or lock.
-type fairQueue struct {
-	// clients holds one non-empty *list.List of waiters for each client, in arrival
-	// order. The client at the front is served next.
-	clients  list.List
-	byClient map[httpserver.Client]*list.Element
-	length   int
+// clientQueue has one client's waiters in arrival order.
+type clientQueue struct {
+	waiters  list.List
+	detector overloadDetector
+	// refusalDebt counts the refusals for which no turn has been skipped.
+	refusalDebt int
+	// roundElement is in fairQueue.round, since scheduledAt, while there are waiters.
+	roundElement *list.Element
+	scheduledAt  time.Time
 }
 
-func getWaiters(client *list.Element) *list.List { return client.Value.(*list.List) }
+func (c *clientQueue) getOldest() *waiter { return c.waiters.Front().Value.(*waiter) }
 
-func getOldest(client *list.Element) *waiter { return getWaiters(client).Front().Value.(*waiter) }
+// fairQueue serves clients in round-robin order. As in FQ-CoDel, each has its own
+// detector, so that one's excess causes no refusal for another. It has no clock or lock.
+type fairQueue struct {
+	// byClient has the clients that have waiters or are overloaded.
+	byClient map[httpserver.Client]*clientQueue
+	// round has each *clientQueue with waiters. The front is served next.
+	round list.List
+	// roundDetector notices an excess of clients, each of which may have a single query.
+	roundDetector overloadDetector
+	length        int
+}
 
-func (q *fairQueue) pushWaiter(added *waiter) {
-	if q.byClient == nil {
-		q.byClient = map[httpserver.Client]*list.Element{}
+func (q *fairQueue) getNextClient() *clientQueue { return q.round.Front().Value.(*clientQueue) }
+
+func (q *fairQueue) pushWaiter(client httpserver.Client, now time.Time) *waiter {
+	owner := q.byClient[client]
+	if owner == nil {
+		owner = new(clientQueue)
+		q.byClient[client] = owner
 	}
-	if q.byClient[added.client] == nil {
-		q.byClient[added.client] = q.clients.PushBack(list.New())
+	if owner.waiters.Len() == 0 {
+		q.scheduleClient(owner, now)
 	}
-	added.element = getWaiters(q.byClient[added.client]).PushBack(added)
+	added := &waiter{client: client, queuedAt: now, result: make(chan error, 1)}
+	added.element = owner.waiters.PushBack(added)
+	owner.detector.excessCount++
 	q.length++
+	return added
+}
+
+func (q *fairQueue) scheduleClient(owner *clientQueue, now time.Time) {
+	owner.roundElement, owner.scheduledAt = q.round.PushBack(owner), now
+	q.roundDetector.excessCount++
 }
 
 func (q *fairQueue) removeWaiter(removed *waiter) {
-	client := q.byClient[removed.client]
-	getWaiters(client).Remove(removed.element)
+	owner := q.byClient[removed.client]
+	owner.waiters.Remove(removed.element)
 	removed.element = nil
 	q.length--
-	if getWaiters(client).Len() == 0 {
-		q.clients.Remove(client)
+	if owner.waiters.Len() > 0 {
+		return
+	}
+	q.round.Remove(owner.roundElement)
+	if owner.detector.overloadedUntil.IsZero() {
 		delete(q.byClient, removed.client)
 	}
 }
 
-// popNext removes the waiter to admit next. The queue must not be empty.
-func (q *fairQueue) popNext(isNewestFirst bool) *waiter {
-	client := q.clients.Front()
-	q.clients.MoveToBack(client)
-	next := getOldest(client)
-	if isNewestFirst {
-		next = getWaiters(client).Back().Value.(*waiter)
-	}
+// popNext removes the oldest waiter of the next client, which moves to the end of the round.
+func (q *fairQueue) popNext(now time.Time) *waiter {
+	owner := q.getNextClient()
+	next := owner.getOldest()
 	q.removeWaiter(next)
+	if owner.waiters.Len() > 0 {
+		q.round.Remove(owner.roundElement)
+		q.scheduleClient(owner, now)
+	}
 	return next
 }
 
-func (q *fairQueue) getMeanLength() int { return q.length / max(q.clients.Len(), 1) }
+// admitNext needs a queue that is not empty.
+func (q *fairQueue) admitNext(now time.Time) {
+	for next := q.getNextClient(); next.refusalDebt >= refusalsPerTurn; next = q.getNextClient() {
+		next.refusalDebt -= refusalsPerTurn
+		next.scheduledAt = now
+		q.round.MoveToBack(next.roundElement)
+	}
+	q.roundDetector.excessCount--
+	q.getNextClient().detector.excessCount--
+	q.popNext(now).result <- nil
+}
 
-// popQueuedBefore removes at most maxCount waiters, of the clients that have more than exemptLength.
-func (q *fairQueue) popQueuedBefore(limit time.Time, exemptLength, maxCount int) (expired []*waiter) {
-	for _, client := range q.byClient {
-		if getWaiters(client).Len() <= exemptLength {
-			continue
-		}
-		for len(expired) < maxCount && getWaiters(client).Len() > 0 {
-			oldest := getOldest(client)
-			if !oldest.queuedAt.Before(limit) {
-				break
-			}
-			q.removeWaiter(oldest)
-			expired = append(expired, oldest)
+// tryRefuseArrival reports whether the client is overloaded and has maxLength waiters.
+// A refusal at once costs much less than one after a wait, and frees the connection.
+func (q *fairQueue) tryRefuseArrival(client httpserver.Client, maxLength int, now time.Time) bool {
+	owner := q.byClient[client]
+	if owner == nil || !owner.detector.isOverloaded(now) || owner.waiters.Len() < maxLength {
+		return false
+	}
+	owner.detector.extendOverload(now)
+	owner.refusalDebt = min(owner.refusalDebt+1, maxSkippedTurns*refusalsPerTurn)
+	return true
+}
+
+// resetDetectors makes everything that is queued count as a burst.
+func (q *fairQueue) resetDetectors() {
+	q.roundDetector.burstLength = 0
+	for _, owner := range q.byClient {
+		owner.detector.burstLength = 0
+	}
+}
+
+// refuseExpired applies delayTarget to overloaded queues, and maxWait to the others.
+func (q *fairQueue) refuseExpired(maxWait time.Duration, now time.Time) {
+	for client, owner := range q.byClient {
+		if owner.waiters.Len() > 0 {
+			q.shortenClientQueue(owner, maxWait, now)
+		} else if !owner.detector.isOverloaded(now) {
+			delete(q.byClient, client)
 		}
 	}
-	return expired
+	q.shortenRound(now)
+}
+
+func (q *fairQueue) shortenClientQueue(owner *clientQueue, maxWait time.Duration, now time.Time) {
+	owner.detector.observeQueue(owner.waiters.Len(), now.Sub(owner.getOldest().queuedAt), now)
+	isOverloaded := owner.detector.isOverloaded(now)
+	if isOverloaded {
+		maxWait = min(maxWait, delayTarget)
+	}
+	for owner.waiters.Len() > 0 && now.Sub(owner.getOldest().queuedAt) > maxWait {
+		expired := owner.getOldest()
+		q.removeWaiter(expired)
+		expired.result <- ErrOverloaded
+		if isOverloaded {
+			owner.detector.extendOverload(now)
+		}
+	}
+}
+
+func (q *fairQueue) getRoundDelay(now time.Time) time.Duration {
+	if q.length == 0 {
+		return 0
+	}
+	return now.Sub(q.getNextClient().scheduledAt)
+}
+
+func (q *fairQueue) shortenRound(now time.Time) {
+	q.roundDetector.observeQueue(q.round.Len(), q.getRoundDelay(now), now)
+	for q.roundDetector.isOverloaded(now) && q.getRoundDelay(now) > delayTarget {
+		q.popNext(now).result <- ErrOverloaded
+		q.roundDetector.extendOverload(now)
+	}
 }

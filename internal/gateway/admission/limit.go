@@ -1,0 +1,50 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// sampleInterval is the period of concurrencyLimit.observeRunQueue.
+	sampleInterval = 10 * time.Millisecond
+	// increasePerAnswer makes the limit grow exponentially while up to two thirds of the queries block.
+	increasePerAnswer = 2
+	// decreasePerAnswer is lower, so that the run queue is seldom empty.
+	decreasePerAnswer = 0.25
+	// minStep, 20 queries a second, applies even without answers: if all queries block, a further one may not.
+	minStep = 0.2
+)
+
+// concurrencyLimit rises while the process's run queue is short, and otherwise falls. Queries that wait
+// for a worker or a client are not runnable, so they raise it. As in TCP's slow start, the steps
+// follow the answers, so the backlog of an outage stays in the queue, where it is cheap and in order.
+type concurrencyLimit struct {
+	minValue, value float64
+	// Both count runnable goroutines. runQueueLength is a moving average, because they arrive in batches.
+	runQueueTarget, runQueueLength float64
+	runningCount                   int
+	// answerCount counts the calls of Slot.RecordProgress since observeRunQueue.
+	answerCount int
+}
+
+func (c *concurrencyLimit) hasFreeSlot() bool { return c.runningCount < int(c.value) }
+
+func (c *concurrencyLimit) isSaturated() bool { return c.runQueueLength > c.runQueueTarget }
+
+func (c *concurrencyLimit) observeRunQueue(runnableCount int) {
+	answers, running := float64(c.answerCount), float64(c.runningCount)
+	c.answerCount = 0
+	c.runQueueLength = (c.runQueueLength + float64(runnableCount)) / 2
+	isDecreasePending := running > math.Ceil(c.value)
+	if !c.isSaturated() {
+		c.value += minStep + increasePerAnswer*answers
+	} else if !isDecreasePending {
+		c.value -= minStep + decreasePerAnswer*answers
+	}
+	// What completes within a sample adds little delay, and costs less in batches than through the queue.
+	lowerBound := c.minValue + answers
+	// Unused slots would all be taken at the start of an outage or an overload.
+	upperBound := c.minValue + (1+increasePerAnswer)*running
+	c.value = min(max(c.value, lowerBound), upperBound)
+}

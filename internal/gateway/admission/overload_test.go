@@ -1,0 +1,141 @@
+package admission
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+)
+
+// maxOverloadedWait is the wait after which an overloaded queue has refused a query.
+const maxOverloadedWait = delayTarget + expiryInterval
+
+func TestOverloadKeepsTheGoodputAndEndsWithinTwoSeconds(t *testing.T) {
+	for _, extraWrites := range []int{0, 9} {
+		for _, loadPercent := range []int{150, 300} {
+			t.Run(fmt.Sprintf("%d writes at %d%%", 1+extraWrites, loadPercent), func(t *testing.T) {
+				runSimulation(t, func(t *testing.T, s *simulation) {
+					answerRate := capacity / (1 + extraWrites)
+					excess, recovered := &workload{extraWrites: extraWrites}, &workload{extraWrites: extraWrites}
+					s.sendLoad(excess, answerRate*loadPercent/100, 10*time.Second)
+					s.sendLoad(&workload{extraWrites: extraWrites}, answerRate/2, 2*time.Second)
+					s.sendLoad(recovered, answerRate/2, 2*time.Second)
+					s.queries.Wait()
+					assert.GreaterOrEqual(t, len(excess.waits), 10*answerRate)
+					assert.Less(t, slices.Max(excess.waits), delayTarget+burstInterval)
+					assert.LessOrEqual(t, slices.Max(excess.waits[5*answerRate:]), maxOverloadedWait)
+					assert.Len(t, recovered.waits, answerRate)
+					assert.Zero(t, slices.Max(recovered.waits))
+				})
+			})
+		}
+	}
+}
+
+func TestRefusalsAreRateLimited(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		flood := new(workload)
+		s.sendLoad(flood, 5*capacity, 3*time.Second)
+		flood.refusalCount.Store(0)
+		s.sendLoad(flood, 5*capacity, time.Second)
+		assert.InEpsilon(t, responseRate-capacity+delayedRefusalRate, flood.refusalCount.Load(), 0.02)
+	})
+}
+
+func TestBurstIsNotRefused(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		queries := new(workload)
+		s.sendBurst(queries, 4*capacity)
+		s.sendLoad(queries, capacity/2, 10*time.Second)
+		s.queries.Wait()
+		assert.Len(t, queries.waits, 9*capacity)
+	})
+}
+
+func TestMildExcessIsRefusedOnlyOnceItHasAccumulated(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		queries := new(workload)
+		s.sendLoad(queries, capacity*6/5, 4*time.Second)
+		assert.Zero(t, queries.refusalCount.Load())
+		s.sendLoad(queries, capacity*6/5, 4*time.Second)
+		assert.Positive(t, queries.refusalCount.Load())
+	})
+}
+
+func TestQueueThatTimeoutsBoundIsOverloaded(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		queries := &workload{clientTimeout: 700 * time.Millisecond}
+		s.sendLoad(queries, 2*capacity, 5*time.Second)
+		s.queries.Wait()
+		assert.Less(t, slices.Max(queries.waits[3*capacity:]), delayTarget)
+	})
+}
+
+func TestClientsWithOneQueryEachAreOverloadedTogether(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		queries := new(workload)
+		for index := range 10 * capacity {
+			client := httpserver.ParseClient(fmt.Sprintf("[2001:db8:%x::1]:1", index))
+			s.queries.Go(func() { s.runQuery(queries, client) })
+			time.Sleep(writeDuration / 2)
+		}
+		s.queries.Wait()
+		require.GreaterOrEqual(t, len(queries.waits), 5*capacity)
+		assert.LessOrEqual(t, slices.Max(queries.waits[3*capacity:]), maxOverloadedWait)
+		time.Sleep(2 * recoveryInterval)
+		isSettled := s.gate.refuseExpired(time.Minute, time.Now())
+		assert.True(t, isSettled, "the gate keeps the state of clients that have left")
+	})
+}
+
+func TestFloodDoesNotDelayAnotherClient(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		flood, light := &workload{client: heavyClient}, &workload{client: lightClient}
+		s.startLoad(flood, 3*capacity, 10*time.Second)
+		s.sendLoad(light, 250, 10*time.Second)
+		s.queries.Wait()
+		require.Positive(t, flood.refusalCount.Load())
+		assert.Len(t, light.waits, 2500)
+		assert.LessOrEqual(t, slices.Max(light.waits), sampleInterval)
+	})
+}
+
+func TestRefusalsCountTowardTheShareOfTheirClient(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		flood, light := &workload{client: heavyClient}, &workload{client: lightClient}
+		s.startLoad(flood, 3*capacity, 10*time.Second)
+		s.sendLoad(light, capacity*7/10, 10*time.Second)
+		s.queries.Wait()
+		assert.Len(t, light.waits, 7*capacity)
+		assert.GreaterOrEqual(t, len(flood.waits), 3*capacity)
+	})
+}
+
+func TestUnequalFloodsBothGetAShare(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		faster, slower := &workload{client: heavyClient}, &workload{client: lightClient}
+		s.startLoad(faster, 2*capacity, 6*time.Second)
+		s.sendLoad(slower, capacity*5/4, 6*time.Second)
+		s.queries.Wait()
+		assert.Greater(t, len(faster.waits), capacity*5/2)
+		assert.Greater(t, len(slower.waits), capacity*5/2)
+	})
+}
+
+func TestLargeAnswersDoNotStarveSmallOnes(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		downloads, small := &workload{class: ClassLarge, extraWrites: 199}, &workload{workerLatency: 100 * time.Millisecond}
+		s.startLoad(downloads, 20, 10*time.Second)
+		s.sendLoad(small, capacity/2, 10*time.Second)
+		s.queries.Wait()
+		require.Positive(t, downloads.refusalCount.Load())
+		assert.GreaterOrEqual(t, len(downloads.waits), 25, "the downloads do not get the remaining half of the processor")
+		assert.Len(t, small.waits, 5*capacity)
+		assert.Less(t, slices.Max(small.waits), small.workerLatency)
+	})
+}

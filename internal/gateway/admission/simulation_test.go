@@ -1,0 +1,133 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+)
+
+var heavyClient, lightClient = httpserver.ParseClient("192.0.2.1:1"), httpserver.ParseClient("192.0.2.2:1")
+
+// The simulated processor needs writeDuration for each write. An answer has one, unless its workload has extraWrites.
+const (
+	writeDuration = time.Millisecond
+	capacity      = int(time.Second / writeDuration)
+)
+
+// simulation runs a Gate before one processor, in virtual time.
+type simulation struct {
+	ctx  context.Context
+	gate *Gate
+	// processor has an element while it is busy.
+	processor chan struct{}
+	// A test adds to runnableCount to simulate other work of the process.
+	runnableCount, runningCount atomic.Int64
+	queryTimeout                atomic.Int64
+	// No worker answers before outageEnd.
+	outageEnd time.Time
+	queries   sync.WaitGroup
+}
+
+func runSimulation(t *testing.T, test func(*testing.T, *simulation)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		s := &simulation{ctx: ctx, gate: NewGate(1), processor: make(chan struct{}, 1)}
+		defer s.queries.Wait()
+		defer cancel()
+		s.queryTimeout.Store(int64(time.Minute))
+		s.gate.countRunnable = func() int { return int(s.runnableCount.Load()) }
+		go s.gate.Run(ctx, func() time.Duration { return time.Duration(s.queryTimeout.Load()) })
+		test(t, s)
+	})
+}
+
+// workload describes a kind of query, and records its results.
+type workload struct {
+	client        httpserver.Client
+	class         Class
+	workerLatency time.Duration
+	extraWrites   int
+	// clientPause follows the last write.
+	clientPause time.Duration
+	// clientTimeout, unless it is zero, limits the wait for admission.
+	clientTimeout time.Duration
+
+	mutex        sync.Mutex
+	waits        []time.Duration
+	refusalCount atomic.Int64
+}
+
+// sendLoad returns after duration, when queries may still be running.
+func (s *simulation) sendLoad(w *workload, perSecond int, duration time.Duration) {
+	for range perSecond * int(duration) / int(time.Second) {
+		s.sendBurst(w, 1)
+		time.Sleep(time.Second / time.Duration(perSecond))
+	}
+}
+
+func (s *simulation) startLoad(w *workload, perSecond int, duration time.Duration) {
+	s.queries.Go(func() { s.sendLoad(w, perSecond, duration) })
+}
+
+func (s *simulation) sendBurst(w *workload, queryCount int) {
+	for range queryCount {
+		s.queries.Go(func() { s.runQuery(w, w.client) })
+	}
+}
+
+func (s *simulation) runQuery(w *workload, client httpserver.Client) {
+	var slot Slot
+	if err := s.acquireSlot(w, client, &slot); err != nil {
+		return
+	}
+	defer slot.Release()
+	s.runningCount.Add(1)
+	defer s.runningCount.Add(-1)
+	ctxtime.Sleep(s.ctx, max(w.workerLatency, time.Until(s.outageEnd)))
+	for index := range 1 + w.extraWrites {
+		s.useProcessor(w.class)
+		if index == 0 {
+			slot.RecordProgress()
+		}
+		slot.RecordWrite(1)
+	}
+	ctxtime.Sleep(s.ctx, w.clientPause)
+}
+
+func (s *simulation) acquireSlot(w *workload, client httpserver.Client, slot *Slot) error {
+	ctx, startedAt := s.ctx, time.Now()
+	if w.clientTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, w.clientTimeout)
+		defer cancel()
+	}
+	err := s.gate.Acquire(ctx, slot, w.class, client)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err == nil {
+		w.waits = append(w.waits, time.Since(startedAt))
+	} else if errors.Is(err, ErrOverloaded) {
+		w.refusalCount.Add(1)
+	}
+	return err
+}
+
+func (s *simulation) useProcessor(class Class) {
+	if class == ClassLarge {
+		// The yield in Slot.RecordWrite takes no virtual time.
+		s.gate.yieldingCount.Add(1)
+		defer s.gate.yieldingCount.Add(-1)
+	}
+	s.runnableCount.Add(1)
+	s.processor <- struct{}{}
+	s.runnableCount.Add(-1)
+	time.Sleep(writeDuration)
+	<-s.processor
+}
