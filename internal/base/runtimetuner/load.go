@@ -26,17 +26,11 @@ type Load struct {
 // Demand returns the cores that the process would use.
 func (l Load) Demand() float64 { return l.Running + l.Runnable }
 
-// GetUtilization returns about 1 or more if the process can get no more CPU time: because it
-// demands all of its processors, or because the machine keeps whole threads waiting.
-func (l Load) GetUtilization(processorCount int) float64 {
-	return max(l.Demand()/float64(processorCount), l.Runnable/max(l.Running, 1))
-}
-
 // LoadMeter measures the Load of consecutive intervals. It must be closed.
 type LoadMeter struct {
 	sampledAt time.Time
 	cpuTime   time.Duration
-	// threads is by the path of the file schedstat, and empty if the previous sample did not read them.
+	// threads is by the path in procfs, and empty if the previous sample did not read them.
 	threads  map[string]*thread
 	listedAt time.Time
 }
@@ -71,12 +65,12 @@ func (m *LoadMeter) MeasureLoad() Load {
 }
 
 func (m *LoadMeter) openNewThreads() {
-	paths, _ := filepath.Glob("/proc/self/task/*/schedstat")
+	paths, _ := filepath.Glob("/proc/self/task/*")
 	for _, path := range paths {
 		if m.threads[path] != nil {
 			continue
 		}
-		statistics, err := os.Open(path)
+		statistics, err := os.Open(filepath.Join(path, "schedstat"))
 		if err == nil {
 			m.threads[path] = &thread{statistics: statistics}
 			m.threads[path].readDelayIncrease()

@@ -44,9 +44,3 @@ func TestLoadMeterSeesBusyThread(t *testing.T) {
 	}
 	assert.Positive(t, queueDelay)
 }
-
-func TestUtilizationCountsAContendedMachine(t *testing.T) {
-	assert.InDelta(t, 0.25, Load{Running: 1}.GetUtilization(4), 0.01)
-	assert.InDelta(t, 1, Load{Running: 0.3, Runnable: 0.7}.GetUtilization(1), 0.01)
-	assert.InDelta(t, 1, Load{Running: 0.5, Runnable: 1}.GetUtilization(4), 0.01)
-}
