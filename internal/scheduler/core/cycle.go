@@ -41,20 +41,12 @@ func (l *leader) runDueCycle(now time.Duration) {
 
 func (l *leader) planStep(now time.Duration) *planner.Step {
 	step := &planner.Step{Now: now, ExpiredNumber: l.core.getExpiredNumber(now)}
-	if l.state.IsRestoring() && l.foreignNumber > l.state.Number() {
-		// An earlier restore of the same backup has used this epoch.
-		step.Add(&pb.Operation{Kind: state.OpRaiseEpoch, Applied: l.foreignNumber})
-		l.foreignNumber = 0
-	}
 	l.expireSilentWorkers(now)
 	l.markPostponedSuspects(now)
 	step.MassFailure = l.isMassFailure(now)
-	l.addWorkerOperations(step)
-	if l.state.HasVersion2() {
-		l.advanceUpgrade(step)
-		l.addRootOperations(step)
-		l.addObjectOperations(step)
-		l.addQuarantineOperations(step)
+	l.advanceRestore(step)
+	if !l.haveInventoriesTimedOut() {
+		l.addObservations(step)
 	}
 	l.planner.Plan(step)
 	// A drop relies on the liveness of the other holders.
@@ -67,16 +59,15 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	return step
 }
 
-func (l *leader) canEndRestore() bool {
-	if !l.state.IsRestoring() || !l.planner.IsIdle() {
-		return false
+// addObservations adds the operations that record what the nodes have reported.
+func (l *leader) addObservations(step *planner.Step) {
+	l.addWorkerOperations(step)
+	if l.state.HasVersion2() {
+		l.advanceUpgrade(step)
+		l.addRootOperations(step)
+		l.addObjectOperations(step)
+		l.addQuarantineOperations(step)
 	}
-	for worker := range l.state.Workers() {
-		if worker.Liveness != state.Dead && !worker.IsConnected() && !worker.IsQuarantined() {
-			return false
-		}
-	}
-	return true
 }
 
 // isUrgentCommit reports whether the commit leaves work that should not wait for the periodic cycle.

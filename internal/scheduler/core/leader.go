@@ -30,8 +30,7 @@ type leader struct {
 	faults    faultTable
 	// sources holds the schedulers that forward reports, this one included.
 	sources []*batchSource
-	// foreignNumber is the highest reported number that this history never reached.
-	foreignNumber uint64
+	restore restoreProgress
 
 	grace      gracePeriod
 	upgrade    upgradeTimers
@@ -77,6 +76,9 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	}
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
+	l.restore = restoreProgress{
+		duration: time.Duration(core.timers.GetRestoreMilliseconds()) * time.Millisecond, measuredAt: now, firstEpoch: nodeprotocol.GetEpoch(current.Number()),
+	}
 	l.workers.initialize(core, now)
 	l.gateways.initialize(core, now)
 	l.extendGrace(now)
@@ -228,21 +230,6 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	}
 	l.startObjectChecks()
 	l.markOverdueWorkers(now)
-}
-
-func (l *leader) observeNumber(number uint64) {
-	if l.state.IsRestoring() && number > l.state.Number() {
-		l.foreignNumber = max(l.foreignNumber, number)
-	}
-}
-
-// observeStoredEpoch covers a worker that remembers an epoch but no number in it.
-// Until the worker has registered, this restore cannot be where it saw that epoch.
-func (l *leader) observeStoredEpoch(registration *pb.WorkerReport) {
-	worker := l.state.WorkerByName(registration.GetName())
-	if (worker == nil || worker.Session == 0) && nodeprotocol.GetEpoch(registration.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
-		l.observeNumber(state.GetLastNumber(nodeprotocol.GetEpoch(l.state.Number())))
-	}
 }
 
 // expireSources forgets the schedulers that have gone silent. Their nodes are

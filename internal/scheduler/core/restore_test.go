@@ -12,6 +12,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // restoreOnEmptySchedulers restores a backup of the current state, in epoch 1.
@@ -54,4 +55,93 @@ func TestRestartDuringARestoreKeepsTheEpoch(t *testing.T) {
 	h.runFor(20 * time.Second)
 	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(h.machine.State().Number()))
 	assert.False(t, h.machine.State().IsRestoring())
+}
+
+func TestOneWorkerCannotPostponeTheEndOfARestore(t *testing.T) {
+	// Each fault is called once a second.
+	for name, injectFault := range map[string]func(h *harness, second int){
+		"inventory never ends": func(h *harness, _ int) { h.workers[0].findings.Truncated = true },
+		"applies nothing":      func(h *harness, _ int) { h.workers[0].isFrozen = true },
+		"file with a large ID": func(h *harness, _ int) { h.workers[0].unknown = []*pb.UnknownCopy{{Version: 1 << 60, Size: 1}} },
+		"number above 2^53":    func(h *harness, _ int) { h.workers[0].findings.Applied = 1 << 60 },
+		"restarts every 2 s": func(h *harness, second int) {
+			if second%2 == 0 {
+				h.restartInEpoch(0, 0)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 10)
+			h.restoreOnEmptySchedulers()
+			for index := range h.workers {
+				h.restartInEpoch(index, 0)
+			}
+			for second := 0; second < 150 && h.machine.State().IsRestoring(); second++ {
+				injectFault(h, second)
+				h.runFor(time.Second)
+			}
+			assert.False(t, h.machine.State().IsRestoring(), "restoring 30 s after repair_delay")
+		})
+	}
+}
+
+func TestOneWorkerCannotExhaustTheEpochs(t *testing.T) {
+	const lastEpoch = 1<<(53-nodeprotocol.EpochShift) - 1
+	h := newHarness(t, 10)
+	h.restoreOnEmptySchedulers()
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+	}
+	h.workers[0].findings.Applied = (lastEpoch - 1) << nodeprotocol.EpochShift
+	h.runFor(time.Minute)
+	var backup bytes.Buffer
+	require.NoError(t, h.machine.State().BeginCheckpoint().EncodeBackup(&backup, &sync.Mutex{}))
+	_, err := state.DecodeBackup(&backup, state.New())
+	require.NoError(t, err)
+}
+
+func TestUnknownCopiesAreBounded(t *testing.T) {
+	h := newHarness(t, 4)
+	h.restoreOnEmptySchedulers()
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+	}
+	h.runFor(time.Minute)
+	for second := range uint64(40) {
+		h.workers[0].unknown = nil
+		for index := range uint64(nodeprotocol.MaxReportEntries) {
+			h.workers[0].unknown = append(h.workers[0].unknown, &pb.UnknownCopy{Version: 1 + second*nodeprotocol.MaxReportEntries + index, Size: 1 << 40})
+		}
+		h.runFor(time.Second)
+	}
+	assert.Len(t, h.getRecord(0).Versions, 50_000)
+}
+
+func TestInventoryTimeoutSurvivesLeaderChanges(t *testing.T) {
+	h := newHarness(t, 10)
+	h.restoreOnEmptySchedulers()
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+	}
+	h.workers[0].findings.Truncated = true
+	for range 8 {
+		h.runFor(20 * time.Second)
+		h.core.BecomeLeader(1, h.now)
+	}
+	assert.False(t, h.machine.State().IsRestoring())
+}
+
+func TestInventoryTimeoutWaitsForASilentFleet(t *testing.T) {
+	h := newHarness(t, 10)
+	h.restoreOnEmptySchedulers()
+	for _, worker := range h.workers {
+		worker.isSilent = true
+	}
+	h.runFor(10 * time.Minute)
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+		h.workers[index].findings.Truncated = true
+	}
+	h.runFor(time.Minute)
+	assert.True(t, h.machine.State().IsRestoring())
 }

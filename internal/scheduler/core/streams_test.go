@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -117,4 +118,15 @@ func TestSettingsReachWorkersAsADelta(t *testing.T) {
 	assert.Equal(t, h.machine.State().Number(), received.GetNumber())
 	assert.Equal(t, []string{"worker-0"}, received.GetRevokedNodes())
 	assert.NotEmpty(t, received.GetSettings().GetValues())
+}
+
+func TestOversizedSpecIsRefused(t *testing.T) {
+	h := newHarness(t, 1)
+	h.restartInEpoch(0, 0)
+	spec := &pb.WorkerSpec{}
+	spec.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 1<<20)))
+	h.workers[0].findings.Spec = spec
+	h.runFor(5 * time.Second)
+	require.ErrorContains(t, h.closed[0], "the spec has")
+	assert.Empty(t, h.getRecord(0).Spec.ProtoReflect().GetUnknown())
 }

@@ -84,6 +84,7 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 	timers := &pb.LeaderTimers{
 		WorkerSilenceMilliseconds: map[uint32]int64{}, GatewaySilenceMilliseconds: map[string]int64{},
 		UpgradeMilliseconds: (now - l.upgrade.stageStartedAt).Milliseconds(), Overloaded: now < l.grace.overloadEndsAt,
+		RestoreMilliseconds: l.restore.duration.Milliseconds(),
 	}
 	if l.isInGrace(now) {
 		timers.GraceMilliseconds = (now - l.grace.startedAt).Milliseconds()

@@ -13,6 +13,10 @@ import (
 
 // This file turns workers' reports into operations of the next cycle.
 
+// maxOrphanRecords bounds the state that one worker's copies of versions outside the catalog
+// can occupy. Further ones are recorded once these are deleted.
+const maxOrphanRecords = 50_000
+
 // receiveWorkerReport marks the worker as lagging if it has not applied expectedNumber.
 func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSource, expectedNumber uint64, now time.Duration) {
 	t := &l.workers
@@ -164,15 +168,14 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	// forget each of its copies as soon as it was recorded.
 	isDead := l.workers.byName[worker.Name].liveness == state.Dead
 	// Unknown copies come first, because a removal makes the report too old for them.
+	for _, unknown := range l.listRecordableCopies(worker, report.GetUnknown()) {
+		if !isDead && applied >= worker.LastRemoval {
+			add(state.OpRecordUnknown, unknown.GetVersion(), unknown.GetSize())
+		}
+	}
 	for _, unknown := range report.GetUnknown() {
-		id := unknown.GetVersion()
-		switch {
-		case id > l.state.LastVersion() && l.state.IsRestoring():
-			l.foreignNumber = max(l.foreignNumber, id)
-		case id == 0 || id > l.state.LastVersion():
-		case isDead || applied < worker.LastRemoval:
-		case l.findReplica(worker, id) == nil && !l.isOtherObject(unknown):
-			add(state.OpRecordUnknown, id, unknown.GetSize())
+		if unknown.GetVersion() > l.state.LastVersion() {
+			l.observeForeignNumber(unknown.GetVersion())
 		}
 	}
 	for _, id := range report.GetComplete() {
@@ -192,6 +195,34 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	if kind := getDrainOperation(worker, report); kind != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
 		add(kind, 0, 0)
 	}
+}
+
+// listRecordableCopies returns the unknown copies that still lack a record.
+func (l *leader) listRecordableCopies(worker *state.Worker, copies []*pb.UnknownCopy) []*pb.UnknownCopy {
+	if len(copies) == 0 {
+		return nil
+	}
+	orphanCount := 0
+	for _, version := range worker.Versions {
+		if version.Dataset == nil {
+			orphanCount++
+		}
+	}
+	var recordable []*pb.UnknownCopy
+	for _, unknown := range copies {
+		id := unknown.GetVersion()
+		if id == 0 || id > l.state.LastVersion() || l.findReplica(worker, id) != nil || l.isOtherObject(unknown) {
+			continue
+		}
+		isOrphan := l.state.Version(id) == nil
+		if isOrphan {
+			orphanCount++
+		}
+		if !isOrphan || orphanCount <= maxOrphanRecords {
+			recordable = append(recordable, unknown)
+		}
+	}
+	return recordable
 }
 
 // getDrainOperation returns the operation, if any, that the worker's request to leave or its withdrawal needs.

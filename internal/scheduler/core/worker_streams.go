@@ -4,11 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
+
+// maxSpecSize also bounds the unknown fields of a spec, which enter the log.
+const maxSpecSize = 4 << 10
 
 type workerStream struct {
 	streamHeader
@@ -66,6 +71,8 @@ func validateWorkerReport(report *pb.WorkerReport) error {
 		return state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, nodeprotocol.MaxReportEntries)
 	case slices.ContainsFunc(report.GetRoots(), func(root *pb.CopyRoot) bool { return len(root.GetRoot()) != len(proof.Root{}) }):
 		return state.Errorf(state.Invalid, "a root of the report does not have %d bytes", len(proof.Root{}))
+	case proto.Size(report.GetSpec()) > maxSpecSize:
+		return state.Errorf(state.Invalid, "the spec has %d bytes, expected at most %d", proto.Size(report.GetSpec()), maxSpecSize)
 	case report.GetSession() == 0:
 		return state.Errorf(state.Invalid, "the report has no session")
 	case report.GetIncarnation() == 0:

@@ -2888,9 +2888,11 @@ type LeaderTimers struct {
 	// The time in the current stage of the fleet's upgrade to mandatory proofs.
 	UpgradeMilliseconds int64 `protobuf:"varint,4,opt,name=upgrade_milliseconds,json=upgradeMilliseconds,proto3" json:"upgrade_milliseconds,omitempty"`
 	// A scheduler has recently refused a worker.
-	Overloaded    bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Overloaded bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// The time that the current restore has waited for inventories.
+	RestoreMilliseconds int64 `protobuf:"varint,6,opt,name=restore_milliseconds,json=restoreMilliseconds,proto3" json:"restore_milliseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LeaderTimers) Reset() {
@@ -2956,6 +2958,13 @@ func (x *LeaderTimers) GetOverloaded() bool {
 		return x.Overloaded
 	}
 	return false
+}
+
+func (x *LeaderTimers) GetRestoreMilliseconds() int64 {
+	if x != nil {
+		return x.RestoreMilliseconds
+	}
+	return 0
 }
 
 type BatchID struct {
@@ -3462,7 +3471,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x122\n" +
-	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\xa8\x04\n" +
+	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\xdb\x04\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -3470,7 +3479,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x14upgrade_milliseconds\x18\x04 \x01(\x03R\x13upgradeMilliseconds\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
-	"overloaded\x1aL\n" +
+	"overloaded\x121\n" +
+	"\x14restore_milliseconds\x18\x06 \x01(\x03R\x13restoreMilliseconds\x1aL\n" +
 	"\x1eWorkerSilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
