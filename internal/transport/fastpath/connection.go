@@ -25,6 +25,9 @@ type connection struct {
 	socket        *socket.Conn
 	tlsState      *tls.ConnectionState
 	remoteAddress string
+	// ctx is that of every request, so that none allocates a context, its channel or its set of children.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	// unaccepted is the request that fasthttp has read, until the handler is called. If
 	// fasthttp reads or writes before that, it wants a body or refuses the request.
@@ -32,9 +35,8 @@ type connection struct {
 	hasRead    bool
 	output     outputBuffer
 
-	mutex sync.Mutex
-	// cancelRequest is not nil while a request is being served.
-	cancelRequest context.CancelFunc
+	mutex      sync.Mutex
+	hasRequest bool
 	// backgroundRead, if not nil, receives the result of a read that watchRequest has started.
 	backgroundRead chan []byte
 	// writeDeadline is the handler's. The socket has it only if hasWriteDeadline is set.
@@ -47,12 +49,14 @@ type connection struct {
 func newConnection(listener *Listener, accepted net.Conn) *connection {
 	c := &connection{listener: listener, socket: socket.Wrap(accepted), remoteAddress: accepted.RemoteAddr().String()}
 	c.Conn = c.socket
+	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
 
 // serveRequests returns the connection for the http.Server, or nil if it must be
 // closed. Setting a deadline fails only on a closed socket, which the next read reports.
 func (c *connection) serveRequests() net.Conn {
+	defer c.cancel()
 	if c.listener.tlsConfig != nil {
 		secured := tls.Server(c.socket, c.listener.tlsConfig)
 		_ = secured.SetDeadline(time.Now().Add(c.listener.server.ReadHeaderTimeout))
@@ -132,22 +136,22 @@ func (c *connection) awaitRequest() []byte {
 	return received
 }
 
-func (c *connection) acceptRequest(cancel context.CancelFunc) {
+func (c *connection) acceptRequest() {
 	c.unaccepted = nil
-	c.setRequest(cancel)
+	c.setRequest(true)
 	c.listener.scheduleWatch()
 }
 
 // finishRequest sends the rest of the response, if there is one.
 func (c *connection) finishRequest() error {
-	defer c.setRequest(nil)
+	defer c.setRequest(false)
 	return c.output.flush(c, nil)
 }
 
-func (c *connection) setRequest(cancel context.CancelFunc) {
+func (c *connection) setRequest(hasRequest bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.cancelRequest, c.writeDeadline = cancel, time.Time{}
+	c.hasRequest, c.writeDeadline = hasRequest, time.Time{}
 	if c.hasWriteDeadline {
 		c.applyWriteDeadline()
 	}
@@ -172,17 +176,17 @@ func (c *connection) applyWriteDeadline() {
 func (c *connection) watchRequest() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.cancelRequest == nil || c.backgroundRead != nil {
+	if !c.hasRequest || c.backgroundRead != nil {
 		return
 	}
-	result, cancel := make(chan []byte, 1), c.cancelRequest
+	result := make(chan []byte, 1)
 	c.backgroundRead = result
 	c.applyWriteDeadline()
 	_ = c.socket.SetReadDeadline(time.Time{})
 	go func() {
 		received := c.readOnce()
 		if len(received) == 0 {
-			cancel()
+			c.cancel()
 		}
 		result <- received
 	}()
@@ -194,15 +198,13 @@ func (c *connection) abort() {
 	defer c.mutex.Unlock()
 	// The close comes first, so that a cancelled handler cannot complete its response.
 	_ = c.socket.Close()
-	if c.cancelRequest != nil {
-		c.cancelRequest()
-	}
+	c.cancel()
 }
 
 func (c *connection) abortIfIdle() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.cancelRequest == nil {
+	if !c.hasRequest {
 		_ = c.socket.Close()
 	}
 }

@@ -1,7 +1,6 @@
 package fastpath
 
 import (
-	"context"
 	"errors"
 	"io"
 	"iter"
@@ -22,7 +21,6 @@ type exchange struct {
 	listener  *Listener
 	converter requestConverter
 	request   *http.Request
-	cancel    context.CancelFunc
 	response  response
 
 	resume func() (struct{}, bool)
@@ -45,14 +43,13 @@ func newExchange(listener *Listener) *exchange {
 // handleRequest is the fasthttp.RequestHandler.
 func (l *Listener) handleRequest(fast *fasthttp.RequestCtx) {
 	c, x := fast.Conn().(*connection), l.exchanges.acquire(l)
-	ctx, cancel := context.WithCancel(context.Background())
-	x.request, x.cancel = x.converter.convertRequest(ctx, &fast.Request.Header), cancel
+	x.request = x.converter.convertRequest(c.ctx, &fast.Request.Header)
 	if x.request == nil {
 		x.release()
 		return
 	}
 	x.request.RemoteAddr, x.request.TLS = c.remoteAddress, c.tlsState
-	c.acceptRequest(cancel)
+	c.acceptRequest()
 	x.response.reset(c, &fast.Response.Header, fast.IsHead())
 	x.resume()
 	fast.SetBodyStream(x, int(x.response.declaredSize))
@@ -98,7 +95,6 @@ func (x *exchange) Close() (err error) {
 }
 
 func (x *exchange) release() {
-	x.cancel()
 	x.response.reset(nil, nil, false)
 	x.listener.exchanges.release(x)
 }

@@ -7,7 +7,7 @@
 // oversized, malformed, or of another protocol version. Both call the same handler.
 //
 // A handler sees these differences:
-//   - its context ends up to watchInterval after a disconnect;
+//   - its context is the connection's: it ends up to watchInterval after a disconnect, and not when the handler returns;
 //   - the Request and both header maps are reused once it has returned;
 //   - Date cannot be set, and neither Date nor Content-Length can be omitted;
 //   - there are no 1xx responses, trailers or hijacking, and the context has no values.

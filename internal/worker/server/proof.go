@@ -55,7 +55,8 @@ func sendProof(response *response, pin *chunkstore.Pin, file io.ReaderAt, start,
 	if err != nil {
 		return err
 	}
-	hasBody := response.describeBody(bytesContentType, size)
+	// No caller reads the Content-Type of a proof, so none is sent.
+	hasBody := response.describeBody(nil, size)
 	if !hasBody {
 		return nil
 	}
