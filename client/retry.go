@@ -57,11 +57,15 @@ type transientError struct {
 // returns anything but a transientError. Every node gets at least one attempt.
 func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.Int64, attempt func(index int, timeout time.Duration) error) error {
 	started := time.Now()
+	deadline := started.Add(c.config.RetryTimeout)
 	timeout, backoff := c.config.AttemptTimeout, initialBackoff
 	first, unusableCount := int(preferred.Load()), 0
 	for count := 1; ; count++ {
 		index := (first + count - 1) % len(nodes)
+		attemptEnd := time.Now().Add(timeout)
 		err := attempt(index, timeout)
+		// Only a large request or a transfer may outlast timeout. That must not use up its retries.
+		deadline = deadline.Add(max(0, time.Since(attemptEnd)))
 		failure, isTransient := errors.AsType[transientError](err)
 		if !isTransient {
 			preferred.Store(int64(index))
@@ -83,7 +87,7 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 		if ctx.Err() != nil {
 			return fmt.Errorf("%w (last attempt, on %s: %w)", ctx.Err(), cmp.Or(failure.node, nodes[index]), failure.error)
 		}
-		if count >= len(nodes) && time.Since(started) >= c.config.RetryTimeout {
+		if count >= len(nodes) && !time.Now().Before(deadline) {
 			return fmt.Errorf("%w for %s; last attempt, on %s: %w",
 				ErrUnavailable, time.Since(started).Round(100*time.Millisecond), cmp.Or(failure.node, nodes[index]), failure.error)
 		}

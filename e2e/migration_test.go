@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -93,6 +95,17 @@ func (m migration) writeInputs(w workspace, originURL string) (heldBytes int) {
 	return heldBytes
 }
 
+// requireOnlyAdoptedCopies fails if a copy of version was downloaded or deleted. An adopted copy is a symbolic link.
+func (m migration) requireOnlyAdoptedCopies(t *testing.T, workers []node, version int) {
+	var fileTypes []os.FileMode
+	for _, worker := range workers {
+		if info, err := os.Lstat(filepath.Join(worker.DataDirectory, "chunks", strconv.Itoa(version))); err == nil {
+			fileTypes = append(fileTypes, info.Mode().Type())
+		}
+	}
+	require.Equal(t, slices.Repeat([]os.FileMode{os.ModeSymlink}, m.replicaCount), fileTypes, "the copies of version %d", version)
+}
+
 // runMigration follows docs/migration.md.
 func runMigration(w workspace, m migration) {
 	t := w.t
@@ -171,9 +184,14 @@ func runMigration(w workspace, m migration) {
 	logProgress(fmt.Sprintf("read every row; origin requests: %d for held objects, %d for others", heldRequestCount.Load(), otherRequestCount.Load()))
 
 	assert.Zero(t, heldRequestCount.Load())
-	assert.Equal(t, m.replicaCount*len(buildRows(m.heldCount, m.objectCount, 0)), sumWorkerMetric("worker_downloaded_bytes_total"))
+	// A slow download gets a replacement, so any worker may have downloaded an object that none held.
+	missingBytes := len(buildRows(m.heldCount, m.objectCount, 0))
+	assert.GreaterOrEqual(t, sumWorkerMetric("worker_downloaded_bytes_total"), m.replicaCount*missingBytes)
 	assert.Equal(t, heldBytes, sumWorkerMetric("worker_adopted_bytes_total"))
-	assert.Equal(t, m.replicaCount*len(rows), sumWorkerMetric("worker_used_bytes"), "no copy is deleted")
+	assert.GreaterOrEqual(t, sumWorkerMetric("worker_used_bytes"), m.replicaCount*len(rows))
+	for _, held := range w.listChunks()[:m.heldCount] {
+		m.requireOnlyAdoptedCopies(t, workers, held.Version)
+	}
 	for key := range m.heldCount {
 		for _, path := range m.listPaths(w, key) {
 			content, err := os.ReadFile(path)

@@ -74,7 +74,9 @@ func TestSchedulerWithAFailedDiskLeavesAndRejoins(t *testing.T) {
 
 // startWithSlowSchedulerDisks adds delay to each fsync of each scheduler.
 func (w workspace) startWithSlowSchedulerDisks(delay time.Duration) *devCluster {
-	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	// strace stops a scheduler at every system call, so a busy machine would exceed the shortest
+	// lease. This one is 625 ms, which is still below the six fsyncs of a vote at 250 ms each.
+	dev := w.startWithRows(1, 1, "heartbeat_interval=5s")
 	for _, scheduler := range dev.listNodes("scheduler") {
 		w.t.Cleanup(w.injectFault(scheduler, "fsync,fdatasync", "delay_enter="+delay.String()))
 	}

@@ -6,7 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -30,11 +30,11 @@ func auditFleetLifecycle(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	c.runCommand("dataset create events --replicas %d", replicaFloor)
 	c.runCommand("pause rebalance")
-	missingCount := c.migrateUnderFaults(random)
+	missingCounts := c.migrateUnderFaults(random)
 	c.runCommand("migration finish")
 	c.waitUntil("the import is visible", func() bool { return c.getStatus().PendingChanges == 0 })
 	require.NoError(t, c.ctx.Err())
-	assert.Equal(t, missingCount, c.countDownloads(), "downloads after the migration")
+	c.checkDownloads(missingCounts)
 
 	c.runCommand("config set max_query_duration=9s")
 	c.correctWithPausedSchedulers()
@@ -42,28 +42,46 @@ func auditFleetLifecycle(t *testing.T, seed uint64) {
 	c.revokeOnOpenConnections()
 }
 
-// countDownloads counts the workers' regular files. An adopted copy is a symbolic link.
-func (c *cluster) countDownloads() (count int) {
+// countDownloads counts the workers that have a regular file of each version. An adopted copy is a symbolic link.
+func (c *cluster) countDownloads() map[uint64]int {
+	counts := map[uint64]int{}
 	for _, worker := range c.workers {
-		entries, _ := os.ReadDir(filepath.Join(worker.DataDirectory, "chunks"))
-		for _, entry := range entries {
-			if entry.Type()&fs.ModeSymlink == 0 {
-				count++
+		versions := listFiles(worker, "partial")
+		maps.Copy(versions, listFiles(worker, "chunks"))
+		for version := range versions {
+			if _, err := os.Readlink(filepath.Join(worker.DataDirectory, "chunks", fmt.Sprint(version))); err != nil {
+				counts[version]++
 			}
 		}
-		count += len(listFiles(worker, "partial"))
 	}
-	return count
+	return counts
 }
 
-// migrateUnderFaults returns the number of copies that the floor needs and no worker has.
-func (c *cluster) migrateUnderFaults(random *rand.Rand) (missingCount int) {
+// checkDownloads requires a download for each missing copy, and allows one replacement of it, as it may have been slow.
+func (c *cluster) checkDownloads(missingCounts map[int64]int) {
+	downloadCounts, chunks := c.countDownloads(), c.waitForSample().Chunks
+	require.Len(c.t, chunks, len(missingCounts))
+	for _, listed := range chunks {
+		assert.GreaterOrEqual(c.t, downloadCounts[listed.Version], missingCounts[listed.Start], "downloads of the chunk at %d", listed.Start)
+		assert.LessOrEqual(c.t, downloadCounts[listed.Version], 2*missingCounts[listed.Start], "downloads of the chunk at %d", listed.Start)
+	}
+}
+
+func (c *cluster) waitForSample() (s *sample) {
+	c.waitUntil("the chunks are listed", func() bool { s = c.takeSample(); return s != nil })
+	require.NotNil(c.t, s)
+	return s
+}
+
+// migrateUnderFaults returns the number of copies that the floor needs and no worker has, by the chunk's start.
+func (c *cluster) migrateUnderFaults(random *rand.Rand) map[int64]int {
+	missingCounts := map[int64]int{}
 	var manifest []byte
 	for start := int64(0); start < datasetKeys; start += slotKeys {
 		added := c.prepareChange(&submission{From: start, To: start + slotKeys}, start+slotKeys).request["add"].([]object)[0]
 		manifest = appendManifestLine(manifest, added)
 		name, copyCount := filepath.Base(added["url"].(string)), []int{0, 1, 2, 3, 3, 3, 4, 5}[random.IntN(8)]
-		missingCount += max(0, replicaFloor-copyCount)
+		missingCounts[start] = max(0, replicaFloor-copyCount)
 		for rank, index := range random.Perm(workerCount) {
 			directory := c.workers[index].DataDirectory + ".files"
 			c.checkError(os.MkdirAll(directory, 0o755))
@@ -98,7 +116,7 @@ func (c *cluster) migrateUnderFaults(random *rand.Rand) (missingCount int) {
 	})
 	stop()
 	observer.Wait()
-	return missingCount
+	return missingCounts
 }
 
 func (c *cluster) restartNode(n *node) {
@@ -111,8 +129,8 @@ func (c *cluster) restartNode(n *node) {
 func (c *cluster) forbidDownloadsAndDeletions(ctx context.Context) {
 	previous := map[*node]map[uint64]int64{}
 	for sleepFor(ctx, pollInterval) {
-		if count := c.countDownloads(); count > 0 {
-			c.checkError(fmt.Errorf("%d copies were downloaded during the migration", count))
+		if counts := c.countDownloads(); len(counts) > 0 {
+			c.checkError(fmt.Errorf("copies were downloaded during the migration, by version: %v", counts))
 		}
 		for _, worker := range c.workers {
 			current := listFiles(worker, "chunks")
@@ -184,9 +202,7 @@ func (c *cluster) leaveUnderLoad(worker *node, retention time.Duration) {
 	assert.GreaterOrEqual(c.t, c.getTime()-start, retention)
 	c.killNode(worker)
 	c.waitUntil("the dataset is read without the worker", func() bool { return readDataset(c.gateways[0]) })
-	var s *sample
-	c.waitUntil("the chunks are listed", func() bool { s = c.takeSample(); return s != nil })
-	require.NotNil(c.t, s)
+	s := c.waitForSample()
 	for _, listed := range s.Chunks {
 		assert.NotContains(c.t, listed.Replicas, worker.Name)
 		assert.GreaterOrEqual(c.t, len(listed.Replicas), replicaFloor)

@@ -4,11 +4,13 @@ import argparse
 import json
 import sys
 from dataclasses import dataclass
+from typing import BinaryIO
 from urllib.error import HTTPError
 from urllib.parse import quote, urlencode
 from urllib.request import urlopen
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from fsspec.implementations.http import HTTPFileSystem
 
@@ -39,17 +41,32 @@ def list_chunks(
         parameters = {"cursor": page["next_cursor"], "limit": page_size}
 
 
+def read_file(file: BinaryIO, key_field: str, start: int, end: int) -> pa.Table:
+    """Reads only the row groups whose statistics overlap [start, end)."""
+    # pq.read_table would release the file on one of Arrow's threads, which aborts the
+    # process if Python is exiting: https://github.com/apache/arrow/issues/34314.
+    reader = pq.ParquetFile(file, pre_buffer=False)
+    key_index = [column.path for column in reader.schema].index(key_field)
+    row_groups = []
+    for index in range(reader.num_row_groups):
+        keys = reader.metadata.row_group(index).column(key_index).statistics
+        has_bounds = keys is not None and keys.has_min_max
+        if not has_bounds or (keys.min < end and keys.max >= start):
+            row_groups.append(index)
+    table = reader.read_row_groups(row_groups, use_threads=False)
+    return table.filter((pc.field(key_field) >= start) & (pc.field(key_field) < end))
+
+
 def read_chunks(chunks: list[Chunk], key_field: str, start: int, end: int) -> pa.Table:
     """Reads the rows with keys in [start, end), by ranged requests.
 
     Raises an error if a version has expired. Then list again and discard any rows.
     """
     filesystem = HTTPFileSystem()
-    filters = [(key_field, ">=", start), (key_field, "<", end)]
     tables = []
     for chunk in chunks:
         with filesystem.open(chunk.url, size=chunk.size, cache_type="none") as file:
-            tables.append(pq.read_table(file, filters=filters))
+            tables.append(read_file(file, key_field, start, end))
     return pa.concat_tables(tables)
 
 

@@ -106,8 +106,12 @@ func TestLeaderTransfer(t *testing.T) {
 	_, follower := c.findLeader()
 	_, err := follower.admin.TransferLeader(ctx, &pb.TransferLeaderRequest{Name: "nobody"})
 	assertCode(t, connect.CodeFailedPrecondition, err, `"nobody"`)
-	response, err := follower.admin.TransferLeader(ctx, &pb.TransferLeaderRequest{Name: follower.name})
-	require.NoError(t, err)
+	var response *pb.TransferLeaderResponse
+	// The relay waits only briefly for the former leader's answer.
+	c.retryUnavailable("leadership is transferred", func() (err error) {
+		response, err = follower.admin.TransferLeader(ctx, &pb.TransferLeaderRequest{Name: follower.name})
+		return err
+	})
 	assert.Equal(t, follower.name, response.Leader)
 	for _, m := range c.members {
 		status, err := m.admin.GetStatus(ctx, &pb.GetStatusRequest{})
@@ -125,14 +129,23 @@ func TestLeaderTransfer(t *testing.T) {
 func (c *cluster) submitWithRetries(m *member, key int64) (change *pb.Change) {
 	request := &pb.SubmitChangeRequest{Change: c.buildChange("blocks", key, 1)}
 	request.Change.IdempotencyKey = request.Change.Add[0].Url
-	c.waitUntil("the change is committed", func() bool {
+	c.retryUnavailable("the change is committed", func() error {
 		response, err := m.admin.SubmitChange(c.t.Context(), request)
-		if change = response.GetChange(); err != nil {
-			assertCode(c.t, connect.CodeUnavailable, err)
+		change = response.GetChange()
+		return err
+	})
+	return change
+}
+
+// retryUnavailable repeats call as a client would. Any other error fails the test.
+func (c *cluster) retryUnavailable(description string, call func() error) {
+	c.waitUntil(description, func() bool {
+		err := call()
+		if err != nil {
+			require.Equal(c.t, connect.CodeUnavailable, connect.CodeOf(err), "%v", err)
 		}
 		return err == nil
 	})
-	return change
 }
 
 func TestChangesSurviveFailoverAndEmptyDisk(t *testing.T) {
@@ -181,8 +194,7 @@ func (c *cluster) commitBarriers(leader *member, count int) {
 
 func TestPausedLeaderDoesNotBlockItsSuccessor(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, "2s")
-	c.startMembers(c.members...)
+	c := startCluster(t)
 	leader, follower := c.findLeader()
 	c.createDatasets(follower, "blocks")
 	stream := c.openGatewayStream(follower, "gateway", newHello())

@@ -2,8 +2,8 @@ package testenv
 
 import "golang.org/x/sys/unix"
 
-// minFreeBytes leaves room for the files of all packages at once.
-const minFreeBytes = 6 << 30
+// minFreeBytes exceeds the 0.8 GiB of all packages at once, and the 2.1 GiB of the chaos test.
+const minFreeBytes = 3 << 30
 
 // canHoldClusters reports whether directory has minFreeBytes, and permits executables.
 func canHoldClusters(directory string) bool {

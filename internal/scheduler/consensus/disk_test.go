@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -89,6 +90,7 @@ func TestDamagedCheckpointNamesTheRecoveryStep(t *testing.T) {
 					c.configure = func(config *Config) { config.SnapshotEntryCount = 8 }
 					leader, _, _ := c.startAll()
 					c.commit(leader, buildCommands("command", 20)...)
+					synctest.Wait() // The compaction has ended.
 					c.stop(leader.name)
 					paths, err := filepath.Glob(filepath.Join(c.directories[leader.name], "snapshots", "*", fileName))
 					require.NoError(t, err)
