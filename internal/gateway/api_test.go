@@ -18,7 +18,8 @@ import (
 
 func TestRangesAndGaps(t *testing.T) {
 	t.Parallel()
-	cluster := fakecluster.New(t, nil)
+	// A busy machine must not make the gateway stale.
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "5s"})
 	g := startGateway(t, cluster)
 	requireBody(t, g.get(datasetPath+"/rows"), http.StatusOK, nil)
 	requireProblem(t, g.getRows(0, 5), http.StatusNotFound, "range_gap")

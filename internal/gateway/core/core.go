@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
@@ -143,6 +144,11 @@ func (c *Core) View() View {
 // StreamOpened starts the handshake on a new stream.
 func (c *Core) StreamOpened(now time.Duration) {
 	c.StreamClosed()
+	if !c.freshness.started && len(slices.Collect(c.current.Datasets())) == 0 {
+		// The last scheduler may not yet have applied a restore into empty schedulers, which changes the cluster's ID.
+		empty := snapshot.Empty()
+		c.clusterID, c.current, c.head, c.freshness.pending = "", empty, empty, false
+	}
 	c.connected, c.contactAt, c.acknowledgedAt = true, now, now
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: c.clusterID, Applied: c.head.Number(), FeatureLevel: nodeprotocol.FeatureLevel,

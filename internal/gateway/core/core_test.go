@@ -204,6 +204,23 @@ func TestOtherClusterAndEarlierEpochAreRefused(t *testing.T) {
 	assert.Equal(t, expected, h.View())
 }
 
+func TestStartingGatewayIsNotBoundToAnEmptyCluster(t *testing.T) {
+	h := newCoreHarness(1)
+	initial, _ := advanceSnapshot(t, snapshot.Empty(), &pb.SnapshotDelta{})
+	h.AdoptSnapshot(initial, 0)
+	h.acknowledge(h.getLastReport().Sequence, 2)
+	h.connect("restored")
+	assert.Empty(t, h.hello.ClusterId)
+	assert.Zero(t, h.hello.Applied)
+
+	restored, _ := advanceSnapshot(t, buildFleet(t, 3, 1), &pb.SnapshotDelta{Number: 1 << 40})
+	h.AdoptSnapshot(restored, 0)
+	assert.Nil(t, h.View().Snapshot, "the empty cluster's acknowledgement is void")
+	h.acknowledge(h.getLastReport().Sequence, restored.Number())
+	assert.Equal(t, "restored", h.View().ClusterID)
+	assert.Empty(t, h.reconnects)
+}
+
 func TestOnlyChangesTriggerReports(t *testing.T) {
 	first := buildFleet(t, 3, 1)
 	moved, move := advanceSnapshot(t, first, &pb.SnapshotDelta{Chunks: []*pb.RoutingChunk{{Version: 1, Dataset: "events", End: 1, VisibleFrom: 1}}})

@@ -63,6 +63,10 @@ func (c *connection) serveRequests() net.Conn {
 		err := secured.Handshake()
 		_ = secured.SetDeadline(time.Time{})
 		c.Conn, c.tlsState = secured, new(secured.ConnectionState())
+		if errors.Is(err, net.ErrClosed) {
+			// A refused connection must not compete for a slot again.
+			return nil
+		}
 		// The server's own Handshake call returns the same error, which it then reports.
 		if err != nil || c.tlsState.NegotiatedProtocol == "h2" {
 			return secured
