@@ -121,7 +121,7 @@ func TestWorkerSpeaksOnlyForItself(t *testing.T) {
 
 func TestStreamProtocolErrors(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, "500ms")
+	c := newCluster(t, "5s") // A long election would end the streams for another reason.
 	c.startMembers(c.members...)
 	m := c.members[0]
 	silent := c.openGatewayStream(m, "silent", nil)
