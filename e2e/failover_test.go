@@ -15,6 +15,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/base/ports"
 )
 
 // observation is the revision that one answer had.
@@ -154,9 +156,15 @@ func TestReopeningSurvivesTheLossOfEveryPort(t *testing.T) {
 	w.runCommand("dataset create events --replicas 1")
 	w.putRows(100, 0)
 	dev.stop(t, syscall.SIGINT)
+	allocator := ports.NewAllocator()
+	defer allocator.Release()
 	for _, stopped := range dev.Nodes {
 		_, address, _ := strings.Cut(stopped.URL, "://")
 		// If this fails, another cluster has taken the port, which has the same effect.
+		isReserved := allocator.Reclaim(address)
+		if !isReserved {
+			continue
+		}
 		if occupant, err := net.Listen("tcp", address); err == nil {
 			server := &httptest.Server{Listener: occupant, Config: &http.Server{Handler: http.NotFoundHandler()}}
 			server.Start()

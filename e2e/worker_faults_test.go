@@ -3,7 +3,6 @@ package e2e
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -11,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 )
 
 func (w workspace) waitUntilStatusNames(text string) {
@@ -73,12 +74,14 @@ func TestHungFileOperationDelaysNoOtherWorker(t *testing.T) {
 func TestDrainCopiesFromPeersAndNotFromOrigin(t *testing.T) {
 	const rowCount = 20_000
 	w := newWorkspace(t)
-	dev := w.startDev("--workers", "3", "--gateways", "1")
+	cluster, _ := w.openCluster(localcluster.Config{})
+	drained := addNode(t, cluster, newWorkerSpec())
+	addNode(t, cluster, newWorkerSpec())
 	w.runCommand("dataset create events --replicas 2")
 	w.putRows(rowCount, 0)
-	holders := w.listHolders()
-	receiver := slices.DeleteFunc(dev.listNodes("worker"), func(worker node) bool { return slices.Contains(holders, worker.Name) })[0]
-	w.runCommand("node drain %s", holders[0])
+	// It joins now, because it could otherwise replace a slow first download, from the origin.
+	receiver := addNode(t, cluster, newWorkerSpec())
+	w.runCommand("node drain %s", drained.Name)
 	expected := buildRows(0, rowCount, 0)
 	waitUntilHolding(t, receiver, expected)
 	assert.EqualValues(t, len(expected), sumMetric(t, receiver, `worker_downloaded_bytes_total{source="peer"}`))

@@ -70,15 +70,14 @@ func (a *Allocator) take(port int) bool {
 	return listener.Close() == nil
 }
 
-// lockFreeBlock starts at a random block, so that a stopped cluster is likely to
+// lockFreeBlock takes a random block, so that a stopped cluster is likely to
 // find its ports free again. It takes a block inside the ephemeral range only if
 // the system is configured to leave no other.
 func (a *Allocator) lockFreeBlock() bool {
 	low, high := readEphemeralRange()
-	offset := rand.IntN(blockCount)
 	for _, allowEphemeral := range []bool{false, true} {
-		for index := range blockCount {
-			block := firstBlock + (offset+index)%blockCount
+		for _, index := range rand.Perm(blockCount) {
+			block := firstBlock + index
 			isEphemeral := (block+1)*blockSize > low && block*blockSize <= high
 			if a.locks[block] == nil && (allowEphemeral || !isEphemeral) && a.lockBlock(block) {
 				return true
