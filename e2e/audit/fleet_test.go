@@ -61,10 +61,14 @@ func (c *cluster) countDownloads() map[uint64]int {
 func (c *cluster) checkDownloads(missingCounts map[int64]int) {
 	downloadCounts, chunks := c.countDownloads(), c.waitForSample().Chunks
 	require.Len(c.t, chunks, len(missingCounts))
+	downloadTotal, missingTotal := 0, 0
 	for _, listed := range chunks {
+		downloadTotal += downloadCounts[listed.Version]
+		missingTotal += missingCounts[listed.Start]
 		assert.GreaterOrEqual(c.t, downloadCounts[listed.Version], missingCounts[listed.Start], "downloads of the chunk at %d", listed.Start)
 		assert.LessOrEqual(c.t, downloadCounts[listed.Version], 2*missingCounts[listed.Start], "downloads of the chunk at %d", listed.Start)
 	}
+	assert.LessOrEqual(c.t, downloadTotal-missingTotal, missingTotal/2, "replaced downloads")
 }
 
 func (c *cluster) waitForSample() (s *sample) {
