@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,7 +34,10 @@ type checker struct {
 	changes map[string][]event
 	// files holds the events of each file, by node and name.
 	files map[[2]string][]event
-	final *finalEvent
+	// objectNames holds the names of the origin's objects, by SHA-256.
+	objectNames  map[string][]string
+	forgedCopies map[forgedCopy]bool
+	final        *finalEvent
 
 	chunkBytes    map[string][]byte
 	chunkHashes   map[string]string
@@ -74,6 +78,7 @@ func checkEvents(p *plan, events []event) *checker {
 	c := &checker{
 		plan: p, violations: map[string][]string{}, counters: map[string]int{}, changes: map[string][]event{}, files: map[[2]string][]event{},
 		chunkBytes: map[string][]byte{}, chunkHashes: map[string]string{}, lastSnapshots: map[int]uint64{}, lastListings: map[string]*readEvent{},
+		objectNames: map[string][]string{}, forgedCopies: map[forgedCopy]bool{},
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.At, b.At) })
 	usage := map[string][]event{}
@@ -90,8 +95,13 @@ func checkEvents(p *plan, events []event) *checker {
 		case e.File != nil:
 			key := [2]string{e.File.Node, e.File.Name}
 			c.files[key] = append(c.files[key], e)
+			if e.File.Node == "origin-1" {
+				c.objectNames[e.File.SHA256] = append(c.objectNames[e.File.SHA256], e.File.Name)
+			}
 		case e.Usage != nil:
 			usage[e.Usage.Node] = append(usage[e.Usage.Node], e)
+		case e.Forged != nil:
+			c.forgedCopies[*e.Forged] = true
 		case e.Final != nil:
 			c.final = e.Final
 		}
@@ -161,15 +171,23 @@ func (c *checker) checkChanges(changes []event) {
 	c.require("P8 applied once", len(unacknowledged) == 0, unacknowledged)
 }
 
-// checkUsage tests windows of about five seconds. The tolerance covers TLS and HTTP framing.
+// checkUsage tests single cycles, and windows of about five seconds. The tolerance covers TLS and HTTP framing.
 func (c *checker) checkUsage(samples []event) {
 	const windowSampleCount, tolerance = 25, 1.02
 	for index, e := range samples {
-		window, byteCount := samples[max(0, index-windowSampleCount):index+1], int64(0)
+		window := samples[max(0, index-windowSampleCount) : index+1]
+		var budgetBytes, responseBytes int64
 		for _, sample := range window {
-			byteCount += sample.Usage.DownloadedBytes
+			budgetBytes += sample.Usage.BudgetBytes
+			responseBytes += sample.Usage.ResponseBytes
 		}
-		share := float64(byteCount) / (downloadBudget * (e.At - window[0].Usage.StartedAt + cycle).Seconds())
+		seconds := (e.At - window[0].Usage.StartedAt + cycle).Seconds()
+		share, uploadShare := float64(budgetBytes)/(downloadBudget*seconds), float64(responseBytes)/(uploadLimit*seconds)
+		cycleShare := float64(e.Usage.PeakCycleBytes) / (downloadBudget * cycle.Seconds())
+		c.recordMaximum("highest budget use in a cycle, percent", int(100*cycleShare))
+		c.recordMaximum("highest use of an upload limit, percent", int(100*uploadShare))
+		c.require("P5 budget of one cycle", cycleShare <= tolerance, cycleShare, e)
+		c.require("upload limit", uploadShare <= 1, uploadShare, e)
 		c.recordMaximum("highest budget use, percent", int(100*share))
 		c.recordMaximum("highest disk use, percent", int(100*e.Usage.DiskBytes/workerCapacity))
 		c.require("P5 budget", share <= tolerance, share, e)
@@ -182,21 +200,16 @@ func (c *checker) checkFinalState() {
 	c.require("P11 cluster settles", remainingCount == 0, c.final)
 	c.require("complete record", len(c.lastListings) == len(c.changes), "a dataset has no listing")
 	c.counters["faulty workers at the end"] = len(c.final.FaultyWorkers)
-	isInOrigin, isVisible := map[string]bool{}, map[string]bool{}
-	for key, history := range c.files {
-		digest := history[len(history)-1].File.SHA256
-		if key[0] == "origin-1" && digest == "" {
-			c.counters["collected objects"]++
-		} else if key[0] == "origin-1" {
-			isInOrigin[digest] = true
-		}
-	}
+	c.counters["collected objects"] = len(c.objectNames[""])
+	isVisible := map[string]bool{}
 	for _, listing := range c.lastListings {
 		for _, chunk := range listing.Chunks {
 			digest := c.getChunkHash(listing.Dataset, chunk)
 			isVisible[fmt.Sprint(chunk.Version)] = true
-			c.require("origin keeps visible objects", isInOrigin[digest], chunk)
-			isHeld := func(history []event) bool { return history[len(history)-1].File.SHA256 == digest }
+			c.checkObject(digest, chunk, math.MaxInt64)
+			isHeld := func(_ string, history []event) bool {
+				return len(history) > 0 && history[len(history)-1].File.SHA256 == digest
+			}
 			c.require("P11 repair ends", c.countOperators(chunk.Version, isHeld) >= replicaFloor, chunk)
 		}
 	}
@@ -209,12 +222,22 @@ func (c *checker) checkFinalState() {
 	}
 }
 
+// checkObject requires an object with digest that was not removed before until.
+func (c *checker) checkObject(digest string, chunk listedChunk, until time.Duration) {
+	isKept := slices.ContainsFunc(c.objectNames[digest], func(name string) bool {
+		history := c.files[[2]string{"origin-1", name}]
+		last := history[len(history)-1]
+		return history[0].At-watchDelay <= until && (last.File.SHA256 == digest || last.At > until)
+	})
+	c.require("origin keeps visible objects", isKept, chunk, until)
+}
+
 // countOperators counts the operators with a worker whose file of version has a matching history.
-func (c *checker) countOperators(version uint64, matches func(history []event) bool) int {
+func (c *checker) countOperators(version uint64, matches func(worker string, history []event) bool) int {
 	operators := map[string]bool{}
 	for _, n := range c.Nodes {
 		history := c.files[[2]string{n.Name, fmt.Sprint(version)}]
-		if len(history) > 0 && matches(history) {
+		if matches(n.Name, history) {
 			operators[n.Operator] = true
 		}
 	}

@@ -126,7 +126,12 @@ func (c *checker) checkListing(e event, current contents) {
 		digest := c.getChunkHash(read.Dataset, chunk)
 		hasRightHash := chunk.SHA256 == digest || chunk.SHA256 == "" && read.StartedAt < c.UpgradeEnd
 		c.require("P2 exact listing", chunk.Start == start && chunk.End == end && hasRightHash, chunk, e)
-		wasStored := func(history []event) bool {
+		wasStored := func(worker string, history []event) bool {
+			// A worker is trusted with keeping its copies.
+			isForged := c.forgedCopies[forgedCopy{worker, chunk.Version}]
+			if isForged || len(history) == 0 {
+				return isForged
+			}
 			first := history[0]
 			isIntact := first.File.SHA256 == digest || c.hasFault(first.File.Node, first.At, first.At, "corrupt-copies")
 			return isIntact && (first.At <= e.At+watchDelay || c.hasFault(first.File.Node, first.At, first.At, "power-loss"))
@@ -134,6 +139,10 @@ func (c *checker) checkListing(e event, current contents) {
 		c.require("P3 floor before visibility", c.countOperators(chunk.Version, wasStored) >= replicaFloor, chunk, e.At)
 		if !read.IsStale {
 			c.checkRetention(e, chunk)
+		}
+		neededUntil := read.StartedAt + maxQueryDuration
+		if !read.IsStale && !c.isRestoredSince(read.Dataset, read.Snapshot, neededUntil) {
+			c.checkObject(digest, chunk, neededUntil)
 		}
 	}
 }

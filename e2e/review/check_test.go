@@ -40,7 +40,7 @@ func newValidRecord() testRecord {
 			}})
 		}
 	}
-	addEvent("usage", 1, event{Usage: &usageEvent{Node: "a", DiskBytes: workerCapacity, DownloadedBytes: downloadBudget}})
+	addEvent("usage", 1, event{Usage: &usageEvent{Node: "a", DiskBytes: workerCapacity, BudgetBytes: downloadBudget}})
 	addEvent("final", 100, event{Final: final})
 	return r
 }
@@ -70,7 +70,9 @@ var mutations = []struct {
 	{"P3 floor before visibility", func(r testRecord) { r["file a1"].File.SHA256 = "other" }},
 	{"P4 P8 change survives", func(r testRecord) { r["final"].Final.Changes = r["final"].Final.Changes[:1] }},
 	{"P4 P8 change survives", func(r testRecord) { r["final"].Final.Changes[1].Snapshot++ }},
-	{"P5 budget", func(r testRecord) { r["usage"].Usage.DownloadedBytes *= 2 }},
+	{"P5 budget", func(r testRecord) { r["usage"].Usage.BudgetBytes *= 2 }},
+	{"P5 budget of one cycle", func(r testRecord) { r["usage"].Usage.PeakCycleBytes = int64(1.03 * downloadBudget * cycle.Seconds()) }},
+	{"upload limit", func(r testRecord) { r["usage"].Usage.ResponseBytes = 2 * uploadLimit }},
 	{"P6 P10 exact answer", func(r testRecord) { r["rows2"].Read.SHA256 = r["rows1"].Read.SHA256 }},
 	{"P6 P10 exact answer", func(r testRecord) { r["bytes1"].Read.SHA256 = r["bytes2"].Read.SHA256 }},
 	{"P6 P10 exact answer", func(r testRecord) { r["rows2"].Read.To++ }},
@@ -86,6 +88,7 @@ var mutations = []struct {
 	{"P11 repair ends", func(r testRecord) { r["removal a"].File.Name = "2" }},
 	{"old answer is marked stale", func(r testRecord) { r["rows1"].Read.StartedAt = 21*time.Second + graceWindow }},
 	{"origin keeps visible objects", func(r testRecord) { r["removal origin-1"].File.Name = "2" }},
+	{"origin keeps visible objects", func(r testRecord) { r["removal origin-1"].At = 21 * time.Second }},
 	{"no unexplained failure", func(r testRecord) { r["usage"].Failure = "exit status 2" }},
 	{"complete record", func(r testRecord) { delete(r, "final") }},
 }

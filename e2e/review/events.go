@@ -18,6 +18,7 @@ type event struct {
 	Usage    *usageEvent    `json:",omitempty"`
 	Fault    *fault         `json:",omitempty"`
 	Final    *finalEvent    `json:",omitempty"`
+	Forged   *forgedCopy    `json:",omitempty"`
 	Counters map[string]int `json:",omitempty"`
 	// Failure is a refusal or an exit that nothing in the plan explains.
 	Failure string `json:",omitempty"`
@@ -60,11 +61,21 @@ type changeEvent struct {
 // fileEvent is the appearance of a worker's copy or an origin's object or, without SHA256, its removal.
 type fileEvent struct{ Node, Name, SHA256 string }
 
-// usageEvent has the bytes on a worker's disk, and those downloaded since StartedAt.
+// forgedCopy is a confirmation that a control proxy has added to a report.
+type forgedCopy struct {
+	Node    string
+	Version uint64
+}
+
+// usageEvent has the bytes on a worker's disk, and its traffic since StartedAt.
 type usageEvent struct {
-	Node                       string
-	StartedAt                  time.Duration
-	DiskBytes, DownloadedBytes int64
+	Node      string
+	StartedAt time.Duration
+	DiskBytes int64
+	// BudgetBytes are downloads and uploads to peers. PeakCycleBytes is the most of them within one cycle.
+	BudgetBytes, PeakCycleBytes int64
+	// ResponseBytes is zero for a worker without an upload limit.
+	ResponseBytes int64
 }
 
 type changeStatus struct {

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 )
 
 // process is a node on this machine. One goroutine starts it and injects its faults.
@@ -25,9 +27,13 @@ type process struct {
 	exited    chan struct{}
 	// isStopping means that an exit is expected.
 	isStopping atomic.Bool
-	// proxyFault holds the kind of fault that the worker's proxies inject, as a string.
-	proxyFault      atomic.Value
-	downloadedBytes atomic.Int64
+	// proxyFault holds the kind of fault that the node's proxies inject, as a string.
+	proxyFault atomic.Value
+	// budgetMeter counts downloads and uploads to peers.
+	budgetMeter   meter
+	responseBytes atomic.Int64
+	// s3 is nil unless the node is an S3 origin.
+	s3 *minio.Client
 }
 
 func (r *run) runHost(ctx context.Context, host, dataDirectory string) {
@@ -43,6 +49,8 @@ func (r *run) runHost(ctx context.Context, host, dataDirectory string) {
 		p.proxyFault.Store("")
 		if n.Role == "worker" {
 			p.startProxies()
+		} else if n.Role == "origin" && r.SeaweedFSBinary != "" {
+			p.startS3Proxy(ctx)
 		}
 		tasks.Go(func() { p.watchFiles(ctx) })
 		tasks.Go(func() { p.runFaults(ctx) })
@@ -54,13 +62,22 @@ func (p *process) buildArguments() []string {
 	arguments := []string{p.Role, "--data-dir", p.directory, "--listen", p.getListenAddress(0)}
 	switch p.Role {
 	case "scheduler":
+		originAddress := p.listNodes("origin")[0].getAddress(0)
+		if p.SeaweedFSBinary == "" {
+			arguments = append(arguments, "--origin", "https://"+originAddress)
+		} else {
+			arguments = append(arguments, "--origin", "s3://"+s3Bucket, "--s3-endpoint", "http://"+originAddress, "--s3-part-size", "5MiB", "--s3-url-lifetime", "3s")
+		}
 		return append(arguments, "--credentials", p.getClusterPath(p.Name), "--advertise-address", p.getAddress(0),
-			"--peers", p.formatSchedulers(), "--origin", "https://"+p.listNodes("origin")[0].getAddress(0),
+			"--peers", p.formatSchedulers(), "--set", "origin_budget="+p.OriginBudget,
 			"--set", "cycle="+cycle.String(), "--set", "heartbeat_interval=1s", "--set", "repair_delay=8s",
 			"--set", "grace_window="+graceWindow.String(), "--set", "max_query_duration="+maxQueryDuration.String())
 	case "worker":
 		arguments = append(arguments, "--capacity", fmt.Sprint(workerCapacity, "B"), "--download-budget", fmt.Sprint(downloadBudget, "B/s"),
 			"--advertise-address", p.getAddress(answerProxyOffset))
+	}
+	if p.HasFaults {
+		arguments = append(arguments, "--upload-limit", fmt.Sprint(uploadLimit, "B/s"), "--schedulers", fmt.Sprint("127.0.0.1:", p.Port+controlProxyOffset))
 	}
 	return append(arguments, "--join", p.Token)
 }
@@ -75,12 +92,17 @@ func (p *process) getListenAddress(portOffset int) string {
 func (p *process) startProcess() error {
 	binary, arguments := p.Binary, p.buildArguments()
 	switch {
+	case p.s3 != nil:
+		binary, arguments = p.SeaweedFSBinary, p.buildSeaweedFSArguments()
 	case p.OldBinary != "" && p.getTime() < p.UpgradeAt:
 		binary = p.OldBinary
 	case p.Role == "worker":
 		arguments = append(arguments, "--site", p.Site, "--download-proxy", fmt.Sprint("http://127.0.0.1:", p.Port+downloadProxyOffset))
 	case p.Role == "gateway":
 		arguments = append(arguments, "--site", p.Site)
+	}
+	if err := os.MkdirAll(p.directory, 0o700); err != nil {
+		return err
 	}
 	logFile, err := os.OpenFile(filepath.Join(p.outputDirectory, p.Name+".log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
 	if err != nil {
@@ -89,6 +111,10 @@ func (p *process) startProcess() error {
 	defer logFile.Close()
 	command, exited := exec.Command(binary, arguments...), make(chan struct{})
 	command.Stderr = logFile
+	command.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+s3AccessKey, "AWS_SECRET_ACCESS_KEY="+s3SecretKey)
+	if p.Overloads && p.Role == "gateway" {
+		command.Env = append(command.Env, "GOMAXPROCS=1")
+	}
 	if err := command.Start(); err != nil {
 		return err
 	}
@@ -159,6 +185,13 @@ func (p *process) injectFault(ctx context.Context, f fault) error {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(p.directory, name)))
 		}
 		<-ctx.Done()
+	case "misreport-spec-limits", "misreport-spec-size":
+		// Only a starting worker sends its spec.
+		p.stopProcess(signal)
+		p.proxyFault.Store(f.Kind)
+		err = p.startProcess()
+		<-ctx.Done()
+		p.proxyFault.Store("")
 	case "pause":
 		err = p.command.Process.Signal(syscall.SIGSTOP)
 		<-ctx.Done()
@@ -234,8 +267,12 @@ func (p *process) watchFiles(ctx context.Context) {
 	known, sampledAt := map[string]bool{}, p.getTime()
 	p.addCount("partial files at a host's start", len(p.listFiles("partial/[0-9]*")))
 	for sleepFor(ctx, 200*time.Millisecond) {
+		paths, err := p.listChunkFiles(ctx)
+		if err != nil {
+			continue
+		}
 		current, diskBytes := map[string]bool{}, int64(0)
-		for _, path := range slices.Concat(p.listFiles("chunks/[0-9]*"), p.listFiles("../"+p.Name+".removed/[0-9]*"), p.listFiles("objects/*/*")) {
+		for _, path := range paths {
 			name := filepath.Base(path)
 			current[name] = known[name] || p.recordFile(path)
 		}
@@ -252,15 +289,30 @@ func (p *process) watchFiles(ctx context.Context) {
 			}
 		}
 		if p.Role == "worker" {
-			startedAt := sampledAt
+			usage := &usageEvent{Node: p.Name, StartedAt: sampledAt, DiskBytes: diskBytes}
 			sampledAt = p.getTime()
-			p.writeEvent(event{Usage: &usageEvent{p.Name, startedAt, diskBytes, p.downloadedBytes.Swap(0)}})
+			usage.BudgetBytes, usage.PeakCycleBytes = p.budgetMeter.takeSample()
+			if p.HasFaults {
+				usage.ResponseBytes = p.responseBytes.Swap(0)
+			}
+			p.writeEvent(event{Usage: usage})
 		}
 	}
 }
 
+func (p *process) listChunkFiles(ctx context.Context) ([]string, error) {
+	if p.s3 != nil {
+		return p.listS3Objects(ctx)
+	}
+	return slices.Concat(p.listFiles("chunks/[0-9]*"), p.listFiles("../"+p.Name+".removed/[0-9]*"), p.listFiles("objects/*/*")), nil
+}
+
 func (p *process) recordFile(path string) bool {
-	data, err := os.ReadFile(path)
+	readFile := os.ReadFile
+	if p.s3 != nil {
+		readFile = p.readS3Object
+	}
+	data, err := readFile(path)
 	if err == nil {
 		p.writeEvent(event{File: &fileEvent{p.Name, filepath.Base(path), computeSHA256(data)}})
 	}

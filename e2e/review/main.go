@@ -1,5 +1,5 @@
 // Command review records a cluster under load and faults, and checks the record against
-// the promises. It uses only the chunksched binary, HTTP and files.
+// the promises. It uses only the chunksched binary, its message formats, HTTP and files.
 //
 //	review plan   -dir PLAN -binary FILE -seed 1 [-hosts A,B,...] [-old-binary FILE]
 //	review host   -dir PLAN -start UNIX_SECONDS -output DIR -data DIR [-host A]
@@ -43,6 +43,10 @@ func runCommand(arguments []string) error {
 	flags.Uint64Var(&p.Seed, "seed", 1, "seed of the faults and the workload")
 	flags.DurationVar(&p.Duration, "duration", 3*time.Minute, "time with faults and changes")
 	flags.BoolVar(&p.Restores, "restores", false, "also take and restore backups")
+	flags.BoolVar(&p.Overloads, "overloads", false, "overload the gateways instead of stopping them")
+	flags.StringVar(&p.SeaweedFSBinary, "seaweedfs", "", "absolute path of weed, which selects an S3 origin")
+	flags.StringVar(&p.OriginBudget, "origin-budget", "0", "value of the setting origin_budget")
+	flags.StringVar(&p.LastingFault, "lasting-fault", "", "kind of a fault that one worker has throughout, instead of all others")
 	hosts := flags.String("hosts", "127.0.0.1", "machines; the first also has the origin")
 	host := flags.String("host", "127.0.0.1", "this machine's entry in -hosts")
 	start := flags.Int64("start", 0, "start of the run, in Unix seconds")

@@ -21,6 +21,7 @@ const (
 	retention        = graceWindow + maxQueryDuration
 	workerCapacity   = 160_000_000
 	downloadBudget   = 4_000_000
+	uploadLimit      = 3_000_000
 	replicaFloor     = 3
 	operatorCount    = 6
 	// Only this many operators have faults, so each chunk always has a healthy replica.
@@ -30,11 +31,13 @@ const (
 	settleDuration = 60 * time.Second
 )
 
-// node listens on Port. A worker's proxies use the next two ports.
+// node listens on Port. A worker's proxies use the next ports.
 type node struct {
 	Name, Role, Host, Site, Operator, Token string
 	Port                                    int
 	UpgradeAt                               time.Duration
+	// HasFaults marks a worker of a faulty operator. It has a control proxy and an upload limit.
+	HasFaults bool
 }
 
 func (n node) getAddress(portOffset int) string {
@@ -48,12 +51,13 @@ type fault struct {
 
 // plan fixes the nodes and their faults, so that the machines need no coordination.
 type plan struct {
-	Directory, Binary, OldBinary string
-	Seed                         uint64
-	Duration, UpgradeEnd         time.Duration
-	Restores                     bool
-	Nodes                        []node
-	Faults                       []fault
+	Directory, Binary, OldBinary, SeaweedFSBinary string
+	OriginBudget, LastingFault                    string
+	Seed                                          uint64
+	Duration, UpgradeEnd                          time.Duration
+	Restores, Overloads                           bool
+	Nodes                                         []node
+	Faults                                        []fault
 }
 
 func (p *plan) listNodes(role string) []node {
@@ -111,13 +115,15 @@ func (p *plan) create(hosts []string) error {
 // placeNodes gives ten hosts the origin, three pairs of a scheduler and a gateway, and six
 // operators of two workers. Fewer hosts are reused in turn. The order is that of an upgrade.
 func (p *plan) placeNodes(hosts []string) {
-	firstPort := 9000 + 100*int(p.Seed%70)
+	// The ports are below those that `dev` and the tests reserve.
+	firstPort := 3000 + 100*int(p.Seed%70)
 	addNodes := func(role string, count, firstHost, hostCount int) {
 		for index := range count {
 			p.Nodes = append(p.Nodes, node{
-				Name: fmt.Sprintf("%s-%d", role, index+1), Role: role, Port: firstPort + 3*len(p.Nodes),
+				Name: fmt.Sprintf("%s-%d", role, index+1), Role: role, Port: firstPort + portsPerNode*len(p.Nodes),
 				Host: hosts[(firstHost+index%hostCount)%len(hosts)],
 				Site: fmt.Sprint("site-", index%3), Operator: fmt.Sprint("operator-", index%operatorCount),
+				HasFaults: role == "worker" && index%operatorCount < faultyOperatorCount,
 			})
 		}
 	}
@@ -148,10 +154,16 @@ func (p *plan) scheduleUpgrade() {
 var workerFaultKinds = []string{
 	"kill", "kill-in-build", "pause", "empty-disk", "old-disk", "vanish-disk", "hang-disk", "fail-disk", "corrupt-copies", "corrupt-trees", "deny-origin",
 	"forge-flip", "forge-shorten", "forge-empty", "forge-version", "forge-range", "forge-status", "forge-503", "forge-stall", "forge-trickle",
+	"misreport-complete", "misreport-lost", "misreport-failure", "misreport-progress", "misreport-applied", "misreport-peers", "misreport-unknown",
+	"misreport-condition", "misreport-size", "misreport-spec-limits", "misreport-spec-size", "slow-link",
 }
 
 // scheduleFaults makes concurrent sequences: one for each faulty worker, one for the schedulers and one for the gateways.
 func (p *plan) scheduleFaults() {
+	if p.LastingFault != "" {
+		p.Faults = append(p.Faults, fault{"worker-1", p.LastingFault, warmupDuration, p.Duration - warmupDuration})
+		return
+	}
 	random := rand.New(rand.NewPCG(p.Seed, 0))
 	drawSeconds := func(low, high int) time.Duration { return time.Duration(low+random.IntN(high-low+1)) * time.Second }
 	addSequence := func(nodes []node, minGapSeconds int, kinds ...string) {
@@ -169,14 +181,23 @@ func (p *plan) scheduleFaults() {
 			at += duration + drawSeconds(minGapSeconds, minGapSeconds+5)
 		}
 	}
-	for index, worker := range p.listNodes("worker") {
-		if index%operatorCount < faultyOperatorCount {
+	for _, worker := range p.listNodes("worker") {
+		if worker.HasFaults {
 			addSequence([]node{worker}, 8, workerFaultKinds...)
 		}
 	}
 	addSequence(p.listNodes("scheduler"), 8, "kill", "kill-two", "pause", "empty-disk", "old-disk", "hang-disk")
-	addSequence(p.listNodes("gateway"), 25, "kill", "pause", "terminate")
-	addSequence(p.listNodes("origin"), 60, "kill", "pause")
+	if p.Overloads {
+		addSequence(p.listNodes("gateway"), 12, "overload")
+	} else {
+		addSequence(p.listNodes("gateway"), 25, "kill", "pause", "terminate")
+	}
+	if p.SeaweedFSBinary == "" {
+		addSequence(p.listNodes("origin"), 60, "kill", "pause")
+	} else {
+		// A kill would test the durability of SeaweedFS.
+		addSequence(p.listNodes("origin"), 0, "s3-refuse", "s3-lose-response", "s3-apply-late")
+	}
 }
 
 // runBinary returns the standard output. An error includes the standard error.

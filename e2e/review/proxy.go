@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -18,47 +19,68 @@ import (
 )
 
 const (
-	answerProxyOffset   = 1
-	downloadProxyOffset = 2
+	answerProxyOffset = 1 + iota
+	downloadProxyOffset
+	controlProxyOffset
+	portsPerNode
 )
 
+var discardLogger = log.New(io.Discard, "", 0)
+
+// loadCertificate appends the CA, which a joining node needs. The result is empty for a worker that has not joined.
+func loadCertificate(path string) (*tls.Certificate, error) {
+	nodeData, _ := os.ReadFile(path)
+	authorityData, _ := os.ReadFile(filepath.Join(filepath.Dir(path), "ca.pem"))
+	certificate, _ := tls.X509KeyPair(slices.Concat(nodeData, authorityData), nodeData)
+	return &certificate, nil
+}
+
+func newTransport(certificatePath string) *http.Transport {
+	return &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true, TLSClientConfig: &tls.Config{
+		InsecureSkipVerify:   true,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return loadCertificate(certificatePath) },
+	}}
+}
+
+func newTLSServer(address, certificatePath string, handler http.Handler) *http.Server {
+	return &http.Server{Addr: address, ErrorLog: discardLogger, Handler: handler, TLSConfig: &tls.Config{
+		ClientAuth:     tls.RequestClientCert,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return loadCertificate(certificatePath) },
+	}}
+}
+
+func (p *process) getCertificatePath() string {
+	return filepath.Join(p.directory, "credentials", "node.pem")
+}
+
 // startProxies puts one proxy in front of the worker, with the worker's own certificate, as its
-// operator could. The other counts its downloads. Both run until this program exits.
+// operator could. Another counts its downloads. They run until this program exits.
 func (p *process) startProxies() {
-	loadCertificate := func(path string) (*tls.Certificate, error) {
-		certificate, err := tls.LoadX509KeyPair(path, path)
-		return &certificate, err
-	}
-	newTransport := func(path string) *http.Transport {
-		return &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true, TLSClientConfig: &tls.Config{
-			InsecureSkipVerify:   true,
-			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return loadCertificate(path) },
-		}}
-	}
-	workerPath := filepath.Join(p.directory, "credentials", "node.pem")
 	// The worker charges its budget for a peer's reads, and not for a scheduler's.
-	peerTransport, queryTransport := newTransport(workerPath), newTransport(p.getClusterPath("scheduler-1/node.pem"))
-	answers := &http.Server{
-		Addr: p.getListenAddress(answerProxyOffset), ErrorLog: log.New(io.Discard, "", 0),
-		TLSConfig: &tls.Config{
-			ClientAuth:     tls.RequireAnyClientCert,
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return loadCertificate(workerPath) },
-		},
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			transport := queryTransport
-			if strings.HasPrefix(request.TLS.PeerCertificates[0].Subject.CommonName, "worker") {
-				transport = peerTransport
-				p.addCount(strings.TrimSpace("requests of peers "+p.proxyFault.Load().(string)), 1)
+	peerTransport, queryTransport := newTransport(p.getCertificatePath()), newTransport(p.getClusterPath("scheduler-1/node.pem"))
+	answers := newTLSServer(p.getListenAddress(answerProxyOffset), p.getCertificatePath(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		transport, requestedAt := queryTransport, time.Now()
+		isPeer := strings.HasPrefix(request.TLS.PeerCertificates[0].Subject.CommonName, "worker")
+		if isPeer {
+			transport = peerTransport
+			p.addCount(strings.TrimSpace("requests of peers "+p.proxyFault.Load().(string)), 1)
+		}
+		p.forwardAnswer(writer, request, transport, func(byteCount int) {
+			p.responseBytes.Add(int64(byteCount))
+			if isPeer {
+				p.budgetMeter.addTransfer(byteCount, requestedAt)
 			}
-			p.forwardAnswer(writer, request, transport)
-		}),
-	}
+		})
+	}))
 	downloads := &http.Server{Addr: fmt.Sprint("127.0.0.1:", p.Port+downloadProxyOffset), Handler: http.HandlerFunc(p.tunnelDownload)}
 	go func() { p.recordFailure("answer proxy", answers.ListenAndServeTLS("", "")) }()
 	go func() { p.recordFailure("download proxy", downloads.ListenAndServe()) }()
+	if p.HasFaults {
+		p.startControlProxy()
+	}
 }
 
-func (p *process) forwardAnswer(writer http.ResponseWriter, request *http.Request, transport *http.Transport) {
+func (p *process) forwardAnswer(writer http.ResponseWriter, request *http.Request, transport *http.Transport, counter byteCounter) {
 	kind := p.proxyFault.Load().(string)
 	if !strings.HasPrefix(kind, "forge") || !strings.HasPrefix(request.URL.Path, "/v1/versions/") {
 		kind = ""
@@ -72,6 +94,7 @@ func (p *process) forwardAnswer(writer http.ResponseWriter, request *http.Reques
 		panic(http.ErrAbortHandler)
 	}
 	defer response.Body.Close()
+	response.Body = io.NopCloser(io.TeeReader(response.Body, counter))
 	maps.Copy(writer.Header(), response.Header)
 	if kind != "" {
 		forgeResponse(kind, writer, response)
@@ -140,7 +163,10 @@ func forgeResponse(kind string, writer http.ResponseWriter, response *http.Respo
 
 func (p *process) tunnelDownload(writer http.ResponseWriter, request *http.Request) {
 	isOrigin := request.Host == p.listNodes("origin")[0].getAddress(0)
-	isDenied := func() bool { return isOrigin && p.proxyFault.Load() == "deny-origin" }
+	isDenied := func() bool {
+		kind := p.proxyFault.Load()
+		return isOrigin && kind == "deny-origin" || kind == "misreport-complete"
+	}
 	if isDenied() {
 		writer.WriteHeader(http.StatusForbidden)
 		return
@@ -160,10 +186,17 @@ func (p *process) tunnelDownload(writer http.ResponseWriter, request *http.Reque
 		_, _ = io.Copy(source, worker) // The loop below ends with the connection.
 		source.Close()
 	}()
-	_, err = io.WriteString(worker, "HTTP/1.1 200 OK\r\n\r\n")
+	if request.Method == http.MethodConnect {
+		_, err = io.WriteString(worker, "HTTP/1.1 200 OK\r\n\r\n")
+	} else {
+		// Only S3 has plain HTTP, so the connection's further requests go there too.
+		err = request.Write(source)
+	}
+	counter := byteCounter(func(byteCount int) { p.budgetMeter.addTransfer(byteCount, time.Now()) })
 	for err == nil && !isDenied() {
-		var count int64
-		count, err = io.CopyN(worker, source, 32<<10)
-		p.downloadedBytes.Add(count)
+		_, err = io.CopyN(io.MultiWriter(counter, worker), source, 32<<10)
+		if p.proxyFault.Load() == "slow-link" {
+			time.Sleep(time.Second)
+		}
 	}
 }

@@ -56,7 +56,13 @@ func (r *run) runClients(ctx context.Context, readRate int) {
 		tasks.Go(func() { r.recordFailure("restore", r.restoreBackups(runCtx, &restoreMutex, publishers)) })
 	}
 	for index := range readerCount {
-		tasks.Go(func() { r.runReader(runCtx, index, readerCount*time.Second/time.Duration(readRate)) })
+		gateway, interval := r.listNodes("gateway")[index%3], readerCount*time.Second/time.Duration(readRate)
+		tasks.Go(func() { r.runReader(runCtx, index, gateway, interval, 2*maxQueryDuration) })
+	}
+	for index, f := range r.Faults {
+		if f.Kind == "overload" {
+			tasks.Go(func() { r.overloadGateway(runCtx, f, readerCount+index*overloadReaderCount) })
+		}
 	}
 	tasks.Wait()
 	ctx, cancel = context.WithTimeout(ctx, 8*time.Second)

@@ -11,16 +11,37 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 )
 
-const readerCount = 48
+const (
+	readerCount         = 48
+	overloadReaderCount = 3000
+)
+
+// overloadGateway adds readers without pauses during the first half of the fault. A third have timeouts under 2 s.
+func (r *run) overloadGateway(ctx context.Context, f fault, firstIndex int) {
+	ctx, cancel := context.WithDeadline(ctx, r.startedAt.Add(f.At+f.Duration))
+	defer cancel()
+	gateway := r.Nodes[slices.IndexFunc(r.Nodes, func(n node) bool { return n.Name == f.Node })]
+	var readers sync.WaitGroup
+	for index := range overloadReaderCount {
+		sleepFor(ctx, f.At+f.Duration/2*time.Duration(index)/overloadReaderCount-r.getTime())
+		timeout := 2 * maxQueryDuration
+		if index%3 == 0 {
+			timeout = rand.N(2 * time.Second)
+		}
+		readers.Go(func() { r.runReader(ctx, firstIndex+index, gateway, 0, timeout) })
+	}
+	readers.Wait()
+}
 
 // runReader sends one request at a time to one gateway. It reads bytes by listings up to a grace window old.
-func (r *run) runReader(ctx context.Context, index int, interval time.Duration) {
+func (r *run) runReader(ctx context.Context, index int, gateway node, interval, timeout time.Duration) {
 	random, datasets := rand.New(rand.NewPCG(r.Seed, uint64(1000+index))), slices.Sorted(maps.Keys(rowSizes))
-	gateway := r.listNodes("gateway")[index%3]
-	client := &http.Client{Transport: &http.Transport{}, Timeout: 2 * maxQueryDuration}
+	client := &http.Client{Transport: &http.Transport{}, Timeout: timeout}
+	defer client.CloseIdleConnections()
 	var listing readEvent
 	sleepFor(ctx, warmupDuration-10*time.Second-r.getTime())
 	for sleepFor(ctx, time.Duration(random.ExpFloat64()*float64(interval))) {
