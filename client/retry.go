@@ -25,6 +25,9 @@ const (
 	// one entry at a time, and each commit may take as long as a small call. At
 	// DefaultAttemptTimeout, the first attempt thus also allows for a link of 0.7 Mbit/s.
 	requestBytesPerTimeout = 256 << 10
+	// requestBytesPerProbeTimeout lengthens the wait for a silent scheduler, because decoding
+	// a request pauses it, and sending the request again costs more than the wait.
+	requestBytesPerProbeTimeout = 4 << 20
 )
 
 // ErrUnavailable means that every attempt failed for a transient reason. A change
@@ -156,11 +159,13 @@ func callScheduler[Request proto.Message, Response any](ctx context.Context, c *
 func callSchedulerWithTimeoutFactor[Request proto.Message, Response any](ctx context.Context, c *Client, timeoutFactor int,
 	method func(schedulerService, context.Context, Request) (*Response, error), request Request,
 ) (response *Response, err error) {
-	timeoutFactor += proto.Size(request) / requestBytesPerTimeout
+	requestBytes := proto.Size(request)
+	timeoutFactor += requestBytes / requestBytesPerTimeout
+	probeFactor := 1 + requestBytes/requestBytesPerProbeTimeout
 	err = c.retryScheduler(ctx, func(addresses []string, index int, timeout time.Duration) error {
 		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(timeoutFactor)*timeout)
 		defer cancel()
-		return c.runWatched(attemptContext, addresses, index, timeout, func(ctx context.Context) (err error) {
+		return c.runWatched(attemptContext, addresses, index, time.Duration(probeFactor)*timeout, func(ctx context.Context) (err error) {
 			response, err = method(c.newSchedulerService(addresses[index]), ctx, request)
 			return err
 		})
