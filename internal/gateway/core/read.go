@@ -94,7 +94,9 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	}
 	isWaiting := r.hasCandidate(candidatePending)
 	hasTimedOut := now-r.failingSince >= r.selector.Snapshot().Settings().AttemptTimeout()
-	mayRetry := !hasTimedOut && r.backoffTime < retryHeartbeats*r.selector.getHeartbeatInterval()
+	// backoffTime already includes the wait for a scheduled round.
+	hasRoundLeft := r.retryAt != timeline.Never || r.backoffTime < retryHeartbeats*r.selector.getHeartbeatInterval()
+	mayRetry := !hasTimedOut && hasRoundLeft
 	switch {
 	case r.hasCandidate(candidateFailed) && mayRetry:
 		r.scheduleRound(now)
