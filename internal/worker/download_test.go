@@ -65,6 +65,8 @@ func TestUnwritablePartialIsDiskFailure(t *testing.T) {
 	f := newFixture(t)
 	w := f.createWorker("alpha").startProcess()
 	f.addObject(1, 1000)
+	// A starting worker would delete the directory as an unassigned partial file.
+	w.waitForReport(func(*pb.WorkerReport) bool { return true })
 	require.NoError(t, os.Mkdir(w.getPath("partial", 1), 0o755))
 	w.setState(1, stateAssigned)
 	report := w.waitForReport(func(report *pb.WorkerReport) bool { return len(report.Failures) == 1 })
