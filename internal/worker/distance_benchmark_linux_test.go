@@ -35,15 +35,32 @@ func BenchmarkDistantDownload(b *testing.B) {
 		for name, download := range map[string]func(*fixture) time.Duration{"worker": downloadByWorker, "stream": downloadByPacedStream} {
 			b.Run(fmt.Sprintf("%s/rtt=%d,first=%d,link=%g", name, path.roundTrip, path.firstByte, path.budgetMultiple), func(b *testing.B) {
 				link := startLink(b, path.roundTrip*time.Millisecond, path.budgetMultiple*distantBudget)
-				f := newFixture(b)
-				f.startDistantOrigin(path.firstByte * time.Millisecond)
-				f.addObject(1, distantChunkSize)
-				b.ReportMetric(download(f).Seconds(), "download-s")
-				b.ReportMetric(float64(link.findPeakBytes(time.Second))/distantBudget, "peak/budget")
-				b.ReportMetric(float64(len(f.takeRequests())), "requests")
+				reportDownload(b, link, path.firstByte*time.Millisecond, download)
 			})
 		}
 	}
+}
+
+// BenchmarkShortenedRoute lowers a round trip of 180 ms in the middle of such a download.
+func BenchmarkShortenedRoute(b *testing.B) {
+	for _, roundTrip := range []time.Duration{120, 90, 2} {
+		b.Run(fmt.Sprintf("rtt=%d", roundTrip), func(b *testing.B) {
+			link := startLink(b, 180*time.Millisecond, 9*distantBudget)
+			reportDownload(b, link, 50*time.Millisecond, func(f *fixture) time.Duration {
+				time.AfterFunc(20*time.Second, func() { link.setRoundTrip(roundTrip * time.Millisecond) })
+				return downloadByWorker(f)
+			})
+		})
+	}
+}
+
+func reportDownload(b *testing.B, link *emulatedLink, firstByte time.Duration, download func(*fixture) time.Duration) {
+	f := newFixture(b)
+	f.startDistantOrigin(firstByte)
+	f.addObject(1, distantChunkSize)
+	b.ReportMetric(download(f).Seconds(), "download-s")
+	b.ReportMetric(float64(link.findPeakBytes(time.Second))/distantBudget, "peak/budget")
+	b.ReportMetric(float64(len(f.takeRequests())), "requests")
 }
 
 func (f *fixture) startDistantOrigin(firstByte time.Duration) {

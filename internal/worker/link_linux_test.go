@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,8 +24,9 @@ const offloadHeaderSize = 10
 // emulatedLink delays, shapes and drops IP packets on a TUN device, so that the kernel's TCP,
 // with its slow start and its windows, runs as over a long distance.
 type emulatedLink struct {
-	device         *os.File
-	roundTrip      time.Duration
+	device *os.File
+	// roundTrip is a time.Duration.
+	roundTrip      atomic.Int64
 	bytesPerSecond float64
 
 	mutex    sync.Mutex
@@ -55,7 +57,8 @@ func startLink(b *testing.B, roundTrip time.Duration, bytesPerSecond float64) *e
 	require.NoError(b, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
 	// With segmentation offload, the emulation needs a fraction of the system calls.
 	require.NoError(b, unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4))
-	link := &emulatedLink{device: os.NewFile(uintptr(descriptor), "link0"), roundTrip: roundTrip, bytesPerSecond: bytesPerSecond}
+	link := &emulatedLink{device: os.NewFile(uintptr(descriptor), "link0"), bytesPerSecond: bytesPerSecond}
+	link.setRoundTrip(roundTrip)
 	b.Cleanup(func() { link.device.Close() })
 	script := "ip link set lo up && ip address add " + localAddress + "/24 dev link0 && ip link set link0 txqueuelen 10000 up"
 	output, err := exec.Command("sh", "-c", script).CombinedOutput()
@@ -63,6 +66,8 @@ func startLink(b *testing.B, roundTrip time.Duration, bytesPerSecond float64) *e
 	go link.receivePackets()
 	return link
 }
+
+func (l *emulatedLink) setRoundTrip(roundTrip time.Duration) { l.roundTrip.Store(int64(roundTrip)) }
 
 func (l *emulatedLink) receivePackets() {
 	const maxQueueDelay, maxPacketsInFlight = 100 * time.Millisecond, 1 << 16
@@ -95,19 +100,24 @@ func (l *emulatedLink) receivePackets() {
 		queueDelay := max(0, freeAt[direction].Sub(now))
 		if queueDelay <= maxQueueDelay {
 			freeAt[direction] = now.Add(queueDelay + time.Duration(float64(size)/l.bytesPerSecond*1e9))
-			directions[direction] <- packet{frame, freeAt[direction].Add(l.roundTrip / 2)}
+			directions[direction] <- packet{frame, freeAt[direction].Add(time.Duration(l.roundTrip.Load()) / 2)}
 		}
 	}
 }
 
 func (l *emulatedLink) deliverPackets(packets <-chan packet, isRecorded bool) {
 	const headerSize = offloadHeaderSize + 52 // IPv4, and TCP with timestamps.
+	var deliverAt time.Time
 	for next := range packets {
-		time.Sleep(time.Until(next.deliverAt))
+		// Packets stay in order when the round trip falls.
+		if next.deliverAt.After(deliverAt) {
+			deliverAt = next.deliverAt
+		}
+		time.Sleep(time.Until(deliverAt))
 		_, _ = l.device.Write(next.data) // TCP repeats a lost packet.
 		if isRecorded {
 			l.mutex.Lock()
-			l.arrivals = append(l.arrivals, arrival{next.deliverAt, max(0, len(next.data)-headerSize)})
+			l.arrivals = append(l.arrivals, arrival{deliverAt, max(0, len(next.data)-headerSize)})
 			l.mutex.Unlock()
 		}
 	}

@@ -158,7 +158,8 @@ func (w *worker) runEvent(event func(now time.Duration)) {
 		return
 	}
 	event(time.Since(w.startedAt))
-	if deadline := w.core.NextDeadline(); deadline < w.timerDeadline {
+	// A deadline that has moved later also resets the timer, which saves a wake-up for each range.
+	if deadline := w.core.NextDeadline(); deadline != w.timerDeadline {
 		w.timerDeadline = deadline
 		w.timer.Reset(deadline - time.Since(w.startedAt))
 	}

@@ -9,9 +9,13 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// bucketsPerCycle is the time resolution of a ledger. The budget idles for up to one
-// bucket in each cycle.
-const bucketsPerCycle = 256
+// The time resolution of a ledger is one bucket for each bytesPerBucket of the budget, within
+// these limits. The budget idles for up to one bucket in each cycle, but a range that spans
+// several buckets can return as several requests.
+const (
+	bytesPerBucket                         = 32 << 10
+	minBucketsPerCycle, maxBucketsPerCycle = 16, 256
+)
 
 // ledger counts the bytes of one direction that are outstanding, or were
 // transferred in the last cycle.
@@ -31,7 +35,7 @@ type bucket struct {
 
 // settle turns byteCount outstanding bytes into ones transferred at the given
 // time, which is in the future for bytes that are still in flight.
-func (l *ledger) settle(byteCount int64, cycle, at time.Duration) {
+func (l *ledger) settle(byteCount int64, bucketWidth, at time.Duration) {
 	if byteCount == 0 {
 		return
 	}
@@ -41,7 +45,7 @@ func (l *ledger) settle(byteCount int64, cycle, at time.Duration) {
 	for index > 0 && l.buckets[index-1].firstAt > at {
 		index--
 	}
-	if index > 0 && at-l.buckets[index-1].firstAt <= cycle/bucketsPerCycle {
+	if index > 0 && at-l.buckets[index-1].firstAt <= bucketWidth {
 		previous := &l.buckets[index-1]
 		previous.lastAt = max(previous.lastAt, at)
 		previous.byteCount += byteCount
@@ -105,6 +109,11 @@ type budget struct {
 func (c *Core) getCycleBudget() int64 {
 	const ceiling = 1 << 60
 	return int64(max(1, min(c.spec.DownloadBudget*c.settings.Cycle.Seconds(), ceiling)))
+}
+
+func (c *Core) getBucketWidth() time.Duration {
+	bucketCount := min(max(c.getCycleBudget()/bytesPerBucket, minBucketsPerCycle), maxBucketsPerCycle)
+	return c.settings.Cycle / time.Duration(bucketCount)
 }
 
 func (c *Core) getBudgetStart() time.Duration { return c.budget.startedAt + c.settings.Cycle + 1 }
@@ -187,7 +196,7 @@ func (c *Core) ChargeUpload(byteCount int64, now time.Duration) (granted int64, 
 		granted = max(0, min(byteCount, c.getCycleBudget()-downloaded-uploaded))
 	}
 	c.budget.uploads.outstanding += granted
-	c.budget.uploads.settle(granted, cycle, now)
+	c.budget.uploads.settle(granted, c.getBucketWidth(), now)
 	c.scheduleDownloads(now)
 	retryAt = min(c.findExpiry(1, now), now+cycle+1)
 	if now < c.getBudgetStart() {

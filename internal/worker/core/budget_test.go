@@ -112,3 +112,29 @@ func TestBudgetHoldsWhenServerDelayVanishes(t *testing.T) {
 	h.roundTrip = h.networkRoundTrip
 	h.advanceUntil(func() bool { return h.completedAt[1] != 0 })
 }
+
+// Each request is checked as if the round trip fell to zero at that moment.
+func TestShortenedRouteAddsAtMostOneRoundTripAndOneRange(t *testing.T) {
+	const budget = 14_000_000
+	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 90 * time.Millisecond, 180 * time.Millisecond} {
+		for _, linkRate := range []float64{0, 10 * budget, 1.5 * budget} {
+			h := newHarness(t, 1<<40, budget)
+			h.roundTrip, h.networkRoundTrip, h.linkRate, h.config.ConnectionWindow = roundTrip, roundTrip, linkRate, efficientRangeSize
+			h.getFetchFault = func(FetchRequest) Fault {
+				require.LessOrEqual(t, float64(h.countChargedBytes(0))/budget, 1+roundTrip.Seconds()+1.0/16)
+				require.LessOrEqual(t, len(h.fetches), 16)
+				return FaultNone
+			}
+			h.startWorker().advanceTime(2 * h.settings.Cycle)
+			require.Less(t, h.measureDownload(1, newOrder(1, 36*budget, reasonChange)), 38*time.Second)
+		}
+	}
+}
+
+func TestLowBudgetNeedsOneRequestPerCycle(t *testing.T) {
+	const budget, cycleCount = 55_000, 18
+	h := newHarness(t, 1<<40, budget)
+	h.roundTrip, h.linkRate, h.config.ConnectionWindow = 100*time.Millisecond, 25*budget, efficientRangeSize
+	h.startWorker().measureDownload(1, newOrder(1, cycleCount*budget, reasonChange))
+	require.Len(t, h.requests, cycleCount)
+}

@@ -118,7 +118,7 @@ func (c *Core) recordReceived(f *fetch, received int64, now time.Duration) {
 	f.download.received += added
 	f.download.untrusted = f.download.untrusted || f.isFromPeer
 	c.session.receivedBytes += added
-	c.budget.downloads.settle(added, c.settings.Cycle, now)
+	c.budget.downloads.settle(added, c.getBucketWidth(), now)
 }
 
 // RangeFinished answers the Output.Fetch at offset.
@@ -177,9 +177,9 @@ func (c *Core) settleRemainder(f *fetch, result FetchResult, now time.Duration) 
 	case result.Rejected:
 		c.budget.downloads.outstanding -= remainder
 	case f.received == f.length:
-		c.budget.downloads.settle(remainder, c.settings.Cycle, now)
+		c.budget.downloads.settle(remainder, c.getBucketWidth(), now)
 	default:
-		c.budget.downloads.settle(remainder, c.settings.Cycle, c.estimateLastArrival(f, result, now))
+		c.budget.downloads.settle(remainder, c.getBucketWidth(), c.estimateLastArrival(f, result, now))
 	}
 }
 

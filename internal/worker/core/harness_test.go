@@ -291,12 +291,15 @@ func (h *harness) setBudget(bytesPerSecond float64) {
 
 // checkBudget checks the cycle that ends after delay, as if every outstanding byte arrived then.
 func (h *harness) checkBudget(delay time.Duration) {
+	require.LessOrEqual(h.t, float64(h.countChargedBytes(delay)), h.getCycleBudget(), "budget at %s", h.now)
+}
+
+func (h *harness) countChargedBytes(delay time.Duration) int64 {
 	var outstanding int64
 	for _, fetch := range h.fetches {
 		outstanding += fetch.countOutstandingBytes()
 	}
-	used := outstanding + h.countTransferredBytes(h.now+delay-h.settings.Cycle, timeline.Never)
-	require.LessOrEqual(h.t, float64(used), h.getCycleBudget(), "budget at %s", h.now)
+	return outstanding + h.countTransferredBytes(h.now+delay-h.settings.Cycle, timeline.Never)
 }
 
 // checkArrivals checks the bytes that have arrived or left in the cycle that ends now.

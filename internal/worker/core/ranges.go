@@ -12,19 +12,19 @@ const (
 	// bounds the delay of a preemption, and keeps large chunks from sharing the link.
 	maxOutstandingBytes = 64 << 20
 	maxFetchCount       = 64
-	// rangesPerCycle sets the shortest range, other than the last of a chunk. A range waits
-	// until its whole length is free, so in each cycle the budget idles for as long as the
-	// link takes to deliver one.
-	rangesPerCycle = 16
-	// TCP spreads a range over about half a round trip. So the ranges are half as long
-	// for a source whose delay exceeds cycle/distantDelayDivisor. An unknown source counts
-	// as distant, so that all of its connections go through slow start at the same time.
+	// connectionsPerDownload limits the ranges in flight of one download, which together can
+	// hold the whole budget. So the first cycle takes every connection through slow start.
+	connectionsPerDownload = 16
+	// A range waits until its whole length is free, and holds it until its bytes arrive. From a
+	// source whose delay exceeds cycle/distantDelayDivisor, later ranges are therefore up to
+	// distantRangeDivisor times shorter. TCP paces them by the longest that it has delivered.
 	distantDelayDivisor = 8
+	distantRangeDivisor = 4
 	// Free budget is never split below efficientRangeSize, and a cycle has at most
 	// shortRangesPerCycle ranges below it. So a low budget needs few requests and connections.
 	efficientRangeSize  = 256 << 10
 	shortRangesPerCycle = 8
-	// A range is short enough to arrive within cycle/windowsPerCycle at one
+	// A range may be as long as arrives within cycle/windowsPerCycle at one
 	// Config.ConnectionWindow per round trip.
 	windowsPerCycle = 32
 
@@ -44,12 +44,14 @@ func (c *Core) isProven(d *download) bool {
 	return d.isFromPeer() && d.order.Chunk.Root != "" && c.getCycleBudget() >= minProvenBudget
 }
 
+func (c *Core) getMaxOutstandingBytes() int64 { return min(c.getCycleBudget(), maxOutstandingBytes) }
+
 // getMinCharge returns how much budget must be free for a range of d.
 func (c *Core) getMinCharge(d *download) int64 {
-	budget, delay := min(c.getCycleBudget(), maxOutstandingBytes), c.getDelays(d).lowestResponse
-	charge := budget / rangesPerCycle
-	if delay == 0 || delay > c.settings.Cycle/distantDelayDivisor {
-		charge /= 2
+	budget := c.getMaxOutstandingBytes()
+	charge := budget / connectionsPerDownload
+	if c.getDelays(d).lowestResponse > c.settings.Cycle/distantDelayDivisor {
+		charge /= distantRangeDivisor
 	}
 	if c.isProven(d) {
 		charge = max(charge, min(minProvenCharge, budget/2))
@@ -58,7 +60,7 @@ func (c *Core) getMinCharge(d *download) int64 {
 }
 
 // getMaxCharge returns the most budget that one range of d takes. It is a multiple of
-// minCharge, so that no unusable remainder is left.
+// minCharge, so that no unusable remainder is left, or else one connection's share.
 func (c *Core) getMaxCharge(d *download, minCharge int64) int64 {
 	charge, delay := c.connectionWindow, c.getDelays(d).lowestResponse
 	switch {
@@ -71,7 +73,7 @@ func (c *Core) getMaxCharge(d *download, minCharge int64) int64 {
 	case delay > 0:
 		charge *= max(1, int64(c.settings.Cycle/windowsPerCycle/delay))
 	}
-	return (charge + minCharge - 1) / minCharge * minCharge
+	return max((charge+minCharge-1)/minCharge*minCharge, c.getMaxOutstandingBytes()/connectionsPerDownload)
 }
 
 // getOpenWindow returns how many more bytes may be in flight, whatever the budget.
@@ -89,7 +91,8 @@ func (c *Core) getAllowance(lead, now time.Duration) int64 {
 
 func (c *Core) canStartRange(d *download) bool {
 	isProbing := d.source.needsProbe && len(d.fetches) > 0
-	return d.countUnrequestedBytes() > 0 && !isProbing && !slices.ContainsFunc(d.fetches, (*fetch).isCancelled)
+	hasConnection := len(d.fetches) < connectionsPerDownload && !isProbing
+	return d.countUnrequestedBytes() > 0 && hasConnection && !slices.ContainsFunc(d.fetches, (*fetch).isCancelled)
 }
 
 // startRanges requests as much of d as the allowance has beyond reserved.
@@ -97,6 +100,8 @@ func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
 	lead := c.getLead(d)
 	minCharge := c.getMinCharge(d)
 	maxCharge := c.getMaxCharge(d, minCharge)
+	// The bytes that are requested before their budget is free would exceed it if the route became shorter.
+	maxEarlyBytes := int64(min(c.spec.DownloadBudget*lead.Seconds(), maxOutstandingBytes))
 	for c.canStartRange(d) {
 		next := d.getNextExtent()
 		available := min(c.getAllowance(lead, now)-reserved, maxCharge)
@@ -107,6 +112,10 @@ func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
 		needed := min(length+overhead, minCharge)
 		if available < needed {
 			c.scheduleAt = min(c.scheduleAt, c.findDownloadBudget(reserved+needed, lead, now))
+			return
+		}
+		if c.getFreeDownloadBudget(0, now) < -maxEarlyBytes {
+			c.scheduleAt = min(c.scheduleAt, c.findDownloadBudget(-maxEarlyBytes, 0, now))
 			return
 		}
 		c.beginFetch(d, min(length, available-overhead), overhead, lead, now)
