@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,25 +57,30 @@ func BenchmarkShortenedRoute(b *testing.B) {
 
 func reportDownload(b *testing.B, link *emulatedLink, firstByte time.Duration, download func(*fixture) time.Duration) {
 	f := newFixture(b)
-	f.startDistantOrigin(firstByte)
+	getServingTime := f.startDistantOrigin(firstByte)
 	f.addObject(1, distantChunkSize)
 	b.ReportMetric(download(f).Seconds(), "download-s")
+	b.ReportMetric(getServingTime().Seconds(), "at-origin-s")
 	b.ReportMetric(float64(link.findPeakBytes(time.Second))/distantBudget, "peak/budget")
 	b.ReportMetric(float64(len(f.takeRequests())), "requests")
 }
 
-func (f *fixture) startDistantOrigin(firstByte time.Duration) {
+// startDistantOrigin returns a function for the time from its first request to its last byte.
+func (f *fixture) startDistantOrigin(firstByte time.Duration) (getServingTime func() time.Duration) {
 	config := f.cluster.Issue(pki.RoleOrigin, "origin").ServerTLS(pki.RoleWorker)
 	listener, err := tls.Listen("tcp", fmt.Sprintf("%s:%d", localAddress, distantOriginPort), config)
 	require.NoError(f.t, err)
-	server := &http.Server{Handler: http.HandlerFunc(f.serveOrigin)}
+	var firstRequestAt, lastByteAt atomic.Pointer[time.Time]
+	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		firstRequestAt.CompareAndSwap(nil, new(time.Now()))
+		time.Sleep(firstByte)
+		f.serveOrigin(writer, request)
+		lastByteAt.Store(new(time.Now()))
+	})}
 	go func() { _ = server.Serve(listener) }()
 	f.t.Cleanup(func() { server.Close() })
 	f.originURL = fmt.Sprintf("https://%s:%d", remoteAddress, distantOriginPort)
-	f.interceptOrigin(func(http.ResponseWriter, *http.Request) bool {
-		time.Sleep(firstByte)
-		return false
-	})
+	return func() time.Duration { return lastByteAt.Load().Sub(*firstRequestAt.Load()) }
 }
 
 // BenchmarkPeerDownload downloads the same chunk, with proofs, from a peer on loopback with the same budget.

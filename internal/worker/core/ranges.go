@@ -22,7 +22,7 @@ const (
 	distantRangeDivisor = 4
 	// Free budget is never split below efficientRangeSize, and a cycle has at most
 	// shortRangesPerCycle ranges below it. So a low budget needs few requests and connections.
-	efficientRangeSize  = 256 << 10
+	efficientRangeSize  = 128 << 10
 	shortRangesPerCycle = 8
 	// A range may be as long as arrives within cycle/windowsPerCycle at one
 	// Config.ConnectionWindow per round trip.

@@ -1,0 +1,9 @@
+package worker
+
+import (
+	"testing"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+)
+
+func TestMain(m *testing.M) { testenv.RunTests(m) }
