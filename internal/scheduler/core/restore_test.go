@@ -145,3 +145,32 @@ func TestInventoryTimeoutWaitsForASilentFleet(t *testing.T) {
 	h.runFor(time.Minute)
 	assert.True(t, h.machine.State().IsRestoring())
 }
+
+func TestWorkerWithManyOrphansDeletesThemAll(t *testing.T) {
+	const fileCount = 55_000
+	h := newHarness(t, 4)
+	h.restoreOnEmptySchedulers()
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+	}
+	h.runFor(time.Minute)
+	values := map[string]string{"pause_deletions": "false", "grace_window": "20s", "max_query_duration": "20s"}
+	h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: values}}})
+	h.runFor(time.Hour) // The former retention ends.
+	h.restartInEpoch(0, 1)
+	worker, isDeleted := h.workers[0], map[uint64]bool{}
+	for second := 0; second < 300 && len(isDeleted) < fileCount; second++ {
+		worker.unknown, worker.findings.Absent = nil, nil
+		for id := uint64(1); id <= fileCount; id++ {
+			version := h.machine.State().Version(id)
+			switch {
+			case version == nil && !isDeleted[id] && len(worker.unknown) < nodeprotocol.MaxReportEntries:
+				worker.unknown = append(worker.unknown, &pb.UnknownCopy{Version: id})
+			case version != nil && version.Replicas[0].State == state.Dropping && len(worker.findings.Absent) < nodeprotocol.MaxReportEntries:
+				worker.findings.Absent, isDeleted[id] = append(worker.findings.Absent, id), true
+			}
+		}
+		h.runFor(time.Second)
+	}
+	assert.Len(t, isDeleted, fileCount)
+}

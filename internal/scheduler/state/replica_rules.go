@@ -94,7 +94,10 @@ func isSurplus(version *Version, worker *Worker) bool {
 // CanDrop checks the three conditions of a delete order. Commits up to
 // expiredNumber are older than the retention.
 func (s *State) CanDrop(version *Version, replica *Replica, expiredNumber uint64) bool {
-	return replica.State == Retired && replica.Worker.Reconciled && !s.settings.AreDeletionsPaused() && !s.restoring &&
+	// A worker can have more copies outside the catalog than are recorded at once, and so
+	// completes its inventory only after deletions.
+	isInventorySufficient := replica.Worker.Reconciled || s.HasVersion2() && version.Dataset == nil
+	return replica.State == Retired && isInventorySufficient && !s.settings.AreDeletionsPaused() && !s.restoring &&
 		replica.Since <= expiredNumber &&
 		replica.Since <= s.watermark &&
 		(version.Phase != Visible || version.CountEligible(Listed) >= version.Floor())
