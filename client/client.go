@@ -73,8 +73,9 @@ type Client struct {
 	// lastAttemptAnswered means that the last attempt on a scheduler got a response.
 	lastAttemptAnswered atomic.Bool
 	// minSnapshot is the highest snapshot number seen.
-	minSnapshot atomic.Uint64
-	renewal     rate.Sometimes
+	minSnapshot    atomic.Uint64
+	renewal        rate.Sometimes
+	staleFailovers *rate.Limiter
 }
 
 // Open returns a client for the configuration file at path.
@@ -99,11 +100,12 @@ func New(config Config) (*Client, error) {
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, DefaultAttemptTimeout)
 	c := &Client{
-		config:      config,
-		renewal:     rate.Sometimes{Interval: time.Hour},
-		schedulers:  openSchedulerList(config),
-		originHTTP:  origin.NewHTTPClient(config.credentials),
-		gatewayHTTP: &http.Client{Transport: newTransport(config.GatewayTLS)},
+		config:         config,
+		renewal:        rate.Sometimes{Interval: time.Hour},
+		staleFailovers: rate.NewLimiter(rate.Every(staleFailoverInterval), 1),
+		schedulers:     openSchedulerList(config),
+		originHTTP:     origin.NewHTTPClient(config.credentials),
+		gatewayHTTP:    &http.Client{Transport: newTransport(config.GatewayTLS)},
 	}
 	schedulerTransport := newTransport(config.SchedulerTLS)
 	schedulerTransport.DialContext = c.schedulerTraffic.dialAddress

@@ -13,12 +13,18 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
-const maxProblemBytes = 64 << 10
+const (
+	maxProblemBytes = 64 << 10
+	// staleFailoverInterval limits the searches for a gateway that is not stale. In an outage of
+	// the schedulers there is none, and each query would otherwise go to every gateway.
+	staleFailoverInterval = 10 * time.Second
+)
 
 // ErrIncomplete means that an answer broke off. The rows read so far are a prefix
 // of the answer, and the last of them may be cut short.
@@ -57,7 +63,8 @@ func (e *QueryError) Error() string { return e.Detail }
 // complete answer, and otherwise an error that matches ErrIncomplete.
 type Answer struct {
 	Snapshot uint64
-	// Stale means that the gateway has been out of contact for the grace window.
+	// Stale means that the gateway is out of contact with the schedulers, and that the
+	// client has found no other. The rows may have been corrected since.
 	Stale bool
 
 	body   io.ReadCloser
@@ -90,21 +97,17 @@ func (a *Answer) Close() error {
 // QueryRows starts a query, failing over between gateways until one answers. The
 // caller closes the answer.
 func (c *Client) QueryRows(ctx context.Context, query Query) (answer *Answer, err error) {
-	err = c.retryGateway(ctx, func(gateway string, timeout time.Duration) (err error) {
-		answer, err = c.requestRows(ctx, gateway, query, timeout)
-		return err
+	err = c.retryGateway(ctx, query, func(started *Answer) error {
+		answer = started
+		return nil
 	})
 	return answer, err
 }
 
 // ReadRows returns a whole answer and its snapshot number. Unlike QueryRows, it
-// also starts again on another gateway when an answer breaks off.
+// also starts again on another gateway when an answer breaks off, and it omits Answer.Stale.
 func (c *Client) ReadRows(ctx context.Context, query Query) (rows []byte, snapshot uint64, err error) {
-	err = c.retryGateway(ctx, func(gateway string, timeout time.Duration) error {
-		answer, err := c.requestRows(ctx, gateway, query, timeout)
-		if err != nil {
-			return err
-		}
+	err = c.retryGateway(ctx, query, func(answer *Answer) error {
 		defer answer.Close()
 		body, err := io.ReadAll(answer)
 		if err != nil {
@@ -116,13 +119,48 @@ func (c *Client) ReadRows(ctx context.Context, query Query) (rows []byte, snapsh
 	return rows, snapshot, err
 }
 
-func (c *Client) retryGateway(ctx context.Context, attempt func(gateway string, timeout time.Duration) error) error {
+func (c *Client) retryGateway(ctx context.Context, query Query, consumeAnswer func(*Answer) error) error {
 	if len(c.config.Gateways) == 0 {
 		return errors.New("the client configuration names no gateway")
 	}
-	return c.retry(ctx, c.config.Gateways, &c.gatewayIndex, func(index int, timeout time.Duration) error {
-		return attempt(c.config.Gateways[index], timeout)
+	// retry would store the index that it chose, and not the one that replaced a stale answer.
+	var firstIndex atomic.Int64
+	firstIndex.Store(c.gatewayIndex.Load())
+	return c.retry(ctx, c.config.Gateways, &firstIndex, func(index int, timeout time.Duration) error {
+		answer, err := c.requestRows(ctx, c.config.Gateways[index], query, timeout)
+		if _, isTransient := errors.AsType[transientError](err); !isTransient {
+			// A concurrent query may have left this gateway meanwhile, because it is stale.
+			c.gatewayIndex.CompareAndSwap(firstIndex.Load(), int64(index))
+		}
+		if err != nil {
+			return err
+		}
+		if answer.Stale {
+			answer = c.replaceStaleAnswer(ctx, answer, index, query)
+		}
+		return consumeAnswer(answer)
 	})
+}
+
+// replaceStaleAnswer makes one attempt on each other gateway. It returns stale if none is current.
+func (c *Client) replaceStaleAnswer(ctx context.Context, stale *Answer, staleIndex int, query Query) *Answer {
+	if !c.staleFailovers.Allow() {
+		return stale
+	}
+	for offset := 1; offset < len(c.config.Gateways); offset++ {
+		index := (staleIndex + offset) % len(c.config.Gateways)
+		answer, err := c.requestRows(ctx, c.config.Gateways[index], query, c.config.AttemptTimeout)
+		if err != nil {
+			continue
+		}
+		if !answer.Stale {
+			c.gatewayIndex.Store(int64(index))
+			_ = stale.Close()
+			return answer
+		}
+		_ = answer.Close()
+	}
+	return stale
 }
 
 // requestRows applies timeout to the response header only.

@@ -1,14 +1,17 @@
 package client
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 var testQuery = Query{Dataset: "blocks", From: 0, To: 10}
@@ -55,6 +58,41 @@ func TestReadRowsFailsOverToACompleteAnswer(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, sortedRows, string(rows))
 	assert.EqualValues(t, 6, snapshot)
+}
+
+func serveStaleRows(response http.ResponseWriter, request *http.Request) {
+	response.Header().Set("Chunksched-Stale", "true")
+	serveRows("5")(response, request)
+}
+
+func TestQueryLeavesAStaleGatewayForACurrentOne(t *testing.T) {
+	client := newGatewayClient(t, serveStaleRows, http.NotFound, serveStaleRows, serveRows("6"))
+	client.config.AttemptTimeout = time.Minute
+	client.gatewayIndex.Store(0)
+	_, snapshot, err := client.ReadRows(t.Context(), testQuery)
+	require.NoError(t, err)
+	assert.EqualValues(t, 6, snapshot)
+	assert.EqualValues(t, 3, client.gatewayIndex.Load())
+}
+
+func TestStaleAnswerIsReturnedIfNoGatewayIsCurrent(t *testing.T) {
+	var requestCount atomic.Int64
+	countRequest := func(response http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		serveStaleRows(response, request)
+	}
+	client := newGatewayClient(t, countRequest, countRequest)
+	client.config.AttemptTimeout = time.Minute
+	client.staleFailovers.SetLimit(rate.Every(time.Hour))
+	for range 3 {
+		answer, err := client.QueryRows(t.Context(), testQuery)
+		require.NoError(t, err)
+		rows, err := io.ReadAll(answer)
+		require.NoError(t, errors.Join(err, answer.Close()))
+		assert.Equal(t, sortedRows, string(rows))
+		assert.True(t, answer.Stale)
+	}
+	assert.EqualValues(t, 4, requestCount.Load(), "only the first query tries the other gateway")
 }
 
 func TestUntrustedGatewayErrorNamesGatewayCA(t *testing.T) {
