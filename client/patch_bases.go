@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/base/tempfile"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/patch"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -131,6 +133,19 @@ func (f *originFile) getSampleSource(candidates []File) File {
 		}
 	}
 	return f
+}
+
+// hasWrongSampleSource detects a local file that has only the size of base, as another chunk
+// of fixed-width rows does.
+func (j *patchJob) hasWrongSampleSource(base *originFile) bool {
+	source := base.getSampleSource(j.options.Bases)
+	if source == File(base) {
+		return false
+	}
+	localPrefix, localError := format.ReadPrefix(source)
+	originPrefix := make([]byte, len(localPrefix))
+	_, originError := base.ReadAt(originPrefix, 0)
+	return localError == nil && originError == nil && !bytes.Equal(localPrefix, originPrefix)
 }
 
 func (f *originFile) Size() int64 { return f.chunk.Size }

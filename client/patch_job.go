@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/tempfile"
@@ -108,17 +109,14 @@ func (j *patchJob) makePatch(ctx context.Context) (*pb.Patch, error) {
 	if err != nil {
 		return nil, err
 	}
-	files := make([]patch.File, len(bases))
-	for index, base := range bases {
-		files[index] = base.getSampleSource(j.options.Bases)
+	err = j.checkSimilarity(ctx, bases, j.options.Bases)
+	if errors.Is(err, errRewrite) && slices.ContainsFunc(bases, j.hasWrongSampleSource) {
+		err = j.checkSimilarity(ctx, bases, nil)
 	}
-	commonBytes, err := patch.EstimateCommonBytes(ctx, j.target, files)
 	if err != nil {
 		return nil, err
 	}
-	if commonBytes*100 < j.target.Size()*minCommonPercent {
-		return nil, errRewrite
-	}
+	files := make([]patch.File, len(bases))
 	description := &pb.Patch{}
 	for index, base := range bases {
 		file, err := j.openBase(ctx, base)
@@ -140,6 +138,20 @@ func (j *patchJob) makePatch(ctx context.Context) (*pb.Patch, error) {
 	}
 	description.Size, j.result.PatchSize = encoded.Size(), encoded.Size()
 	return description, nil
+}
+
+// checkSimilarity returns errRewrite if samples of bases, from candidates or else from the
+// origin, have too little in common with the target.
+func (j *patchJob) checkSimilarity(ctx context.Context, bases []*originFile, candidates []File) error {
+	files := make([]patch.File, len(bases))
+	for index, base := range bases {
+		files[index] = base.getSampleSource(candidates)
+	}
+	commonBytes, err := patch.EstimateCommonBytes(ctx, j.target, files)
+	if err == nil && commonBytes*100 < j.target.Size()*minCommonPercent {
+		return errRewrite
+	}
+	return err
 }
 
 // limitedWriter refuses a write that exceeds maxSize bytes in total.

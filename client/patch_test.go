@@ -99,6 +99,7 @@ func TestPutUploadsAPatchThatBuildsTheObject(t *testing.T) {
 		"origin":          {nil, 1},
 		"local base":      {[]File{strings.NewReader("other"), strings.NewReader(baseRows)}, 0},
 		"compressed base": {[]File{strings.NewReader(formattest.CompressZstd(baseRows))}, 0},
+		"unrelated base":  {[]File{strings.NewReader(strings.Repeat("x", len(baseRows)))}, 1},
 		"wrong base":      {[]File{strings.NewReader(strings.Replace(baseRows, "1", "2", 1))}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
