@@ -53,6 +53,7 @@ func (w workspace) checkOriginCollection(gateway node, listObjects func() []stri
 	w.runCommand("dataset delete events --wait")
 	requireResponse(t, "GET", gateway.URL+"/v1/datasets/events/rows", "", 404)
 	assert.NotContains(t, w.runCommand("dataset list"), "events")
+	assert.Contains(t, w.runCommand("change list events"), "0:100", "the history outlasts the dataset")
 	waitUntil(t, "only the other cluster's objects remain", func() bool {
 		collect("--older-than 0s")
 		return slices.Equal(foreignNames, listObjects())

@@ -111,7 +111,7 @@ func joinReasons(first, second string) string {
 func (c *Core) ListChanges(request *pb.ListChangesRequest, isAllowed func(dataset string) bool, now time.Duration) (*pb.ListChangesResponse, error) {
 	const defaultLimit, maxLimit, maxScanned = 100, 1000, 20_000
 	if name := request.GetDataset(); name != "" {
-		if _, err := c.state.RequireDataset(name); err != nil {
+		if _, err := c.state.RequireDatasetRecord(name); err != nil {
 			return nil, err
 		}
 	}

@@ -138,8 +138,8 @@ func (s *State) applyUpdateDataset(definition *pb.Dataset) error {
 	return nil
 }
 
-// requireDatasetRecord also finds a deleted dataset.
-func (s *State) requireDatasetRecord(name string) (*Dataset, error) {
+// RequireDatasetRecord also finds a deleted dataset.
+func (s *State) RequireDatasetRecord(name string) (*Dataset, error) {
 	if dataset, found := s.datasets.Get(name); found {
 		return dataset, nil
 	}
@@ -149,7 +149,7 @@ func (s *State) requireDatasetRecord(name string) (*Dataset, error) {
 // applyDeleteDataset removes the chunks by an ordinary change, so that queries in
 // progress keep their retention. A repetition returns the same change.
 func (s *State) applyDeleteDataset(command *pb.DeleteDataset) error {
-	dataset, err := s.requireDatasetRecord(command.GetName())
+	dataset, err := s.RequireDatasetRecord(command.GetName())
 	if err != nil {
 		return err
 	}

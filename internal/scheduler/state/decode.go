@@ -117,7 +117,7 @@ func (s *State) loadRecord(record *pb.CheckpointRecord) error {
 	case *pb.CheckpointRecord_Upload:
 		s.loadUpload(record.Upload)
 	case *pb.CheckpointRecord_Outcome:
-		dataset, err := s.requireDatasetRecord(record.Outcome.GetDataset())
+		dataset, err := s.RequireDatasetRecord(record.Outcome.GetDataset())
 		if err != nil {
 			return err
 		}

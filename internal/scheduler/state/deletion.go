@@ -119,7 +119,7 @@ func (d *deletion) toRecord(changeID uint64) *pb.DeletionRecord {
 }
 
 func (s *State) loadDeletion(record *pb.DeletionRecord) error {
-	dataset, err := s.requireDatasetRecord(record.GetDataset())
+	dataset, err := s.RequireDatasetRecord(record.GetDataset())
 	if err != nil {
 		return err
 	}
