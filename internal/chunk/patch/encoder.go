@@ -36,7 +36,9 @@ func Encode(ctx context.Context, output io.Writer, target File, bases []File) er
 	group, ctx := errgroup.WithContext(ctx)
 	for first := range frames {
 		frames[first] = make(chan []byte, 1)
-		group.Go(func() error { return encodeSegments(ctx, frames[first], newMatcher(index), target, first, len(frames)) })
+		group.Go(func() error {
+			return encodeSegments(ctx, frames[first], newMatcher(index, encoderPageSize), target, first, len(frames))
+		})
 	}
 	group.Go(func() error {
 		for segment := range segmentCount {

@@ -40,7 +40,7 @@ func EstimateCommonBytes(ctx context.Context, target File, bases []File) (int64,
 				if err := readFullAt(base, sample, number*interval+(interval-sampleSize)/2); err != nil {
 					return err
 				}
-				matches, err := newMatcher(index).findMatches(sample)
+				matches, err := newMatcher(index, estimatePageSize).findMatches(sample)
 				for _, match := range matches {
 					commonBytes.Add(int64(float64(match.getLength()) / float64(sampleSize) * float64(interval)))
 				}

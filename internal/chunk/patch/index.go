@@ -30,6 +30,9 @@ type seedIndex struct {
 	firstSeeds []int
 	// slots uses linear probing. Its length is a power of two.
 	slots []indexSlot
+	// filter has a bit for the hash of each seed, and rejects at least 98% of the other
+	// hashes. Unlike a probe of slots, that branch is predictable. Its length is a power of two.
+	filter []uint64
 }
 
 type indexSlot struct {
@@ -72,7 +75,10 @@ func buildIndex(ctx context.Context, files []File, maxSeedCount int64) (*seedInd
 		return nil, err
 	}
 	index.slots = make([]indexSlot, 4<<bits.Len(uint(seedCount)))
+	index.filter = make([]uint64, 1<<bits.Len(uint(seedCount)))
 	for number, hash := range hashes {
+		word, mask := index.locateFilterBit(hash)
+		*word |= mask
 		slot := index.findSlot(hash)
 		if slot.fingerprint == 0 {
 			*slot = indexSlot{fingerprint: getFingerprint(hash), seedNumber: uint32(number)}
@@ -118,6 +124,15 @@ func (x *seedIndex) hashSeedRange(ctx context.Context, hashes []uint64, start, e
 func (x *seedIndex) locateSeed(number int) filePosition {
 	fileIndex := sort.SearchInts(x.firstSeeds, number+1) - 1
 	return filePosition{fileIndex, int64(number-x.firstSeeds[fileIndex]) * int64(x.stride)}
+}
+
+func (x *seedIndex) locateFilterBit(hash uint64) (word *uint64, mask uint64) {
+	return &x.filter[hash/64&uint64(len(x.filter)-1)], 1 << (hash % 64)
+}
+
+func (x *seedIndex) mayContain(hash uint64) bool {
+	word, mask := x.locateFilterBit(hash)
+	return *word&mask != 0
 }
 
 // findSlot returns the slot of hash, or the empty one where it belongs.

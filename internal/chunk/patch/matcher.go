@@ -42,8 +42,8 @@ type matcher struct {
 	cache pageCache
 }
 
-func newMatcher(index *seedIndex) *matcher {
-	return &matcher{index: index, cache: pageCache{files: index.files}}
+func newMatcher(index *seedIndex, pageSize int64) *matcher {
+	return &matcher{index: index, cache: pageCache{files: index.files, pageSize: pageSize}}
 }
 
 // search is the state of findMatches.
@@ -139,7 +139,11 @@ func (s *search) findLongestAnchor(start int) (longest match) {
 	end := min(start+s.index.stride, len(s.target)-seedSize+1)
 	hasTriedRepeatedSeed := false
 	for offset := start; offset < end; offset++ {
-		slot := s.index.findSlot(hashSeed(s.target[offset:]))
+		hash := hashSeed(s.target[offset:])
+		if !s.index.mayContain(hash) {
+			continue
+		}
+		slot := s.index.findSlot(hash)
 		// A repeated seed is usually a frequent value, but periodic data has no others.
 		if slot.fingerprint == 0 || slot.isRepeated && hasTriedRepeatedSeed {
 			continue

@@ -6,8 +6,11 @@ import (
 )
 
 const (
-	pageSize        = 16 << 10
-	cachedPageCount = 64
+	// The encoder mostly follows long matches. The estimate of a rewrite reads a page for
+	// each false anchor, and compares a few bytes of it.
+	encoderPageSize  = 16 << 10
+	estimatePageSize = 1 << 10
+	cachedPageCount  = 64
 	// comparisonSize is the number of bytes that one vectorized comparison covers.
 	comparisonSize = 64
 )
@@ -24,8 +27,9 @@ func (p filePosition) addOffset(distance int) filePosition {
 
 // pageCache is a direct-mapped cache through which a matcher compares bytes with files.
 type pageCache struct {
-	files []File
-	pages [cachedPageCount]struct {
+	files    []File
+	pageSize int64
+	pages    [cachedPageCount]struct {
 		start filePosition
 		data  []byte
 	}
@@ -39,14 +43,14 @@ func (c *pageCache) splitPage(position filePosition) (before, after []byte) {
 	if position.offset < 0 || position.offset >= file.Size() {
 		return nil, nil
 	}
-	offsetInPage := int(position.offset % pageSize)
+	offsetInPage := int(position.offset % c.pageSize)
 	start := position.addOffset(-offsetInPage)
-	page := &c.pages[position.offset/pageSize%cachedPageCount]
+	page := &c.pages[position.offset/c.pageSize%cachedPageCount]
 	if page.data == nil {
-		page.data = make([]byte, 0, pageSize)
+		page.data = make([]byte, 0, c.pageSize)
 	}
 	if len(page.data) == 0 || page.start != start {
-		page.start, page.data = start, page.data[:min(pageSize, file.Size()-start.offset)]
+		page.start, page.data = start, page.data[:min(c.pageSize, file.Size()-start.offset)]
 		c.err = cmp.Or(c.err, readFullAt(file, page.data, start.offset))
 	}
 	return page.data[:offsetInPage], page.data[offsetInPage:]
