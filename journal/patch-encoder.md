@@ -61,3 +61,28 @@ for an unknown reason; that of b376605 also generated the data, and reached its 
 The gain before the commit comes from running SHA-256, BLAKE3 and the validation concurrently. Splitting the validation
 among cores and uploading S3 parts in parallel were not measured alone. Giving up costs at most 0.25 s, so `--no-patch` is
 only for an origin that charges for reads.
+
+## The cost of recognizing a rewrite
+
+The table above suggests 9% for a rewrite with the base from the origin, against a limit of 5%, but from two runs.
+`BenchmarkEstimateRewrite` isolates the estimate: milliseconds on one shared core, in alternating runs.
+
+| | before | after |
+| --- | --- | --- |
+| a bit filter in front of the index, whose probes were mispredicted | 140, 126, 124 | 90, 83, 84 |
+| the filter, and pages of 4 KiB for every matcher | 140, 126, 124 | 74, 66, 63 |
+| chosen: the filter, and pages of 1 KiB for the estimate only (busier machine) | 196, 155, 201 | 72, 92, 76 |
+
+Frequent values are false anchors, and each cost a read of 16 KiB. Small pages also cut the allocations from 30 to 7 MB,
+but slowed `chunk diff` of 100 edits from 0.88 to 0.94 s, so the encoder keeps its own. The filter left that time unchanged.
+
+Whole puts of 499 MB until committed, 20 alternating runs on six shared cores, with downloads paused:
+
+| | fastest | median | slowest | CPU seconds |
+| --- | --- | --- | --- | --- |
+| `--no-patch` | 1.42 s | 2.04 s | 3.29 s | 2.40 |
+| base from the origin | 1.48 s | 2.04 s | 3.69 s | 2.65 |
+| `--base` | 1.30 s | 1.98 s | 3.47 s | 2.56 |
+
+The difference in time is below the noise. The extra CPU time fell from 0.53 to 0.24 s, so a publisher with one core and an
+unlimited link would still lose 10%.
