@@ -170,7 +170,7 @@ func (c *testCluster) isInOutage(q *query) bool {
 // checkFailedRead accepts only failures that no choice of the gateway avoids.
 // The report counts these too, because it sees the replica only as the read ends.
 // With satisfiable limits it accepts only a read that lacks the time which the
-// outage of every replica of a chunk has taken from its query.
+// outage of every replica of a chunk had taken from its query before the read began.
 func (c *testCluster) checkFailedRead(failed *query, healthy *workerHost, cause error) error {
 	var attempts []string
 	// A read gets past a hung replica within the silence timeout, and past one that
@@ -194,7 +194,7 @@ func (c *testCluster) checkFailedRead(failed *query, healthy *workerHost, cause 
 	}
 	missingTime := max(failed.readStartedAt, failed.resumedAt) + requiredTime - failed.deadline
 	isLate := errors.Is(cause, gatewaycore.ErrDeadline) && missingTime >= 0
-	if isLate && failed.outageTime > missingTime {
+	if isLate && failed.priorOutageTime > missingTime {
 		c.delayedQueries[failed] = true
 		return nil
 	}

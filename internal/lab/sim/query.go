@@ -24,8 +24,9 @@ type query struct {
 	// hasBytes is true once the client has received any.
 	hasBytes     bool
 	restartCount int
-	// outageTime is how long the query has waited while no replica could answer. Only observeQuery measures it.
-	outageTime time.Duration
+	// outageTime is how long the query has waited while no replica could answer. Only observeQuery
+	// measures it. priorOutageTime is its value when the current read started or last resumed.
+	outageTime, priorOutageTime time.Duration
 
 	dataset  string
 	from, to int64
@@ -121,6 +122,7 @@ func (q *query) pinSnapshot() {
 
 func (q *query) startRead() {
 	chunk := q.chunks[q.chunkIndex]
+	q.priorOutageTime = q.outageTime
 	q.readStartedAt, q.isOverloaded, q.attempts = q.s.now, q.s.load.drawOverload(chunk), q.attempts[:0]
 	q.read = q.gateway.gateway.Selector().StartRead(gatewaycore.ReadRequest{
 		Snapshot: q.snapshot, Chunk: chunk, Deadline: q.deadline + q.gateway.clockOffset, Seed: q.s.load.random.Uint64(), Stale: q.isStale,
@@ -201,7 +203,7 @@ func (q *query) finishChunk(winner *attempt) {
 	switch {
 	case !q.isRunning():
 	case winner.process.hasCrashed || !winner.host.isServingSite(q.gateway.site):
-		q.resumedAt = q.s.now
+		q.resumedAt, q.priorOutageTime = q.s.now, q.outageTime
 		q.read.FailTransfer(gatewaycore.Broken, true, q.gateway.readClock())
 		q.armTimer()
 	case q.chunkIndex+1 == len(q.chunks):

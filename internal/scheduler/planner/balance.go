@@ -48,6 +48,8 @@ type balancer struct {
 	largestBlockedSize int64
 }
 
+func (p *Planner) canRebalance() bool { return !p.settings.IsRebalancePaused() && !p.step.MassFailure }
+
 func (p *Planner) balanceFill() {
 	b := &p.balancer
 	if p.now-b.inflowAt >= p.settings.SilenceTimeout() {
@@ -170,10 +172,15 @@ func (p *Planner) moveTo(destination *node) bool {
 
 // isAboveBand reports whether the worker sheds replicas.
 func (p *Planner) isAboveBand(current *node) bool {
+	return current.entry.fill > p.getBandLimit(current)
+}
+
+// getBandLimit returns the highest fill that the worker keeps.
+func (p *Planner) getBandLimit(current *node) float64 {
 	meanFill, chunkShare := p.fleet.getMeanFill(), current.getShare(int64(p.fleet.model.meanSize))
 	// The band is not widened so far that no chunk fits above it.
 	widenedFill := min(meanFill+minBandChunks*chunkShare, 1-chunkShare)
-	return current.entry.fill > max(meanFill*shedRatio, widenedFill)
+	return max(meanFill*shedRatio, widenedFill)
 }
 
 // startMove reports false if the copy would have to wait for a peer or for
@@ -206,19 +213,33 @@ func (p *Planner) keepsSites(version *state.Version, source, destination *node) 
 	return moved.misplacedCount <= p.getSiteSpread(version, holders).misplacedCount
 }
 
-// canMove accepts only a move that leaves the destination no fuller than the
-// source, so moves end and never reverse.
-func (p *Planner) canMove(version *state.Version, source, destination *node) bool {
+// isBetterPlacement accepts only a move that keeps the version's operators and sites, and
+// leaves the destination no fuller than the source, so moves end and never reverse.
+func (p *Planner) isBetterPlacement(version *state.Version, source, destination *node) bool {
 	// The tolerance covers rounding. It must be far below the move's own effect on a fill.
 	tolerance := 1e-6 * min(source.getShare(version.Size), destination.getShare(version.Size))
-	isMovable := version.Size > 0 && p.tasks[version] == nil && version.Phase == state.Visible && version.ExtraReplicas == 0
 	destinationFill, sourceFill := destination.entry.fill+destination.getShare(version.Size), source.entry.fill-source.getShare(version.Size)
-	if !isMovable || destinationFill > sourceFill+tolerance || version.FindReplica(source.worker).State != state.Listed {
+	if version.Size == 0 || destinationFill > sourceFill+tolerance {
 		return false
 	}
-	r := request{version: version, excludedOperators: listOperators(removeWorker(listHolders(version), source.worker))}
+	otherOperators := listOperators(removeWorker(listHolders(version), source.worker))
+	return !slices.Contains(otherOperators, destination.worker.Operator) && p.keepsSites(version, source, destination)
+}
+
+func (p *Planner) canMove(version *state.Version, source, destination *node) bool {
+	isMovable := p.tasks[version] == nil && version.Phase == state.Visible && version.ExtraReplicas == 0
+	if !isMovable || version.FindReplica(source.worker).State != state.Listed || !p.isBetterPlacement(version, source, destination) {
+		return false
+	}
 	// The source keeps its copy for a retention, so a move takes spare capacity.
-	return p.canHold(&r, destination) && p.getSpareBytes(true) >= version.Size && p.keepsSites(version, source, destination)
+	return p.canHold(&request{version: version}, destination) && p.getSpareBytes(true) >= version.Size
+}
+
+// finishMove stops counting the version as outgoing once its source no longer lists it.
+func (p *Planner) finishMove(task *task) {
+	if task.moveSource != nil && !slices.Contains(listHolders(task.version), task.moveSource.worker) {
+		p.setMoveSource(task, nil)
+	}
 }
 
 func (p *Planner) setMoveSource(task *task, source *node) {

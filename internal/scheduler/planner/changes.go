@@ -204,6 +204,9 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 			task.change = current
 			p.reserveReplicas(task, version.Floor())
 		}
+		if isStarted && current.reason == smallChange {
+			p.changeSizes.addSize(version.Size)
+		}
 	}
 }
 

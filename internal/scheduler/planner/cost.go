@@ -15,7 +15,8 @@ import (
 // at the worker's observed rate. A later move is likely if the worker is fuller than
 // most, or is at the wrong site. A policy weighs the last two terms for each reason:
 // a change hardly waits for a better placement, and a drain waits long. The time that
-// a repair or a drain has already waited is deducted from the price of a worker's fill.
+// a repair or a drain has already waited is deducted from the price of a worker's fill, but
+// not from that of a nearly full worker, whose remaining space corrections need.
 
 // policy holds the weights and limits of one reason. Times are in mean transfers: the
 // time that a chunk of the mean size takes at the fleet's mean budget.
@@ -42,7 +43,7 @@ var policies = [reasonCount]policy{
 	unavailable: {delayWeight: 1, freeShare: 1},
 	lastCopy:    {delayWeight: 1, freeShare: 1},
 	smallChange: {delayWeight: 1, freeShare: 1, sitePrice: 1, maxQueue: 6},
-	repair:      {delayWeight: 0.25, fillWeight: 1, freeShare: 0.6, sitePrice: 4, maxQueue: 6, peerTimeout: 1.25},
+	repair:      {delayWeight: 0.25, fillWeight: 1, freeShare: 0.3, sitePrice: 4, maxQueue: 6, peerTimeout: 1.25},
 	largeChange: {delayWeight: 0.25, freeShare: 0.8, sitePrice: 1.5, maxQueue: 2},
 	drain:       {delayWeight: 0.1, fillWeight: 8, freeShare: 1, sitePrice: 32, maxQueue: 6, peerTimeout: 30},
 	hot:         {delayWeight: 0.1, freeShare: 1, sitePrice: 4, maxQueue: 2},
@@ -78,7 +79,7 @@ type costModel struct {
 	// slackSeconds is the time from planning a download to learning of its end, beyond
 	// the transfer itself.
 	slackSeconds float64
-	// typicalFill is the median fill, kept within the band. finalFill is what the median
+	// typicalFill is the median fill, kept within the band. finalFill is what getMedianFill
 	// or the mean, whichever is higher, will be once the pending changes are placed.
 	typicalFill, finalFill, fillStep float64
 	// isLoading means that most pending bytes are a large burst of appends. They then leave as much space
@@ -91,8 +92,7 @@ func (p *Planner) buildCostModel() costModel {
 	memberCount, capacity := float64(max(f.members.Len(), 1)), float64(max(f.capacity, 1))
 	replicaCount := totals.Count[state.Listed] + p.admission.pendingReplicaCount
 	meanSize := float64(totals.Bytes[state.Listed]+p.admission.pendingBytes) / float64(max(replicaCount, 1))
-	meanFill := f.getMeanFill()
-	median, _ := f.members.GetAt(f.members.Len() / 2)
+	meanFill, medianFill := f.getMeanFill(), f.getMedianFill()
 	// One chunk is at most one step, or a fleet of small disks would have no typical worker.
 	minFillStep := max(meanSize*memberCount/capacity, math.SmallestNonzeroFloat32)
 	return costModel{
@@ -101,8 +101,8 @@ func (p *Planner) buildCostModel() costModel {
 		cycleSeconds:    cycle,
 		overheadSeconds: overheadCycles * cycle,
 		slackSeconds:    3 * cycle,
-		typicalFill:     min(max(median.key, meanFill), meanFill*shedRatio),
-		finalFill:       max(median.key, meanFill) + float64(p.admission.getUnplacedBytes())/capacity,
+		typicalFill:     min(max(medianFill, meanFill), meanFill*shedRatio),
+		finalFill:       max(medianFill, meanFill) + float64(p.admission.getUnplacedBytes())/capacity,
 		isLoading:       2*p.admission.appendBytes > max(p.admission.pendingBytes, int64(meanSize*memberCount)),
 		fillStep:        max(fillStepShare*meanFill, minFillStep),
 	}
@@ -125,16 +125,16 @@ func (m *costModel) getRampPrice(fill, pivot float64) float64 {
 // getFillPrice returns the seconds that a download of this age waits to avoid a worker of this fill.
 func (m *costModel) getFillPrice(reason pb.Reason, fill, age float64) float64 {
 	weights := &policies[reason]
-	price := weights.fillWeight * m.getRampPrice(fill, m.typicalFill)
+	price := max(weights.fillWeight*m.getRampPrice(fill, m.typicalFill)*m.transferSeconds-age, 0)
 	freeShare := weights.freeShare
 	if reason == largeChange && m.isLoading {
 		freeShare = policies[bulkChange].freeShare
 	}
 	if freeShare < 1 {
 		fullFill := m.finalFill + freeShare*(1-m.finalFill)
-		price += fullWeight * m.getRampPrice(fill, fullFill+m.fillStep)
+		price += fullWeight * m.getRampPrice(fill, fullFill+m.fillStep) * m.transferSeconds
 	}
-	return max(price*m.transferSeconds-age, 0) + tieWeight*fill*m.transferSeconds
+	return price + tieWeight*fill*m.transferSeconds
 }
 
 // getDuration returns the seconds in which size bytes arrive at rate.
@@ -176,7 +176,7 @@ func (p *Planner) getPlacementPrice(r *request, candidate *node, isLocal bool) f
 	if isLocal {
 		return price
 	}
-	return price + p.getSitePrice(r, candidate.entry.site)
+	return price + p.getSitePrice(r, candidate) + p.getSheddingPrice(r, candidate)
 }
 
 // quoteDownload returns the offer for a whole object.

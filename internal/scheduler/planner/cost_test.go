@@ -75,3 +75,54 @@ func TestWorkerWithAgedDownloadsDelaysNoRepairOnOthers(t *testing.T) {
 	h.SetLiveness(workers[5], state.Dead)
 	h.runUntil(200, func() bool { return len(workers[5].Versions) == 0 })
 }
+
+func TestWorkersThatJoinTogetherGetOneReplicaOfACorrection(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	h.addChunks(400, h.AddWorkers(60, 40*chunkSize))
+	joiners := h.AddWorkers(3, 40*chunkSize)
+	h.runUntilVisible(13, h.Put(h.NewChunk(0, 10, chunkSize)))
+	assert.Equal(t, 1, len(joiners[0].Versions)+len(joiners[1].Versions)+len(joiners[2].Versions))
+}
+
+func TestOnlyALargeCorrectionGoesToFastWorkersThatWouldShedIt(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	fast, slow := h.addCurrentWorkers(3, "", 40*chunkSize, 150), h.addUnrelatedWorkers(3, 40*chunkSize)
+	h.addChunks(20, fast)
+	placeCorrection := func(size int64) []*state.Worker {
+		change := h.Put(h.NewChunk(0, 10, size))
+		version := change.Adds[0]
+		h.runUntilVisible(20, change)
+		return listWorkers(version, state.Listed)
+	}
+	assert.ElementsMatch(t, fast, placeCorrection(chunkSize))
+	assert.ElementsMatch(t, slow, placeCorrection(chunkSize/2))
+}
+
+func TestMassRepairLeavesFastWorkersSpaceForCorrectionsUntilItStalls(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	slow := h.addCurrentWorkers(4, "", 400*chunkSize, 50)
+	h.addChunks(200, slow)
+	fast := h.addCurrentWorkers(1, "", 50*chunkSize, 500)[0]
+	h.SetLiveness(slow[0], state.Dead)
+	h.runCycles(290)
+	assert.InDelta(t, 32*chunkSize, fast.Usage.UsedBytes, 7*chunkSize)
+	h.runUntil(100, func() bool { return fast.Usage.UsedBytes == 50*chunkSize })
+}
+
+func TestStalledRepairRepeatsAnOperatorUntilASlowOneHasItsCopies(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(3, 100*chunkSize)
+	h.addChunks(20, workers)
+	sibling := h.Connect(h.Register("sibling", workers[1].Operator, 100*chunkSize))
+	slow := h.registerWorker("slow", "", 100*chunkSize, 10)
+	h.SetSetting("pause_rebalance", "true")
+	h.SetLiveness(workers[0], state.Dead)
+	h.runCycles(290)
+	assert.Empty(t, sibling.Versions)
+	h.runUntil(400, func() bool { return sibling.Usage.Count[state.Listed]+slow.Usage.Count[state.Listed] == 20 })
+	h.SetSetting("pause_rebalance", "false")
+	h.runUntil(2000, func() bool { return slow.Usage.Bytes[state.Listed] == 20*chunkSize })
+}

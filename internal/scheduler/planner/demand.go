@@ -55,6 +55,9 @@ func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
 		added.rank = uint64(math.MaxInt64 - task.version.Size)
 	case task.change != nil:
 		added.batch, added.rank = task.change.change.ID, 0
+	default:
+		// A version keeps its position when it returns from a backoff or from another queue.
+		added.batch = uint64(task.firstQueuedAt)
 	}
 	return added
 }

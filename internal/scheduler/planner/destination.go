@@ -16,15 +16,22 @@ type request struct {
 	excludedOperators []string
 	// Preferences, which hold while some worker meets them: the replica goes to
 	// requiredOperator, and if isHot, to a worker with query capacity left. Unless
-	// acceptsFailing, it goes to none of failedOn, and to no worker with a penalty.
+	// acceptsFailing, it goes to none of failedOn, and to no worker that has a penalty
+	// or has lost a copy of the version.
 	requiredOperator      string
 	failedOn              []*state.Worker
 	isHot, acceptsFailing bool
 	// isExtra means that the floor is met without this replica.
 	// isSpare means that it is a spare; see spares.go.
 	isExtra, isSpare bool
+	// needsIdleWorker excludes the workers that have a download of this reason.
+	needsIdleWorker bool
+	// inheritsOriginShare means that it replaces a download that releases its share of origin_budget.
+	inheritsOriginShare bool
 	// spread describes the sites of the version's other replicas.
 	spread siteSpread
+	// joiners holds the workers of those replicas whose cohort counts as a site.
+	joiners []*state.Worker
 	// freeSeconds of a transfer cost nothing, because the rest of its queue takes longer.
 	// So slow workers take part in a large job, but not in its end.
 	freeSeconds float64
@@ -40,6 +47,7 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 	}
 	operators := listOperators(c.holders, c.incoming)
 	r.isExtra = len(operators) >= version.Floor() && !isEmergency(reason)
+	r.joiners = p.listJoiners(&r, c)
 	r.isSpare = p.needsOnlySpare(task, c)
 	if !r.isExtra || r.isSpare {
 		r.excludedOperators = operators
@@ -65,7 +73,7 @@ func (r *request) allows(candidate *node) bool {
 	if candidate.getFreeBytes() < r.version.Size || slices.Contains(r.excludedOperators, worker.Operator) {
 		return false
 	}
-	isFailing := candidate.health.penalty > 0 || slices.Contains(r.failedOn, worker)
+	isFailing := candidate.health.penalty > 0 || slices.Contains(r.failedOn, worker) || candidate.hasLost(r.version)
 	return r.version.FindReplica(worker) == nil && !slices.Contains(r.excludedWorkers, worker) && (r.acceptsFailing || !isFailing)
 }
 
@@ -142,8 +150,18 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 		r.freeSeconds = 0
 	}
 	// An urgent download does not wait for origin_budget. It preempts one that has a share.
+	needsOriginShare := isUrgent(r.reason) && !r.inheritsOriginShare
 	matches := func(candidate *node) bool {
-		return p.canHold(r, candidate) && p.fleet.canPreempt(candidate, r.reason) && (!isUrgent(r.reason) || p.isWithinOriginBudget(candidate, r.version.Size))
+		if r.needsIdleWorker && candidate.loads[r.reason].ownCount > 0 {
+			return false
+		}
+		return p.canHold(r, candidate) && p.fleet.canPreempt(candidate, r.reason) && (!needsOriginShare || p.isWithinOriginBudget(candidate, r.version.Size))
+	}
+	matchesOutsideCohort := func(candidate *node) bool { return matches(candidate) && !p.repeatsCohort(r, candidate) }
+	considerDownload := func(candidate *node) {
+		if candidate != nil {
+			considerOffer(model.quoteDownload(r.reason, candidate, float64(r.version.Size)))
+		}
 	}
 	orders := []pb.Reason{r.reason}
 	if r.age > 0 {
@@ -152,8 +170,10 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 	}
 	for _, current := range p.fleet.pools {
 		for _, order := range orders {
-			if candidate := current.byCost[order].findFirst(matches); candidate != nil {
-				considerOffer(model.quoteDownload(r.reason, candidate, float64(r.version.Size)))
+			candidate := current.byCost[order].findFirst(matches)
+			considerDownload(candidate)
+			if candidate != nil && p.repeatsCohort(r, candidate) {
+				considerDownload(current.byCost[order].findFirst(matchesOutsideCohort))
 			}
 		}
 	}

@@ -98,7 +98,7 @@ func TestRepairDoesNotWaitForTheSweepOfOtherWorkers(t *testing.T) {
 
 func TestLastCopyPreemptsNoChangeWhileAWorkerIsIdle(t *testing.T) {
 	h := newHarness(t)
-	workers := h.AddWorkers(9, 10*chunkSize)
+	workers := h.addUnrelatedWorkers(9, 10*chunkSize)
 	version := h.AddVisible(0, 1, chunkSize, workers[:3]...)
 	h.AddVisible(1, 2, 5*chunkSize, workers[3:6]...)
 	h.Put(h.NewChunk(2, 3, chunkSize))

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"time"
+
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
@@ -15,6 +17,10 @@ type fleet struct {
 
 	// members holds the workers whose replicas are expected to stay, by fill.
 	members nodeIndex
+	// medianShare of the members, emptiest first, had half of the capacity at the last
+	// scan. The next scan is due at medianExpiresAt.
+	medianShare     float64
+	medianExpiresAt time.Duration
 	// usable holds the members that can take a download now or soon, by free bytes.
 	usable nodeIndex
 	// pools holds the destinations: the usable workers that report on time.
@@ -73,6 +79,27 @@ func (f *fleet) getMeanFill() float64 {
 	return float64(f.activeBytes) / float64(max(f.capacity-f.idleCapacity, 1))
 }
 
+// getMedianFill is weighted by capacity. Unlike the mean it does not fall with a few empty
+// joiners, and unlike the plain median it does not rise with many small, fast workers.
+func (f *fleet) getMedianFill() float64 {
+	median, _ := f.members.GetAt(int(f.medianShare * float64(f.members.Len())))
+	return median.key
+}
+
+func (f *fleet) updateMedianShare() {
+	var index, capacity int64
+	f.members.Scan(func(item indexItem) bool {
+		capacity += item.node.entry.capacity
+		if capacity > f.capacity/2 {
+			return false
+		}
+		index++
+		return true
+	})
+	// The middle of the member's interval is safe from rounding.
+	f.medianShare = (float64(index) + 0.5) / float64(max(f.members.Len(), 1))
+}
+
 // getTotalRate returns the bytes per second that the members can download together.
 func (f *fleet) getTotalRate() float64 { return float64(max(f.budget, 1)) }
 
@@ -87,7 +114,7 @@ func (p *Planner) refreshFleet() {
 		}
 	}
 	for _, current := range f.stale {
-		current.isStale, current.hasProposals, current.plannedBytes = false, false, 0
+		current.isStale, current.hasProposals, current.plannedBytes, current.relistedBytes = false, false, 0, 0
 		f.reindex(current)
 		if p.state.Worker(current.worker.ID) == nil {
 			delete(f.nodes, current.worker)
@@ -97,6 +124,10 @@ func (p *Planner) refreshFleet() {
 	clear(f.stale)
 	f.stale = f.stale[:0]
 
+	if p.now >= f.medianExpiresAt {
+		f.updateMedianShare()
+		f.medianExpiresAt = p.now + p.settings.SilenceTimeout()
+	}
 	model := p.buildCostModel()
 	if model.isCloseTo(&f.model) {
 		return
@@ -117,7 +148,7 @@ func (f *fleet) buildEntry(current *node) indexEntry {
 		budget:        worker.Spec.GetDownloadBudget(),
 		queryCapacity: worker.Spec.GetQueryCapacity(),
 		capacity:      worker.Spec.GetCapacity(),
-		activeBytes:   worker.Usage.ActiveBytes() + current.plannedBytes - current.outgoingBytes,
+		activeBytes:   worker.Usage.ActiveBytes() + current.plannedBytes + current.relistedBytes - current.outgoingBytes,
 		freeBytes:     max(current.getFreeBytes(), 0),
 	}
 	entry.fill = current.getShare(entry.activeBytes)

@@ -150,6 +150,19 @@ func (h *harness) addCurrentWorkers(count int, site string, capacity int64, budg
 	return workers
 }
 
+// addUnrelatedWorkers registers workers so many commits apart that they form no cohort.
+func (h *harness) addUnrelatedWorkers(count int, capacity int64) (workers []*state.Worker) {
+	const commitsApart = 40
+	for range count {
+		worker := h.AddWorkers(1, capacity)[0]
+		for h.Number() < worker.Incarnation+commitsApart {
+			h.RunCycle(h.NewOperation(state.OpRecordProbe, nil, worker))
+		}
+		workers = append(workers, worker)
+	}
+	return workers
+}
+
 // newChunks describes count adjacent chunks, from the range that addChunks gives firstIndex.
 func (h *harness) newChunks(firstIndex, count int64) (chunks []*pb.ChunkSpec) {
 	for index := firstIndex; index < firstIndex+count; index++ {

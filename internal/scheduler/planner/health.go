@@ -28,6 +28,8 @@ type health struct {
 	// penaltyCount times. It excludes no worker, because an outage of the origin hits all.
 	penalty, penaltyUntil time.Duration
 	penaltyCount          int
+
+	lost lostCopies
 }
 
 func (h *health) hasDiskFault() bool { return h.diskError != "" }
@@ -79,6 +81,9 @@ func (p *Planner) updateHealth(current *node, diskError string) {
 	if h.penalty != 0 && p.now >= h.penaltyUntil {
 		h.penalty = 0
 		p.fleet.markStale(current)
+	}
+	if p.now >= h.lost.expiresAt {
+		h.lost.versionIDs = nil
 	}
 	if h.failureCount > 0 && p.now > h.penaltyUntil+p.settings.RepairDelay<<maxFailureDoublings {
 		h.failureCount, h.penaltyCount = 0, 0

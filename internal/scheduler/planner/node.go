@@ -58,8 +58,9 @@ type node struct {
 	// preemptedSeconds sums, by reason, the downloads that count toward maxPreemption.
 	preemptedSeconds [reasonCount]float64
 	hasProposals     bool
-	// plannedBytes is assigned by the last step. outgoingBytes is being moved away.
-	plannedBytes, outgoingBytes int64
+	// plannedBytes is assigned by the last step, and relistedBytes is listed by it from
+	// retired copies. outgoingBytes is being moved away.
+	plannedBytes, relistedBytes, outgoingBytes int64
 	// hotLoad is the reads per second that it gets for hot chunks.
 	hotLoad float64
 	// underfilledAt is the last evaluation that found it below filledRatio. It has been below

@@ -10,6 +10,10 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
+// stalledRepairDelays is the number of repair delays, an hour by default, for which a
+// repair leaves a worker idle because it is nearly full or would repeat an operator.
+const stalledRepairDelays = 30
+
 // placeReplica returns demandContinues if it has assigned the replica.
 func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demandOutcome {
 	isFeasible := p.relaxUntilFeasible(r)
@@ -19,6 +23,9 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 	}
 	if isFeasible && selected.node == nil {
 		selected = p.findCheapestOffer(r)
+	}
+	if isFeasible && p.isStalledRepair(r, &selected) {
+		selected = p.findIdleOffer(*r, selected)
 	}
 	switch {
 	case r.isSpare && (!isFeasible || !p.isSpareUseful(r, c.incoming, &selected)):
@@ -32,7 +39,7 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		task.failedRoundCount++
 		p.backOff(task, task.describeFailure())
 		return demandEnded
-	case selected.node == nil || p.fleet.isQueueFull(selected.node, r.reason):
+	case p.isBlocked(r, &selected):
 		task.waitingReason = p.describeBusyWorkers()
 		return demandBlocked
 	}
@@ -48,6 +55,31 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 	p.assign(task, r.reason, &selected, source)
 	c.incoming = append(c.incoming, selected.node.worker)
 	return demandContinues
+}
+
+// isBlocked reports whether the request has to wait for a download slot.
+func (p *Planner) isBlocked(r *request, cheapest *offer) bool {
+	return cheapest.node == nil || p.fleet.isQueueFull(cheapest.node, r.reason)
+}
+
+// isStalledRepair reports whether a repair has waited so long for the cheapest workers
+// that it takes any idle one.
+func (p *Planner) isStalledRepair(r *request, cheapest *offer) bool {
+	return r.reason == repair && r.age > stalledRepairDelays*p.settings.RepairDelay.Seconds() && p.isBlocked(r, cheapest)
+}
+
+// findIdleOffer repeats an operator if it must, which a balance move later corrects. It
+// returns fallback if no idle worker can take the replica.
+func (p *Planner) findIdleOffer(r request, fallback offer) offer {
+	r.needsIdleWorker = true
+	for _, operators := range [][]string{r.excludedOperators, nil} {
+		r.excludedOperators = operators
+		cheapest := p.findCheapestOffer(&r)
+		if cheapest.node != nil {
+			return cheapest
+		}
+	}
+	return fallback
 }
 
 func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *node) {

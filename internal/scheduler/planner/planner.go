@@ -59,7 +59,8 @@ type Planner struct {
 	confirming, adopting map[replicaKey]bool
 
 	// copyBytes sums the sizes of the downloads, by the reason of their assignment.
-	copyBytes [reasonCount]int64
+	copyBytes   [reasonCount]int64
+	changeSizes sizeWindow
 	// spareCredit is the bytes that corrections may spend on spares.
 	spareCredit float64
 	// originSuccessAt is when a download from the origin was last completed.
@@ -107,6 +108,8 @@ type task struct {
 	// replaceAfter delays the replacement of slow downloads, longer each time.
 	replaceAfter     time.Duration
 	replacementCount int
+	// shareReleaseCount counts toward maxShareReleases.
+	shareReleaseCount int
 	// moveSource is the worker that a balance move relieves.
 	moveSource *node
 
@@ -172,7 +175,9 @@ func (p *Planner) ObserveCommit(result *state.Result, now time.Duration) {
 		p.observeChange(change)
 	}
 	for _, version := range result.Versions {
-		p.markDirty(p.getTask(version))
+		task := p.getTask(version)
+		p.markDirty(task)
+		p.finishMove(task)
 		p.hotspots.track(version, now)
 	}
 	for _, dataset := range result.Datasets {
@@ -194,6 +199,7 @@ func (p *Planner) Plan(step *Step) {
 	p.visitsLeft = maxVisitsPerStep
 	p.refreshFleet()
 	p.collectConfirmations()
+	p.collectLosses()
 	if p.state.IsRestoring() {
 		p.reviewVersions()
 		return
@@ -206,7 +212,7 @@ func (p *Planner) Plan(step *Step) {
 		return
 	}
 	p.serveDemands()
-	if !p.settings.IsRebalancePaused() && !step.MassFailure {
+	if p.canRebalance() {
 		p.balanceFill()
 		p.moveBetweenSites()
 	}

@@ -36,6 +36,7 @@ func (p *Planner) review(task *task) {
 		p.updateListing(task, &c)
 	}
 	p.markStragglers(task, &c)
+	p.releaseOriginShares(task, &c)
 	p.reuseRetiredCopies(task, &c)
 	p.promoteDownloads(task, &c)
 	p.cancelSurplusDownloads(task, &c)
@@ -59,6 +60,7 @@ func (p *Planner) review(task *task) {
 		}
 		p.enqueue(task, &c, reason)
 	case task.change == nil && len(c.incoming)+len(c.stragglers) == 0:
+		p.relistForBalance(task, &c)
 		p.finishTask(task)
 	default:
 		task.queuedAs, task.waitingReason = noReason, ""
@@ -182,7 +184,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 	version := task.version
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
-		if replica.State != state.Retired || !worker.IsEligible() || p.fleet.overdue[worker] {
+		if replica.State != state.Retired || !worker.IsEligible() || p.fleet.overdue[worker] || p.fleet.getNode(worker).hasLost(version) {
 			continue
 		}
 		counted := task.planned

@@ -115,10 +115,12 @@ func (p *Planner) getSiteSpread(version *state.Version, groups ...[]*state.Worke
 	return spread
 }
 
-// getSitePrice returns the seconds that the download waits to avoid this site.
-func (p *Planner) getSitePrice(r *request, candidate *site) float64 {
-	price := policies[r.reason].sitePrice * p.fleet.model.transferSeconds
+// getSitePrice returns the seconds that the download waits to avoid the destination's site.
+func (p *Planner) getSitePrice(r *request, destination *node) float64 {
+	candidate, price := destination.entry.site, policies[r.reason].sitePrice*p.fleet.model.transferSeconds
 	switch {
+	case p.repeatsCohort(r, destination):
+		return repeatedSiteShare * price
 	case slices.Contains(r.spread.lacking, candidate):
 		return 0
 	case len(r.spread.lacking) == 0 && !slices.Contains(r.spread.occupied, candidate):

@@ -124,6 +124,7 @@ func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *dow
 	}
 	c.incoming = removeWorker(c.incoming, current.worker)
 	r := p.newRequest(task, &c, entry.reason)
+	r.inheritsOriginShare = current.isUnderperforming() && p.canReleaseOriginShare(task, entry)
 	if current.health.penalty > 0 {
 		p.relaxPlacement(&r)
 	}

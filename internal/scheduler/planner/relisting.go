@@ -1,0 +1,51 @@
+package planner
+
+import "github.com/fathom-archive/chunksched/internal/scheduler/state"
+
+// A worker that returns after its replicas were replaced holds only retired copies. Dropping
+// them would leave it empty and the others too full, until balance moves had downloaded as
+// much again. Listing such a copy in place of a fuller worker's is a move without a transfer.
+
+// relistForBalance starts at most one such move, for a version that needs nothing else.
+func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
+	version := task.version
+	// A dirty task has operations in this step, which c does not show.
+	isStable := !task.isDirty && c.reportingCount == len(c.holders) && len(c.holders) == version.Floor()
+	if !isStable || !p.canRebalance() {
+		return
+	}
+	for _, replica := range version.Replicas {
+		if replica.State != state.Retired {
+			continue
+		}
+		destination := p.fleet.getNode(replica.Worker)
+		source := p.findRelistingSource(version, c.holders, destination)
+		if source == nil {
+			continue
+		}
+		p.emit(task, state.OpList, replica.Worker, noReason)
+		destination.relistedBytes += version.Size
+		p.fleet.reindex(destination)
+		p.fleet.markStale(destination)
+		p.setMoveSource(task, source)
+		p.fleet.reindex(source)
+		return
+	}
+}
+
+// findRelistingSource returns the fullest holder that the destination's copy can replace, or nil.
+func (p *Planner) findRelistingSource(version *state.Version, holders []*state.Worker, destination *node) (source *node) {
+	// The copies of a worker that was quarantined for wrong answers may be damaged.
+	isTrusted := destination.entry.isDestination && destination.worker.QuarantineCount == 0 && !destination.hasLost(version)
+	if !isTrusted || destination.entry.fill >= p.fleet.getMeanFill()*filledRatio {
+		return nil
+	}
+	for _, worker := range holders {
+		holder := p.fleet.getNode(worker)
+		isFullest := source == nil || holder.entry.fill > source.entry.fill
+		if isFullest && p.isBetterPlacement(version, holder, destination) {
+			source = holder
+		}
+	}
+	return source
+}
