@@ -45,6 +45,15 @@ func TestEditMovesItsPatchAndItsRevertMovesNothing(t *testing.T) {
 	assert.Greater(t, slices.Min(result.TimeOverBoundSamples), 1.0)
 }
 
+func TestRevertWithinOneSiteTakesOnlyTheReadOfItsCopy(t *testing.T) {
+	spec := parseThreeSites(t, "{at: 1s, action: correct_chunks, count: 1, atomic: true}, {at: 30s, action: revert_change}")
+	spec.Sites = spec.Sites[:1]
+	result := runScenario(t, spec, Options{Scale: ScaleLarge})
+	assertPromisesKept(t, result)
+	assert.Greater(t, result.RevertSeconds.Max, 2.0, "reading the retained copy takes 2 s")
+	assert.Less(t, result.RevertSeconds.Max, 2.1, "the messages take 10 ms, and no step waits for a cycle")
+}
+
 func TestOriginFirstByteDelaysAnEdit(t *testing.T) {
 	spec := parseThreeSites(t, "{at: 1s, action: correct_chunks, count: 1, changed_fraction: 0.001}")
 	undelayed := runScenario(t, spec, Options{Scale: ScaleLarge})

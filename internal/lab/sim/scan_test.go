@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 )
 
 const singleReplicaScans = `
@@ -36,6 +39,18 @@ func TestRequestToRestartedWorkerIsRepeatedAtOnce(t *testing.T) {
 	})
 	require.NoError(t, c.finish())
 	assert.True(t, hasBytes)
+}
+
+func TestOutageDuringAReadDoesNotExcuseItsLateStart(t *testing.T) {
+	c := startTestCluster(t, singleReplicaScans, Options{})
+	c.isSatisfiable = true
+	late := &query{
+		s: c.simulation, snapshot: c.checker.newest, chunks: []*snapshot.Chunk{{}},
+		readStartedAt: c.now, deadline: c.now, outageTime: time.Minute,
+	}
+	require.ErrorContains(t, c.checkFailedRead(late, c.workers[0], gatewaycore.ErrDeadline), "could have answered")
+	late.priorOutageTime = late.outageTime
+	assert.NoError(t, c.checkFailedRead(late, c.workers[0], gatewaycore.ErrDeadline))
 }
 
 func TestOnlyAnOutageExcusesALateScan(t *testing.T) {

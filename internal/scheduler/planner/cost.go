@@ -38,7 +38,8 @@ type policy struct {
 
 const reasonCount = int(unavailable) + 1
 
-// policies is explained, with the alternatives that were measured, in journal/finish-time.md.
+// policies is explained, with the alternatives that were measured, in journal/finish-time.md
+// and journal/planner-worst-cases.md.
 var policies = [reasonCount]policy{
 	unavailable: {delayWeight: 1, freeShare: 1},
 	lastCopy:    {delayWeight: 1, freeShare: 1},
