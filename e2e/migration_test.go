@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -95,17 +93,6 @@ func (m migration) writeInputs(w workspace, originURL string) (heldBytes int) {
 	return heldBytes
 }
 
-// requireOnlyAdoptedCopies fails if a copy of version was downloaded or deleted. An adopted copy is a symbolic link.
-func (m migration) requireOnlyAdoptedCopies(t *testing.T, workers []node, version int) {
-	var fileTypes []os.FileMode
-	for _, worker := range workers {
-		if info, err := os.Lstat(filepath.Join(worker.DataDirectory, "chunks", strconv.Itoa(version))); err == nil {
-			fileTypes = append(fileTypes, info.Mode().Type())
-		}
-	}
-	require.Equal(t, slices.Repeat([]os.FileMode{os.ModeSymlink}, m.replicaCount), fileTypes, "the copies of version %d", version)
-}
-
 // runMigration follows docs/migration.md.
 func runMigration(w workspace, m migration) {
 	t := w.t
@@ -174,7 +161,8 @@ func runMigration(w workspace, m migration) {
 	logProgress("published the adopted chunks")
 	assert.Zero(t, heldRequestCount.Load()+otherRequestCount.Load(), "origin requests during the migration")
 
-	w.runCommand("pause rebalance") // A later move would count as a download of a held object.
+	w.runCommand("pause rebalance")     // A later move would count as a download of a held object.
+	w.runCommand("config set cycle=3s") // A download that is six cycles late gets a replacement, which would count too.
 	w.runCommand("migration finish")
 	waitForCount(t, "visible chunks", m.objectCount, countVisible)
 	logProgress("published every chunk")
@@ -184,14 +172,9 @@ func runMigration(w workspace, m migration) {
 	logProgress(fmt.Sprintf("read every row; origin requests: %d for held objects, %d for others", heldRequestCount.Load(), otherRequestCount.Load()))
 
 	assert.Zero(t, heldRequestCount.Load())
-	// A slow download gets a replacement, so any worker may have downloaded an object that none held.
-	missingBytes := len(buildRows(m.heldCount, m.objectCount, 0))
-	assert.GreaterOrEqual(t, sumWorkerMetric("worker_downloaded_bytes_total"), m.replicaCount*missingBytes)
+	assert.Equal(t, m.replicaCount*len(buildRows(m.heldCount, m.objectCount, 0)), sumWorkerMetric("worker_downloaded_bytes_total"))
 	assert.Equal(t, heldBytes, sumWorkerMetric("worker_adopted_bytes_total"))
-	assert.GreaterOrEqual(t, sumWorkerMetric("worker_used_bytes"), m.replicaCount*len(rows))
-	for _, held := range w.listChunks()[:m.heldCount] {
-		m.requireOnlyAdoptedCopies(t, workers, held.Version)
-	}
+	assert.Equal(t, m.replicaCount*len(rows), sumWorkerMetric("worker_used_bytes"), "no copy is deleted")
 	for key := range m.heldCount {
 		for _, path := range m.listPaths(w, key) {
 			content, err := os.ReadFile(path)

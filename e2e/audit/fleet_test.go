@@ -6,7 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"maps"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -30,62 +30,41 @@ func auditFleetLifecycle(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	c.runCommand("dataset create events --replicas %d", replicaFloor)
 	c.runCommand("pause rebalance")
-	missingCounts := c.migrateUnderFaults(random)
+	missingCount := c.migrateUnderFaults(random)
+	c.runCommand("config set cycle=3s") // A download that is six cycles late gets a replacement, which would count too.
 	c.runCommand("migration finish")
 	c.waitUntil("the import is visible", func() bool { return c.getStatus().PendingChanges == 0 })
 	require.NoError(t, c.ctx.Err())
-	c.checkDownloads(missingCounts)
+	assert.Equal(t, missingCount, c.countDownloads(), "downloads after the migration")
 
-	c.runCommand("config set max_query_duration=9s")
+	c.runCommand("config set max_query_duration=9s cycle=%s", cycle)
 	c.correctWithPausedSchedulers()
 	c.leaveUnderLoad(c.workers[random.IntN(workerCount)], 15*time.Second)
 	c.revokeOnOpenConnections()
 }
 
-// countDownloads counts the workers that have a regular file of each version. An adopted copy is a symbolic link.
-func (c *cluster) countDownloads() map[uint64]int {
-	counts := map[uint64]int{}
+// countDownloads counts the workers' regular files. An adopted copy is a symbolic link.
+func (c *cluster) countDownloads() (count int) {
 	for _, worker := range c.workers {
-		versions := listFiles(worker, "partial")
-		maps.Copy(versions, listFiles(worker, "chunks"))
-		for version := range versions {
-			if _, err := os.Readlink(filepath.Join(worker.DataDirectory, "chunks", fmt.Sprint(version))); err != nil {
-				counts[version]++
+		entries, _ := os.ReadDir(filepath.Join(worker.DataDirectory, "chunks"))
+		for _, entry := range entries {
+			if entry.Type()&fs.ModeSymlink == 0 {
+				count++
 			}
 		}
+		count += len(listFiles(worker, "partial"))
 	}
-	return counts
+	return count
 }
 
-// checkDownloads requires a download for each missing copy, and allows one replacement of it, as it may have been slow.
-func (c *cluster) checkDownloads(missingCounts map[int64]int) {
-	downloadCounts, chunks := c.countDownloads(), c.waitForSample().Chunks
-	require.Len(c.t, chunks, len(missingCounts))
-	downloadTotal, missingTotal := 0, 0
-	for _, listed := range chunks {
-		downloadTotal += downloadCounts[listed.Version]
-		missingTotal += missingCounts[listed.Start]
-		assert.GreaterOrEqual(c.t, downloadCounts[listed.Version], missingCounts[listed.Start], "downloads of the chunk at %d", listed.Start)
-		assert.LessOrEqual(c.t, downloadCounts[listed.Version], 2*missingCounts[listed.Start], "downloads of the chunk at %d", listed.Start)
-	}
-	assert.LessOrEqual(c.t, downloadTotal-missingTotal, missingTotal/2, "replaced downloads")
-}
-
-func (c *cluster) waitForSample() (s *sample) {
-	c.waitUntil("the chunks are listed", func() bool { s = c.takeSample(); return s != nil })
-	require.NotNil(c.t, s)
-	return s
-}
-
-// migrateUnderFaults returns the number of copies that the floor needs and no worker has, by the chunk's start.
-func (c *cluster) migrateUnderFaults(random *rand.Rand) map[int64]int {
-	missingCounts := map[int64]int{}
+// migrateUnderFaults returns the number of copies that the floor needs and no worker has.
+func (c *cluster) migrateUnderFaults(random *rand.Rand) (missingCount int) {
 	var manifest []byte
 	for start := int64(0); start < datasetKeys; start += slotKeys {
 		added := c.prepareChange(&submission{From: start, To: start + slotKeys}, start+slotKeys).request["add"].([]object)[0]
 		manifest = appendManifestLine(manifest, added)
 		name, copyCount := filepath.Base(added["url"].(string)), []int{0, 1, 2, 3, 3, 3, 4, 5}[random.IntN(8)]
-		missingCounts[start] = max(0, replicaFloor-copyCount)
+		missingCount += max(0, replicaFloor-copyCount)
 		for rank, index := range random.Perm(workerCount) {
 			directory := c.workers[index].DataDirectory + ".files"
 			c.checkError(os.MkdirAll(directory, 0o755))
@@ -120,7 +99,7 @@ func (c *cluster) migrateUnderFaults(random *rand.Rand) map[int64]int {
 	})
 	stop()
 	observer.Wait()
-	return missingCounts
+	return missingCount
 }
 
 func (c *cluster) restartNode(n *node) {
@@ -133,8 +112,8 @@ func (c *cluster) restartNode(n *node) {
 func (c *cluster) forbidDownloadsAndDeletions(ctx context.Context) {
 	previous := map[*node]map[uint64]int64{}
 	for sleepFor(ctx, pollInterval) {
-		if counts := c.countDownloads(); len(counts) > 0 {
-			c.checkError(fmt.Errorf("copies were downloaded during the migration, by version: %v", counts))
+		if count := c.countDownloads(); count > 0 {
+			c.checkError(fmt.Errorf("%d copies were downloaded during the migration", count))
 		}
 		for _, worker := range c.workers {
 			current := listFiles(worker, "chunks")
@@ -206,7 +185,9 @@ func (c *cluster) leaveUnderLoad(worker *node, retention time.Duration) {
 	assert.GreaterOrEqual(c.t, c.getTime()-start, retention)
 	c.killNode(worker)
 	c.waitUntil("the dataset is read without the worker", func() bool { return readDataset(c.gateways[0]) })
-	s := c.waitForSample()
+	var s *sample
+	c.waitUntil("the chunks are listed", func() bool { s = c.takeSample(); return s != nil })
+	require.NotNil(c.t, s)
 	for _, listed := range s.Chunks {
 		assert.NotContains(c.t, listed.Replicas, worker.Name)
 		assert.GreaterOrEqual(c.t, len(listed.Replicas), replicaFloor)
