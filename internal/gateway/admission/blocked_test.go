@@ -83,7 +83,8 @@ func TestBlockedQueriesDoNotDelayOthers(t *testing.T) {
 				s.sendLoad(others, capacity*4/5, 5*time.Second)
 				s.queries.Wait()
 				assert.Len(t, others.waits, 4*capacity)
-				assert.LessOrEqual(t, slices.Max(others.waits), expiryInterval)
+				assert.LessOrEqual(t, slices.Max(others.waits), sampleInterval)
+				assert.Zero(t, slices.Max(others.waits[capacity/5:]), "a query has waited after the first adjustment of the limit")
 			})
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"runtime/metrics"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,10 +30,10 @@ const (
 
 // The minimum limits keep processorsPerMinLimit processors busy if the workers are near.
 // More would only need more connections to them.
-const minSmallLimit, minLargeLimit, processorsPerMinLimit = 16, 4, 2
+const minSmallLimit, minLargeLimit, processorsPerMinLimit = 16, 8, 2
 
-// smallRunQueueMargin is added to the run queue target of ClassSmall, whose queries become runnable in batches.
-const smallRunQueueMargin = 8
+// The run queue target of ClassSmall is a few milliseconds of work. That of ClassLarge is one answer for each processor.
+const smallRunQueuePerProcessor, maxSmallRunQueue = 10, 48
 
 // maxSmallSize is the largest answer of ClassSmall, in bytes: about 25 ms of CPU time.
 const maxSmallSize = 16 << 20
@@ -81,8 +82,8 @@ func NewGate(processorCount int) *Gate {
 		queueSlots:     httpserver.NewClientLimit(maxQueueLength),
 		queued:         make(chan struct{}, 1),
 		limiters: [classCount]*limiter{
-			ClassSmall: newLimiter(minSmallLimit*scale, processorCount+smallRunQueueMargin),
-			ClassLarge: newLimiter(minLargeLimit*scale, processorCount),
+			ClassSmall: newLimiter(minSmallLimit*scale, min(smallRunQueuePerProcessor*processorCount, maxSmallRunQueue), processorCount),
+			ClassLarge: newLimiter(minLargeLimit*scale, processorCount, processorCount),
 		},
 	}
 }
@@ -155,6 +156,16 @@ func (g *Gate) cancelWaiter(class Class, cancelled *waiter) {
 // QueueLength returns the number of queries that wait in Acquire.
 func (g *Gate) QueueLength() int { return int(g.queueLength.Load()) }
 
+// isCongested reports whether many queries wait for lack of CPU time.
+func (g *Gate) isCongested() bool {
+	if g.QueueLength() < congestedLengthPerProcessor*g.processorCount {
+		return false
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.ContainsFunc(g.limiters[:], func(current *limiter) bool { return current.limit.isSaturated() })
+}
+
 // Run adjusts the limits and refuses expired queries until ctx ends. It has no timer
 // while the limits are not reached.
 func (g *Gate) Run(ctx context.Context, getQueryTimeout func() time.Duration) {
@@ -169,25 +180,34 @@ func (g *Gate) Run(ctx context.Context, getQueryTimeout func() time.Duration) {
 }
 
 func (g *Gate) adjustUntilSettled(ctx context.Context, getQueryTimeout func() time.Duration) {
-	expiredAt := time.Now()
-	for isSettled := false; !isSettled && ctxtime.Sleep(ctx, sampleInterval); {
+	expiredAt, answerCount := time.Now(), 0
+	for ctxtime.Sleep(ctx, sampleInterval) {
 		now := time.Now()
-		g.adjustLimits(g.countRunnable(), now)
-		if now.Sub(expiredAt) >= expiryInterval {
-			expiredAt, isSettled = now, g.refuseExpired(getQueryTimeout(), now)
+		answerCount += g.adjustLimits(g.countRunnable(), now)
+		elapsed := now.Sub(expiredAt)
+		if elapsed < expiryInterval {
+			continue
 		}
+		g.backpressure.observeAnswerRate(float64(answerCount) / elapsed.Seconds())
+		isSettled := g.refuseExpired(getQueryTimeout(), now)
+		if isSettled {
+			return
+		}
+		expiredAt, answerCount = now, 0
 	}
 }
 
-func (g *Gate) adjustLimits(runnableCount int, now time.Time) {
+// adjustLimits returns the number of answers since its previous call.
+func (g *Gate) adjustLimits(runnableCount int, now time.Time) (answerCount int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	yieldingCount := int(g.yieldingCount.Load())
 	runnableCounts := [classCount]int{ClassSmall: max(runnableCount-yieldingCount, 0), ClassLarge: yieldingCount}
 	for class, current := range g.limiters {
-		g.backpressure.chargeAnswers(current.limit.answerCount, now)
+		answerCount += current.limit.answerCount
 		current.adjustLimit(runnableCounts[class], now)
 	}
+	return answerCount
 }
 
 func (g *Gate) refuseExpired(queryTimeout time.Duration, now time.Time) (isSettled bool) {

@@ -67,7 +67,7 @@ type readyListener struct{ net.Listener }
 
 func (readyListener) Accept() (net.Conn, error) { return nil, nil }
 
-func TestConnectionsAreThrottledOnlyWhileTheQueueIsLong(t *testing.T) {
+func TestConnectionsAreThrottledOnlyWhileManyQueriesWaitForCPUTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(1)
 		listener := gate.ThrottleListener(readyListener{})
@@ -76,14 +76,18 @@ func TestConnectionsAreThrottledOnlyWhileTheQueueIsLong(t *testing.T) {
 			for range gate.backpressure.connections.Burst() + connectionRate {
 				_, _ = listener.Accept()
 			}
-			return time.Since(startedAt).Round(time.Millisecond)
+			return time.Since(startedAt).Truncate(2 * congestionPollInterval)
 		}
-		fillClass(t, gate, ClassSmall)
+		slots := fillClass(t, gate, ClassSmall)
 		assert.Zero(t, measureAccepts())
 		for range congestedLengthPerProcessor {
 			go func() { _ = gate.Acquire(t.Context(), new(Slot), ClassSmall, heavyClient) }()
 		}
 		synctest.Wait()
+		assert.Zero(t, measureAccepts(), "connections are throttled while CPU time is idle")
+		time.Sleep(time.Second)
+		slots[0].RecordWrite(1)
+		gate.adjustLimits(maxSmallRunQueue, time.Now())
 		assert.Equal(t, time.Second, measureAccepts())
 	})
 }

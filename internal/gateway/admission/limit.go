@@ -14,6 +14,8 @@ const (
 	decreasePerAnswer = 0.25
 	// minStep, 20 queries a second, applies even without answers: if all queries block, a further one may not.
 	minStep = 0.2
+	// Unused slots absorb bursts, but an outage would take them all. unusedSlotRetention halves them in a third of a second.
+	unusedSlotRetention = 0.98
 )
 
 // concurrencyLimit rises while the process's run queue is short, and otherwise falls. Queries that wait
@@ -36,6 +38,7 @@ func (c *concurrencyLimit) observeRunQueue(runnableCount int) {
 	answers, running := float64(c.answerCount), float64(c.runningCount)
 	c.answerCount = 0
 	c.runQueueLength = (c.runQueueLength + float64(runnableCount)) / 2
+	upperBound := max(c.minValue+(1+increasePerAnswer)*running, unusedSlotRetention*c.value)
 	isDecreasePending := running > math.Ceil(c.value)
 	if !c.isSaturated() {
 		c.value += minStep + increasePerAnswer*answers
@@ -44,7 +47,5 @@ func (c *concurrencyLimit) observeRunQueue(runnableCount int) {
 	}
 	// What completes within a sample adds little delay, and costs less in batches than through the queue.
 	lowerBound := c.minValue + answers
-	// Unused slots would all be taken at the start of an outage or an overload.
-	upperBound := c.minValue + (1+increasePerAnswer)*running
 	c.value = min(max(c.value, lowerBound), upperBound)
 }

@@ -12,23 +12,26 @@ const (
 	maxQueueDelay = 15 * time.Second
 	// overloadedLengthPerSlot sizes an overloaded client's queue, so that it does not run empty between bursts of arrivals.
 	overloadedLengthPerSlot = 4
+	// Below minSaturatedShare, a queue is not due to a lack of CPU time, and early refusals would not help.
+	minSaturatedShare = 0.7
 )
 
 // limiter is the concurrency limit and the queue of one Class. It has no clock or lock.
 type limiter struct {
 	// limit has no free slot while queue has a waiter.
 	limit concurrencyLimit
-	queue fairQueue
+	queue *fairQueue
 	// wroteAt is the last time at which adjustLimit found hasWritten set by a query.
-	wroteAt     time.Time
-	hasWritten  atomic.Bool
-	saturatedAt time.Time
+	wroteAt    time.Time
+	hasWritten atomic.Bool
+	// saturatedShare is a moving average over about delayTarget.
+	saturatedShare float64
 }
 
-func newLimiter(minLimit, runQueueTarget int) *limiter {
+func newLimiter(minLimit, runQueueTarget, processorCount int) *limiter {
 	return &limiter{
 		limit: concurrencyLimit{minValue: float64(minLimit), value: float64(minLimit), runQueueTarget: float64(runQueueTarget)},
-		queue: fairQueue{byClient: map[httpserver.Client]*clientQueue{}},
+		queue: newFairQueue(processorCount),
 	}
 }
 
@@ -73,18 +76,19 @@ func (l *limiter) adjustLimit(runnableCount int, now time.Time) {
 		runnableCount = 0
 	}
 	l.limit.observeRunQueue(runnableCount)
+	const sampleWeight = float64(sampleInterval) / float64(delayTarget)
+	l.saturatedShare *= 1 - sampleWeight
 	if l.limit.isSaturated() {
-		l.saturatedAt = now
+		l.saturatedShare += sampleWeight
 	}
 	l.admitWaiters(now)
 }
 
 func (l *limiter) refuseExpired(queryTimeout time.Duration, now time.Time) {
-	// Early refusals help only against a lack of CPU time.
-	if now.Sub(l.saturatedAt) >= delayTarget {
+	if l.saturatedShare < minSaturatedShare {
 		l.queue.resetDetectors()
 	}
-	l.queue.refuseExpired(l.getMaxWait(queryTimeout, now), now)
+	l.queue.refuseExpired(l.getMaxWait(queryTimeout, now), l.limit.runningCount, now)
 }
 
 // getMaxWait leaves a query a part of its timeout to run. An outage leaves

@@ -15,7 +15,7 @@ import (
 // maxOverloadedWait is the wait after which an overloaded queue has refused a query.
 const maxOverloadedWait = delayTarget + expiryInterval
 
-func TestOverloadKeepsTheGoodputAndEndsWithinTwoSeconds(t *testing.T) {
+func TestOverloadKeepsTheGoodputAndEndsWithinASecond(t *testing.T) {
 	for _, extraWrites := range []int{0, 9} {
 		for _, loadPercent := range []int{150, 300} {
 			t.Run(fmt.Sprintf("%d writes at %d%%", 1+extraWrites, loadPercent), func(t *testing.T) {
@@ -23,12 +23,13 @@ func TestOverloadKeepsTheGoodputAndEndsWithinTwoSeconds(t *testing.T) {
 					answerRate := capacity / (1 + extraWrites)
 					excess, recovered := &workload{extraWrites: extraWrites}, &workload{extraWrites: extraWrites}
 					s.sendLoad(excess, answerRate*loadPercent/100, 10*time.Second)
-					s.sendLoad(&workload{extraWrites: extraWrites}, answerRate/2, 2*time.Second)
+					s.sendLoad(&workload{extraWrites: extraWrites}, answerRate/2, time.Second)
 					s.sendLoad(recovered, answerRate/2, 2*time.Second)
 					s.queries.Wait()
 					assert.GreaterOrEqual(t, len(excess.waits), 10*answerRate)
 					assert.Less(t, slices.Max(excess.waits), delayTarget+burstInterval)
-					assert.LessOrEqual(t, slices.Max(excess.waits[5*answerRate:]), maxOverloadedWait)
+					queueDuration := (overloadedLengthPerSlot + 1) * minSmallLimit * time.Second / time.Duration(answerRate)
+					assert.LessOrEqual(t, slices.Max(excess.waits[5*answerRate:]), min(queueDuration, maxOverloadedWait))
 					assert.Len(t, recovered.waits, answerRate)
 					assert.Zero(t, slices.Max(recovered.waits))
 				})
@@ -43,7 +44,7 @@ func TestRefusalsAreRateLimited(t *testing.T) {
 		s.sendLoad(flood, 5*capacity, 3*time.Second)
 		flood.refusalCount.Store(0)
 		s.sendLoad(flood, 5*capacity, time.Second)
-		assert.InEpsilon(t, responseRate-capacity+delayedRefusalRate, flood.refusalCount.Load(), 0.02)
+		assert.InEpsilon(t, promptRefusalRate-capacity+delayedRefusalRate, flood.refusalCount.Load(), 0.02)
 	})
 }
 
@@ -122,8 +123,8 @@ func TestUnequalFloodsBothGetAShare(t *testing.T) {
 		s.startLoad(faster, 2*capacity, 6*time.Second)
 		s.sendLoad(slower, capacity*5/4, 6*time.Second)
 		s.queries.Wait()
-		assert.Greater(t, len(faster.waits), capacity*5/2)
-		assert.Greater(t, len(slower.waits), capacity*5/2)
+		assert.Greater(t, len(faster.waits), 2*capacity)
+		assert.GreaterOrEqual(t, len(slower.waits), 3*capacity)
 	})
 }
 

@@ -46,12 +46,19 @@ type fairQueue struct {
 	length        int
 }
 
+func newFairQueue(processorCount int) *fairQueue {
+	return &fairQueue{
+		byClient:      map[httpserver.Client]*clientQueue{},
+		roundDetector: overloadDetector{maxExcess: maxExcessPerProcessor * processorCount},
+	}
+}
+
 func (q *fairQueue) getNextClient() *clientQueue { return q.round.Front().Value.(*clientQueue) }
 
 func (q *fairQueue) pushWaiter(client httpserver.Client, now time.Time) *waiter {
 	owner := q.byClient[client]
 	if owner == nil {
-		owner = new(clientQueue)
+		owner = &clientQueue{detector: overloadDetector{maxExcess: q.roundDetector.maxExcess}}
 		q.byClient[client] = owner
 	}
 	if owner.waiters.Len() == 0 {
@@ -128,19 +135,21 @@ func (q *fairQueue) resetDetectors() {
 }
 
 // refuseExpired applies delayTarget to overloaded queues, and maxWait to the others.
-func (q *fairQueue) refuseExpired(maxWait time.Duration, now time.Time) {
+// A burst includes the runningCount admitted queries, since a falling limit lengthens the queue by up to as many.
+func (q *fairQueue) refuseExpired(maxWait time.Duration, runningCount int, now time.Time) {
 	for client, owner := range q.byClient {
 		if owner.waiters.Len() > 0 {
+			owner.detector.observeQueue(owner.waiters.Len()+runningCount, now.Sub(owner.getOldest().queuedAt), now)
 			q.shortenClientQueue(owner, maxWait, now)
 		} else if !owner.detector.isOverloaded(now) {
 			delete(q.byClient, client)
 		}
 	}
+	q.roundDetector.observeQueue(q.round.Len()+runningCount, q.getRoundDelay(now), now)
 	q.shortenRound(now)
 }
 
 func (q *fairQueue) shortenClientQueue(owner *clientQueue, maxWait time.Duration, now time.Time) {
-	owner.detector.observeQueue(owner.waiters.Len(), now.Sub(owner.getOldest().queuedAt), now)
 	isOverloaded := owner.detector.isOverloaded(now)
 	if isOverloaded {
 		maxWait = min(maxWait, delayTarget)
@@ -163,7 +172,6 @@ func (q *fairQueue) getRoundDelay(now time.Time) time.Duration {
 }
 
 func (q *fairQueue) shortenRound(now time.Time) {
-	q.roundDetector.observeQueue(q.round.Len(), q.getRoundDelay(now), now)
 	for q.roundDetector.isOverloaded(now) && q.getRoundDelay(now) > delayTarget {
 		q.popNext(now).result <- ErrOverloaded
 		q.roundDetector.extendOverload(now)
