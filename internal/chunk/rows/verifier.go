@@ -136,7 +136,10 @@ func (v *Verifier) readRows() error {
 		return fmt.Errorf("%w: %w", proof.ErrInvalid, err)
 	}
 	v.rows, v.lineOffset = rows[:size], linesEnd
+	lacksLeadingRow := v.isBeforeFirstRow && v.spanStart > 0
 	switch {
+	case linesEnd == v.query.Size && lacksLeadingRow:
+		return fmt.Errorf("%w: the span at offset %d has no row, expected one with a key below %d", proof.ErrInvalid, v.spanStart, v.query.From)
 	case size < len(rows) || linesEnd == v.query.Size:
 		return io.EOF
 	case linesEnd+int64(len(v.incompleteLine)) == v.spanEnd:

@@ -19,6 +19,9 @@ import (
 // irregularFile has every irregularity of the format, and nested objects that look like rows.
 const irregularFile = "\xef\xbb\xbf\n{\"key\":1}\n{\"key\":3,\"x\":{\"key\":0}}\r\n \n\t{\"key\":3} \n{\"x\":{\"key\":9},\"key\":5}\n\n{\"key\":7}"
 
+// fileEndings can follow the last row.
+var fileEndings = []string{"", " ", "\n", "\r\n", "\n ", "\n \n\n"}
+
 type provenFile struct {
 	data, tree []byte
 	root       proof.Root
@@ -60,7 +63,12 @@ func (f provenFile) readUnprovenRows(t require.TestingT, from, to int64) string 
 
 // A sender can prove any span of the file. None may yield a wrong or incomplete answer.
 func TestNoProvenSpanYieldsAWrongAnswer(t *testing.T) {
-	file := newProvenFile(t, irregularFile)
+	for _, ending := range fileEndings {
+		t.Run(fmt.Sprintf("%q", ending), func(t *testing.T) { checkEverySpan(t, newProvenFile(t, irregularFile+ending)) })
+	}
+}
+
+func checkEverySpan(t *testing.T, file provenFile) {
 	size, verifier := int64(len(file.data)), new(rows.Verifier)
 	secondRowEnd := int64(strings.Index(irregularFile, "\r\n") + 2)
 	for _, query := range []rows.Query{{To: 9}, {To: 1}, {From: 2, To: 4}, {From: 3, To: 6}, {From: 4, To: 4}, {From: 5, To: 8}, {From: 8, To: 9}, {From: 3, To: 6, ResumeOffset: secondRowEnd}} {
@@ -126,7 +134,7 @@ func TestProvenRowsEqualUnprovenRowsAcrossResumes(t *testing.T) {
 }
 
 func FuzzVerifier(f *testing.F) {
-	file := newProvenFile(f, irregularFile)
+	file := newProvenFile(f, irregularFile+"\n")
 	for from := range uint8(9) {
 		f.Add(file.encodeAnswer(f, int64(from), int64(from)+2, 0), from, uint8(2))
 	}
