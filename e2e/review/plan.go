@@ -154,7 +154,7 @@ func (p *plan) scheduleUpgrade() {
 var workerFaultKinds = []string{
 	"kill", "kill-in-build", "pause", "empty-disk", "old-disk", "vanish-disk", "hang-disk", "fail-disk", "corrupt-copies", "corrupt-trees", "deny-origin",
 	"forge-flip", "forge-shorten", "forge-empty", "forge-version", "forge-range", "forge-status", "forge-503", "forge-stall", "forge-trickle",
-	"misreport-complete", "misreport-lost", "misreport-failure", "misreport-progress", "misreport-applied", "misreport-peers", "misreport-unknown",
+	"forge-span", "misreport-complete", "misreport-lost", "misreport-failure", "misreport-progress", "misreport-applied", "misreport-peers", "misreport-unknown",
 	"misreport-condition", "misreport-size", "misreport-spec-limits", "misreport-spec-size", "slow-link",
 }
 

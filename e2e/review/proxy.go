@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log"
@@ -88,7 +89,7 @@ func (p *process) forwardAnswer(writer http.ResponseWriter, request *http.Reques
 		p.addCount("answers with "+kind, 1)
 	}
 	request.URL.Scheme, request.URL.Host = "https", fmt.Sprint("127.0.0.1:", p.Port)
-	forgeRequest(kind, request)
+	prefix := p.forgeRequest(kind, request)
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		panic(http.ErrAbortHandler)
@@ -97,7 +98,7 @@ func (p *process) forwardAnswer(writer http.ResponseWriter, request *http.Reques
 	response.Body = io.NopCloser(io.TeeReader(response.Body, counter))
 	maps.Copy(writer.Header(), response.Header)
 	if kind != "" {
-		forgeResponse(kind, writer, response)
+		forgeResponse(kind, writer, response, prefix)
 		return
 	}
 	writer.WriteHeader(response.StatusCode)
@@ -106,8 +107,8 @@ func (p *process) forwardAnswer(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-// forgeRequest makes the worker give a valid answer to another request.
-func forgeRequest(kind string, request *http.Request) {
+// forgeRequest makes the worker give a valid answer to another request. prefix must precede that answer.
+func (p *process) forgeRequest(kind string, request *http.Request) (prefix []byte) {
 	addTo := func(text string, amount int) string {
 		number, _ := strconv.Atoi(text)
 		return strconv.Itoa(number + amount)
@@ -117,6 +118,16 @@ func forgeRequest(kind string, request *http.Request) {
 		segments := strings.Split(request.URL.Path, "/")
 		segments[3] = addTo(segments[3], -1-rand.IntN(8))
 		request.URL.Path = strings.Join(segments, "/")
+	case "forge-span":
+		// A valid proof of the last line feed, without the row that would show an empty answer to be complete.
+		path, isRows := strings.CutSuffix(request.URL.Path, "/rows-proof")
+		info, err := os.Stat(filepath.Join(p.directory, "chunks", filepath.Base(path)))
+		if !isRows || err != nil {
+			return nil
+		}
+		start, end := uint64(info.Size()-1), uint64(info.Size())
+		request.URL.Path, request.URL.RawQuery = path+"/proof", fmt.Sprintf("start=%d&end=%d", start, end)
+		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, start), end)
 	case "forge-range":
 		query, name, amount := request.URL.Query(), "from", 1
 		if rand.IntN(2) == 0 {
@@ -125,10 +136,11 @@ func forgeRequest(kind string, request *http.Request) {
 		query.Set(name, addTo(query.Get(name), amount))
 		request.URL.RawQuery = query.Encode()
 	}
+	return nil
 }
 
-func forgeResponse(kind string, writer http.ResponseWriter, response *http.Response) {
-	body, _ := io.ReadAll(response.Body)
+func forgeResponse(kind string, writer http.ResponseWriter, response *http.Response, prefix []byte) {
+	body, _ := io.ReadAll(io.MultiReader(bytes.NewReader(prefix), response.Body))
 	status, partSize, delay := response.StatusCode, len(body)+1, time.Duration(0)
 	switch kind {
 	case "forge-flip":
