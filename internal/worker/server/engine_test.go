@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -37,10 +38,13 @@ func TestEngineAnswerNeedsFraming(t *testing.T) {
 }
 
 func TestEngineQueryIsRepeatedOnClosedConnection(t *testing.T) {
-	var requestCount atomic.Int32
+	var clientAddresses sync.Map
+	var hasAborted atomic.Bool
 	engine := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// To the worker, this is an idle timeout that coincides with its second request.
-		if requestCount.Add(1) == 2 {
+		// To the worker, this is an idle timeout that coincides with its second request on a connection.
+		_, isReused := clientAddresses.Swap(request.RemoteAddr, true)
+		if isReused {
+			hasAborted.Store(true)
 			panic(http.ErrAbortHandler)
 		}
 		query, _ := io.ReadAll(request.Body)
@@ -48,7 +52,9 @@ func TestEngineQueryIsRepeatedOnClosedConnection(t *testing.T) {
 	}))
 	defer engine.Close()
 	f := newFixture(t, queryserver.Config{EngineURL: engine.URL}, "PAR1")
-	for _, query := range []string{"first", "second"} {
+	// On a busy machine, net/http does not always reuse a connection.
+	for _, query := range []string{"first", "second", "third", "fourth", "fifth", "sixth"} {
 		assert.Equal(t, query, f.sendRequest(http.MethodPost, "1/query?from=0&to=1", query).Body.String())
 	}
+	assert.True(t, hasAborted.Load())
 }

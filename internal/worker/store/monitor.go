@@ -76,6 +76,7 @@ func (s *Store) MonitorDisk(ctx context.Context, report func(err error)) {
 	for {
 		select {
 		case <-ctx.Done():
+			waitForProbe(probeResult)
 			return
 		case probeError = <-probeResult:
 			probeResult, probeAt = nil, time.Now().Add(idleProbeInterval)
@@ -94,6 +95,17 @@ func (s *Store) MonitorDisk(ctx context.Context, report func(err error)) {
 		} else {
 			report(probeError)
 		}
+	}
+}
+
+// waitForProbe keeps a probe from writing into the directory after its lock is released, unless the disk hangs.
+func waitForProbe(result chan error) {
+	if result == nil {
+		return
+	}
+	select {
+	case <-result:
+	case <-time.After(hangTimeout):
 	}
 }
 
