@@ -10,12 +10,14 @@ const cursorFormatVersion = 1
 
 // cursor is the rest of a chunk listing. It refers to no state of a gateway, so any gateway can continue it.
 type cursor struct {
-	Snapshot uint64
-	Dataset  string
-	From, To int64
+	// ClusterID is empty during an upgrade, while a gateway of the earlier release may continue the listing.
+	ClusterID string
+	Snapshot  uint64
+	Dataset   string
+	From, To  int64
 }
 
-// cursorRecord is the binary form. The checksum also covers the dataset name: it
+// cursorRecord is the binary form. The checksum also covers the dataset name and the cluster ID: it
 // detects a damaged or misdirected cursor, which would silently skip chunks.
 type cursorRecord struct {
 	FormatVersion uint8
@@ -26,19 +28,22 @@ type cursorRecord struct {
 func (c cursor) encode() string {
 	// Append fails only for a type without a fixed size.
 	data, _ := binary.Append(nil, binary.BigEndian, cursorRecord{cursorFormatVersion, c.Snapshot, c.From, c.To})
-	checksum := crc32.Update(crc32.ChecksumIEEE(data), crc32.IEEETable, []byte(c.Dataset))
+	checksum := crc32.Update(crc32.ChecksumIEEE(data), crc32.IEEETable, []byte(c.Dataset+c.ClusterID))
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, checksum))
 }
 
-func decodeCursor(text, dataset string) (cursor, error) {
+func decodeCursor(text, dataset, clusterID string) (cursor, error) {
 	var record cursorRecord
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	if err == nil {
 		_, err = binary.Decode(data, binary.BigEndian, &record)
 	}
 	decoded := cursor{Snapshot: record.Snapshot, Dataset: dataset, From: record.From, To: record.To}
+	if decoded.encode() != text {
+		decoded.ClusterID = clusterID
+	}
 	if err != nil || decoded.encode() != text {
-		return cursor{}, newProblem(codeInvalidCursor, "invalid cursor %q: expected the next_cursor of a listing of dataset %q", text, dataset)
+		return cursor{}, newProblem(codeInvalidCursor, "invalid cursor %q: expected the next_cursor of a listing of dataset %q in this cluster", text, dataset)
 	}
 	return decoded, nil
 }

@@ -77,11 +77,18 @@ func (e *exchange) pinCursor() (cursor, error) {
 		var position cursor
 		err := e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) error {
 			position = cursor{Snapshot: e.query.Snapshot().Number(), Dataset: dataset.Name, From: keys.Start, To: keys.End}
+			if e.query.Snapshot().AreProofsRequired() {
+				position.ClusterID = e.server.router.ClusterID()
+			}
 			return nil
 		})
 		return position, err
 	}
-	position, err := decodeCursor(text, e.request.PathValue("dataset"))
+	// The cluster ID is known once a snapshot is.
+	if err := e.pinSnapshot(0); err != nil {
+		return cursor{}, err
+	}
+	position, err := decodeCursor(text, e.request.PathValue("dataset"), e.server.router.ClusterID())
 	if err != nil {
 		return cursor{}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"runtime"
 	"testing"
 
@@ -45,4 +46,12 @@ func TestListingWithoutLimitStreamsEveryChunk(t *testing.T) {
 	}
 	assert.Equal(t, "jsonl", page.Chunks[7].Format)
 	assert.Equal(t, fmt.Sprintf("%x", sha256.Sum256(cluster.FormatAnswer(7, 8))), page.Chunks[7].SHA256)
+}
+
+func TestListingRefusesTheCursorOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	first, rebuilt := fakecluster.New(t, nil), fakecluster.New(t, nil)
+	require.Equal(t, first.PutChunks(0, 10, 20, 30), rebuilt.PutChunks(0, 20))
+	nextCursor := startGateway(t, first).listChunks("limit=1").NextCursor
+	requireProblem(t, startGateway(t, rebuilt).get(datasetPath+"/chunks?cursor="+nextCursor), http.StatusBadRequest, "invalid_cursor")
 }
