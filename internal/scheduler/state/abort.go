@@ -1,9 +1,11 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -47,8 +49,8 @@ func (s *State) abortChange(root *Change, ending pb.ChangeState, message string)
 	}
 	for _, update := range plan.successors {
 		change := update.change
-		if change.hasAbortedRevertTarget() {
-			change.revertTargets = nil
+		if change.revertTargets != nil {
+			change.updateRevertTargets(update.removes)
 		}
 		change.Removes, change.dependencies = update.removes, update.dependencies
 		s.recordRemovals(change)
@@ -57,12 +59,41 @@ func (s *State) abortChange(root *Change, ending pb.ChangeState, message string)
 	}
 }
 
-// hasAbortedRevertTarget precedes the update of Removes, which still holds the aborted additions.
-func (c *Change) hasAbortedRevertTarget() bool {
-	return slices.ContainsFunc(c.revertTargets, func(target *pb.VersionRecord) bool {
-		removed := FindOverlapping(c.Removes, target.GetStart(), target.GetEnd())
-		return len(removed) > 0 && removed[0].ID == target.GetId() && !removed[0].IsLive()
-	})
+// updateRevertTargets precedes the replacement of Removes by removes. The targets become the
+// additions of the superseded changes, and the removals whose keys those changes did not alter.
+func (c *Change) updateRevertTargets(removes []*Version) {
+	// A superseded change's additions are only in revertTargets, and its removals only in Removes.
+	supersededAdds := map[uint64]*pb.VersionRecord{}
+	for _, target := range c.revertTargets {
+		supersededAdds[target.GetId()] = target
+	}
+	var altered []*Version
+	for _, version := range c.Removes {
+		if supersededAdds[version.ID] == nil {
+			altered = append(altered, version)
+		}
+		delete(supersededAdds, version.ID)
+	}
+	superseded := &pb.ChangeContents{Added: slices.Collect(maps.Values(supersededAdds)), Removed: describeObjects(altered)}
+	alteredKeys := mergeRanges(listRanges(superseded), func(previous, next keyRange) bool { return next.start <= previous.end })
+	var unaltered []*Version
+	for _, version := range removes {
+		keys := keyRange{version.Start, version.End}
+		switch {
+		case !keys.overlapsAny(alteredKeys):
+			unaltered = append(unaltered, version)
+		case !keys.isInsideAny(alteredKeys):
+			c.isIrreversible = true
+		}
+	}
+	c.revertTargets = slices.Concat(superseded.GetAdded(), describeObjects(unaltered))
+	slices.SortFunc(c.revertTargets, func(a, b *pb.VersionRecord) int { return cmp.Compare(a.GetStart(), b.GetStart()) })
+}
+
+// isInsideAny requires ranges to be disjoint and in key order.
+func (k keyRange) isInsideAny(ranges []keyRange) bool {
+	index := sort.Search(len(ranges), func(i int) bool { return ranges[i].end >= k.end })
+	return index < len(ranges) && ranges[index].start <= k.start
 }
 
 func (s *State) rollBackHead(change *Change) {

@@ -34,6 +34,8 @@ type Change struct {
 	// revertTargets describes what the request replaced, if Removes differs from that
 	// because the change superseded another. A revert must not undo that one too.
 	revertTargets []*pb.VersionRecord
+	// isIrreversible means that a revert would have to restore part of a chunk.
+	isIrreversible bool
 	// For display only. submittedAt is in Unix milliseconds.
 	author      string
 	submittedAt int64

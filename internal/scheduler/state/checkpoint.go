@@ -176,7 +176,7 @@ func (c *Change) toRecord() *pb.PendingChangeRecord {
 	record := &pb.PendingChangeRecord{
 		Id: c.ID, Dataset: c.Dataset.Name, Priority: c.Priority, Started: c.Started,
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason, NewObjects: c.NewObjects, NeedsRows: c.needsRows,
-		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts, RevertTargets: c.revertTargets,
+		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts, RevertTargets: c.revertTargets, Irreversible: c.isIrreversible,
 	}
 	for _, version := range c.Adds {
 		record.Adds = append(record.Adds, version.ID)

@@ -98,8 +98,9 @@ func (s *State) wasObjectVerified(version *Version) bool {
 }
 
 // needsObjectRead reports whether only a worker's download can show that the object exists.
+// A copy with the same bytes does not show it, and may have become linkable after requireObjectCheck.
 func (s *State) needsObjectRead(version *Version) bool {
-	return version.Phase == Pending && version.Object == ObjectVerified && len(s.listFormerVersions(version.SHA256)) == 0
+	return version.Phase == Pending && version.Object == ObjectVerified && !s.wasObjectVerified(version)
 }
 
 func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {

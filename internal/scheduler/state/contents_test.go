@@ -55,3 +55,19 @@ func TestDatasetKeepsItsFormat(t *testing.T) {
 	f.RunCycle(&pb.Operation{Kind: state.OpSetRoot, Version: undetected.Adds[0].ID, Root: exampleRoot, Format: opaque})
 	assert.Equal(t, pb.ChangeState_CHANGE_STATE_FAILED, undetected.State)
 }
+
+func TestObjectIsReadIfItsBytesBecomeLinkableAfterTheSubmission(t *testing.T) {
+	f := newRerunFixture(t)
+	original, imported := f.NewChunk(0, 1, 1), f.NewChunk(1, 2, 1)
+	imported.Sha256 = original.GetSha256()
+	f.publishRequest(newAddition(original))
+	change := f.Put(imported)
+	version := change.Adds[0]
+	require.Equal(t, state.ObjectVerified, version.Object, "no scheduler checks it")
+	f.publishRequest(newReplacement(0, 1))
+	f.Start(change)
+	f.RunCycle(f.NewOperation(state.OpAssign, version, f.workers[0]))
+	assignment := f.BuildAssignment(f.workers[0], change.Adds)
+	assert.True(t, assignment.GetEntries()[0].GetDownload().GetNeedsObjectRead())
+	assert.Empty(t, f.FindLocalSources(version))
+}

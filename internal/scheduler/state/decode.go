@@ -2,23 +2,23 @@ package state
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
-	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// maxRecordBytes is above the record of the largest change.
-const maxRecordBytes = 256 << 20
 
 // Decode reads what Checkpoint.Encode wrote.
 func Decode(reader io.Reader) (*State, error) {
@@ -84,9 +84,10 @@ func (s *State) readRecords(compressed io.Reader) error {
 		return err
 	}
 	reader := bufio.NewReaderSize(decompressor, 1<<16)
+	var buffer bytes.Buffer
 	for {
-		record := &pb.CheckpointRecord{}
-		if err := (protodelim.UnmarshalOptions{MaxSize: maxRecordBytes}).UnmarshalFrom(reader, record); err != nil {
+		record, err := readRecord(reader, &buffer)
+		if err != nil {
 			return err
 		}
 		if record.GetEnd() {
@@ -98,6 +99,21 @@ func (s *State) readRecords(compressed io.Reader) error {
 			return err
 		}
 	}
+}
+
+// readRecord has no size limit, because one change can name every chunk of the catalog. Unlike
+// protodelim, it grows buffer only as bytes arrive, so a damaged length allocates nothing.
+func readRecord(reader *bufio.Reader, buffer *bytes.Buffer) (*pb.CheckpointRecord, error) {
+	size, err := binary.ReadUvarint(reader)
+	if err != nil {
+		return nil, err
+	}
+	buffer.Reset()
+	if _, err := io.CopyN(buffer, reader, int64(min(size, math.MaxInt64))); err != nil {
+		return nil, err
+	}
+	record := &pb.CheckpointRecord{}
+	return record, proto.Unmarshal(buffer.Bytes(), record)
 }
 
 func (s *State) loadRecord(record *pb.CheckpointRecord) error {
@@ -222,6 +238,7 @@ func (s *State) loadPendingChange(record *pb.PendingChangeRecord) (err error) {
 		ID: record.GetId(), Priority: record.GetPriority(), Started: record.GetStarted(), State: pb.ChangeState_CHANGE_STATE_PENDING,
 		skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(), NewObjects: record.GetNewObjects(), needsRows: record.GetNeedsRows(),
 		author: record.GetAuthor(), submittedAt: record.GetSubmittedAtUnixMilliseconds(), reverts: record.GetReverts(), revertTargets: record.GetRevertTargets(),
+		isIrreversible: record.GetIrreversible(),
 	}
 	if change.Dataset, err = s.RequireDataset(record.GetDataset()); err != nil {
 		return err

@@ -17,6 +17,9 @@ const (
 	maxRecentChanges = 500_000
 	// maxRecentBytes is three times what that many corrections of one chunk take.
 	maxRecentBytes = 512 << 20
+	// maxContentsBytes keeps one change from evicting the details of all others. It is
+	// enough to revert a correction of 500,000 chunks.
+	maxContentsBytes = maxRecentBytes / 4
 	// maxSummaryRanges limits pb.Change.Ranges.
 	maxSummaryRanges = 8
 )
@@ -48,8 +51,11 @@ func (s *State) recordDetails(change *Change, status *pb.Change) {
 	case !s.HasVersion2():
 		// The size of the details decides which are discarded, so it must be that of an older release.
 		status.Ranges = nil
-	case change.State == pb.ChangeState_CHANGE_STATE_VISIBLE:
+	case change.State == pb.ChangeState_CHANGE_STATE_VISIBLE && !change.isIrreversible:
 		details.Contents, _ = proto.Marshal(change.describeContents()) // Its strings come from decoded messages.
+	}
+	if len(details.GetContents()) > maxContentsBytes {
+		details.Contents = nil
 	}
 	s.history.addDetails(details)
 	s.trimDetails()

@@ -124,8 +124,10 @@ func (s *State) FindLocalSources(version *Version) []LocalSource {
 			sources = append(sources, LocalSource{worker, size})
 		}
 	}
-	for worker := range s.iterateHolders(version.SHA256) {
-		addSource(worker, 0)
+	if !s.needsObjectRead(version) {
+		for worker := range s.iterateHolders(version.SHA256) {
+			addSource(worker, 0)
+		}
 	}
 	if version.Patch == nil || version.Patch.Size >= version.Size {
 		return sources

@@ -35,14 +35,21 @@ func (f rerunFixture) publishRequest(request *pb.ChangeRequest) *pb.Change {
 	status, err := f.Submit(request)
 	require.NoError(f.T, err)
 	if change := f.PendingChange(status.GetId()); change != nil {
-		f.Start(change)
-		for _, version := range change.Adds {
-			f.Place(version, f.workers...)
-			f.TryCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectPresent})
-		}
-		require.True(f.T, f.TryPublish(change))
+		require.True(f.T, f.tryComplete(change))
 	}
 	return status
+}
+
+// tryComplete places the additions of change, and reports whether it became visible.
+func (f rerunFixture) tryComplete(change *state.Change) bool {
+	f.Start(change)
+	for _, version := range change.Adds {
+		if len(version.Replicas) == 0 {
+			f.Place(version, f.workers...)
+		}
+		f.TryCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectPresent})
+	}
+	return f.TryPublish(change)
 }
 
 func (f rerunFixture) requireRefusal(request *pb.ChangeRequest, expected string) {

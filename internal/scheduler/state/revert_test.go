@@ -115,3 +115,29 @@ func TestCancelledDeletionIsNotInherited(t *testing.T) {
 	f.failChange(shrinking)
 	assert.Equal(t, pb.ChangeState_CHANGE_STATE_FAILED, correction.State)
 }
+
+func TestRevertKeepsASupersededChangeAfterAnInheritance(t *testing.T) {
+	f := newRerunFixture(t)
+	original, appended := f.NewChunk(0, 1, 1), f.NewChunk(1, 2, 1)
+	f.publishRequest(newAddition(original))
+	bad := f.Put(f.NewChunk(0, 1, 1))
+	f.Start(bad)
+	f.Put(appended)
+	correction := f.Put(f.NewChunk(0, 1, 1), f.NewChunk(1, 2, 1))
+	f.failChange(bad)
+	require.True(t, f.tryComplete(correction))
+	f.publishRequest(&pb.ChangeRequest{RevertChange: correction.ID})
+	assert.Equal(t, []string{original.GetUrl(), appended.GetUrl()}, listVisibleURLs(f.State))
+}
+
+func TestRevertRefusesToRestorePartOfAChunk(t *testing.T) {
+	f := newRerunFixture(t)
+	f.publishRequest(newAddition(f.NewChunk(0, 2, 1)))
+	split := f.submitPending(newReplacement(0, 2, f.NewChunk(0, 1, 1), f.NewChunk(1, 2, 1)))
+	f.Start(split)
+	f.Put(f.NewChunk(1, 2, 1))
+	correction := f.Put(f.NewChunk(0, 1, 1), f.NewChunk(1, 2, 1))
+	f.failChange(split)
+	require.True(t, f.tryComplete(correction))
+	f.requireRefusal(&pb.ChangeRequest{RevertChange: correction.ID}, "publish the former files again")
+}

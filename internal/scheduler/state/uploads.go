@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/sha256"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -170,10 +171,15 @@ func (s *State) restartUploadAges(replaced *State) {
 // markCollectedObjects follows restartUploadAges: a backup can name objects that have been deleted since.
 func (s *State) markCollectedObjects() {
 	for version := range s.Versions() {
-		if version.Phase == Visible && s.isCollected(version.URL) {
-			version.Object = ObjectWrong
-			s.irregular.Set(version.ID, version)
+		if !version.IsLive() || !s.isCollected(version.URL) {
+			continue
 		}
+		version.Object = ObjectWrong
+		if version.Phase == Pending {
+			// The check fails its change, which workers' remaining copies would otherwise make visible.
+			version.Object = ObjectUnchecked
+		}
+		s.indexIrregular(slices.Values([]*Version{version}))
 	}
 }
 

@@ -65,3 +65,16 @@ func TestRestoreRestartsAgesAndReusesNoUnreferencedURL(t *testing.T) {
 	commitInterval(f, time.Hour, 0)
 	assert.True(t, tryCollect(f, objectURL, time.Hour))
 }
+
+func TestRestoredPendingChangeAwaitsTheCheckOfItsObject(t *testing.T) {
+	f := newRerunFixture(t)
+	chunk := f.NewChunk(0, 1, 1)
+	chunk.Url = registerUpload(f.Fixture, "first")
+	change := f.Put(chunk)
+	backup := encodeBackup(t, f.State)
+	f.failChange(change)
+	require.True(t, tryCollect(f.Fixture, chunk.GetUrl(), 0))
+	restored, err := state.DecodeBackup(bytes.NewReader(backup), f.State)
+	require.NoError(t, err)
+	assert.NotEmpty(t, restored.ExplainUnverified(restored.PendingChange(change.ID).Adds[0]), "workers may still have copies to confirm")
+}

@@ -914,6 +914,8 @@ type PendingChangeRecord struct {
 	// Set if it superseded another change: the versions that its request replaced.
 	RevertTargets []*VersionRecord `protobuf:"bytes,14,rep,name=revert_targets,json=revertTargets,proto3" json:"revert_targets,omitempty"`
 	NeedsRows     bool             `protobuf:"varint,15,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
+	// A revert would have to restore part of a chunk.
+	Irreversible  bool `protobuf:"varint,16,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1051,13 @@ func (x *PendingChangeRecord) GetRevertTargets() []*VersionRecord {
 func (x *PendingChangeRecord) GetNeedsRows() bool {
 	if x != nil {
 		return x.NeedsRows
+	}
+	return false
+}
+
+func (x *PendingChangeRecord) GetIrreversible() bool {
+	if x != nil {
+		return x.Irreversible
 	}
 	return false
 }
@@ -1551,7 +1560,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12#\n" +
-	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\xa8\x04\n" +
+	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\xcc\x04\n" +
 	"\x13PendingChangeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
@@ -1571,7 +1580,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\areverts\x18\r \x01(\x04R\areverts\x12C\n" +
 	"\x0erevert_targets\x18\x0e \x03(\v2\x1c.chunksched.v1.VersionRecordR\rrevertTargets\x12\x1d\n" +
 	"\n" +
-	"needs_rows\x18\x0f \x01(\bR\tneedsRows\"U\n" +
+	"needs_rows\x18\x0f \x01(\bR\tneedsRows\x12\"\n" +
+	"\firreversible\x18\x10 \x01(\bR\firreversible\"U\n" +
 	"\x0fTombstoneRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
