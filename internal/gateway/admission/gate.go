@@ -32,8 +32,8 @@ const (
 // More would only need more connections to them.
 const minSmallLimit, minLargeLimit, processorsPerMinLimit = 16, 8, 2
 
-// The run queue target of ClassSmall is a few milliseconds of work. That of ClassLarge is one answer for each processor.
-const smallRunQueuePerProcessor, maxSmallRunQueue = 10, 48
+// smallRunQueueMargin is added to the run queue target of ClassSmall, whose queries become runnable in batches.
+const smallRunQueueMargin = 8
 
 // maxSmallSize is the largest answer of ClassSmall, in bytes: about 25 ms of CPU time.
 const maxSmallSize = 16 << 20
@@ -82,7 +82,7 @@ func NewGate(processorCount int) *Gate {
 		queueSlots:     httpserver.NewClientLimit(maxQueueLength),
 		queued:         make(chan struct{}, 1),
 		limiters: [classCount]*limiter{
-			ClassSmall: newLimiter(minSmallLimit*scale, min(smallRunQueuePerProcessor*processorCount, maxSmallRunQueue), processorCount),
+			ClassSmall: newLimiter(minSmallLimit*scale, processorCount+smallRunQueueMargin, processorCount),
 			ClassLarge: newLimiter(minLargeLimit*scale, processorCount, processorCount),
 		},
 	}

@@ -87,7 +87,7 @@ func TestConnectionsAreThrottledOnlyWhileManyQueriesWaitForCPUTime(t *testing.T)
 		assert.Zero(t, measureAccepts(), "connections are throttled while CPU time is idle")
 		time.Sleep(time.Second)
 		slots[0].RecordWrite(1)
-		gate.adjustLimits(maxSmallRunQueue, time.Now())
+		gate.adjustLimits(10*smallRunQueueMargin, time.Now())
 		assert.Equal(t, time.Second, measureAccepts())
 	})
 }

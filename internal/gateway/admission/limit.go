@@ -26,17 +26,19 @@ type concurrencyLimit struct {
 	// Both count runnable goroutines. runQueueLength is a moving average, because they arrive in batches.
 	runQueueTarget, runQueueLength float64
 	runningCount                   int
-	// answerCount counts the calls of Slot.RecordProgress since observeRunQueue.
+	// answerCount counts the calls of Slot.RecordProgress since sampledAt.
 	answerCount int
+	sampledAt   time.Time
 }
 
 func (c *concurrencyLimit) hasFreeSlot() bool { return c.runningCount < int(c.value) }
 
 func (c *concurrencyLimit) isSaturated() bool { return c.runQueueLength > c.runQueueTarget }
 
-func (c *concurrencyLimit) observeRunQueue(runnableCount int) {
+func (c *concurrencyLimit) observeRunQueue(runnableCount int, now time.Time) {
 	answers, running := float64(c.answerCount), float64(c.runningCount)
-	c.answerCount = 0
+	intervalCount := max(float64(now.Sub(c.sampledAt))/float64(sampleInterval), 1)
+	c.answerCount, c.sampledAt = 0, now
 	c.runQueueLength = (c.runQueueLength + float64(runnableCount)) / 2
 	upperBound := max(c.minValue+(1+increasePerAnswer)*running, unusedSlotRetention*c.value)
 	isDecreasePending := running > math.Ceil(c.value)
@@ -45,7 +47,7 @@ func (c *concurrencyLimit) observeRunQueue(runnableCount int) {
 	} else if !isDecreasePending {
 		c.value -= minStep + decreasePerAnswer*answers
 	}
-	// What completes within a sample adds little delay, and costs less in batches than through the queue.
-	lowerBound := c.minValue + answers
+	// What completes within sampleInterval adds little delay, and costs less in batches than through the queue.
+	lowerBound := c.minValue + answers/intervalCount
 	c.value = min(max(c.value, lowerBound), upperBound)
 }

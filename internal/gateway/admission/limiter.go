@@ -75,7 +75,7 @@ func (l *limiter) adjustLimit(runnableCount int, now time.Time) {
 		// Queries that send nothing are not what fills the run queue.
 		runnableCount = 0
 	}
-	l.limit.observeRunQueue(runnableCount)
+	l.limit.observeRunQueue(runnableCount, now)
 	const sampleWeight = float64(sampleInterval) / float64(delayTarget)
 	l.saturatedShare *= 1 - sampleWeight
 	if l.limit.isSaturated() {
