@@ -90,7 +90,7 @@ func (s *simulation) runQuery(w *workload, client httpserver.Client) {
 	defer slot.Release()
 	s.runningCount.Add(1)
 	defer s.runningCount.Add(-1)
-	ctxtime.Sleep(s.ctx, max(w.workerLatency, time.Until(s.outageEnd)))
+	s.pauseQuery(max(w.workerLatency, time.Until(s.outageEnd)))
 	for index := range 1 + w.extraWrites {
 		s.useProcessor(w.class)
 		if index == 0 {
@@ -98,7 +98,14 @@ func (s *simulation) runQuery(w *workload, client httpserver.Client) {
 		}
 		slot.RecordWrite(1)
 	}
-	ctxtime.Sleep(s.ctx, w.clientPause)
+	s.pauseQuery(w.clientPause)
+}
+
+// pauseQuery creates no expired timer: concurrent ones crash the race detector in a synctest bubble (Go 1.26).
+func (s *simulation) pauseQuery(duration time.Duration) {
+	if duration > 0 {
+		ctxtime.Sleep(s.ctx, duration)
+	}
 }
 
 func (s *simulation) acquireSlot(w *workload, client httpserver.Client, slot *Slot) error {
