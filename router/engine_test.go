@@ -35,6 +35,7 @@ func TestEngineAnswers(t *testing.T) {
 		return fakecluster.Fault{Alter: func(data []byte) []byte { return data[:size] }}
 	}
 	rejection, overload, breakage := fakecluster.Fault{Status: http.StatusBadRequest}, fakecluster.Fault{Status: http.StatusTooManyRequests}, fakecluster.Fault{BreakAfter: 50000}
+	stall := fakecluster.Fault{BreakAfter: 50000, Stall: true}
 	for name, test := range map[string]struct {
 		requireAgreement bool
 		faults           faults
@@ -44,12 +45,14 @@ func TestEngineAnswers(t *testing.T) {
 		"invalid query":            {false, faults{rejection, rejection, rejection}, router.ErrRejected},
 		"unconfirmed rejection":    {false, faults{rejection, overload, overload}, router.ErrOverloaded},
 		"broken answers":           {false, faults{breakage, breakage}, nil},
+		"stalled answers":          {false, faults{stall, stall}, nil},
+		"stalled and broken":       {false, faults{stall, breakage}, nil},
 		"agreement":                {true, faults{}, nil},
 		"early forgery":            {true, faults{{Alter: flipByte(9)}}, nil},
 		"late forgery":             {true, faults{{Alter: flipByte(90000)}}, nil},
 		"end at a block boundary":  {true, faults{truncate(32 << 10)}, nil},
 		"empty answer":             {true, faults{truncate(0)}, nil},
-		"stalled voter":            {true, faults{{BreakAfter: 50000, Stall: true}}, nil},
+		"stalled voter":            {true, faults{stall}, nil},
 		"refusing voter":           {true, faults{rejection}, nil},
 		"three different answers":  {true, faults{{Alter: flipByte(90000)}, truncate(70000)}, router.ErrNoAgreement},
 		"late voter ends early":    {true, faults{{Alter: flipByte(90000)}, truncate(10)}, router.ErrNoAgreement},

@@ -53,8 +53,8 @@ type EngineRequest struct {
 
 // OpenEngine opens the answer of a worker's engine for the keys [from, to) of a chunk.
 // That answer cannot be proven. The request may run on several replicas, so it must have
-// no side effects. An answer that breaks continues on another replica only if that one
-// repeats the bytes so far. Otherwise Read fails with ErrEngineFailed.
+// no side effects. An answer that breaks or stalls continues on another replica only if that one
+// repeats the bytes so far. Otherwise Read fails with ErrEngineFailed, or keeps waiting.
 func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, request EngineRequest) (*Reader, error) {
 	if err := q.checkKeyRange(chunk, from, to); err != nil {
 		return nil, err
@@ -63,11 +63,11 @@ func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, re
 	if request.RequireAgreement {
 		return q.openAgreement(ctx, chunk, target)
 	}
-	stream, err := q.openStream(ctx, chunk, target)
+	stream, err := startEngineStream(ctx, &replicaStream{query: q, chunk: chunk, target: target})
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{stream: stream, size: -1, contentType: stream.transfer.attempt.response.ContentType}, nil
+	return &Reader{stream: stream, size: -1, contentType: stream.primary.transfer.attempt.response.ContentType}, nil
 }
 
 func (q *Query) checkKeyRange(chunk *Chunk, from, to int64) error {

@@ -1,11 +1,13 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
@@ -36,24 +38,35 @@ type replicaStream struct {
 	rowsResumeOffset int64
 	// engineDigest covers the bytes returned of an engine's answer. It is nil for other answers.
 	engineDigest *maphash.Hash
+	// silentWorkers are not asked while this stream is a backup for theirs (see engineStream).
+	silentWorkers []string
 	// err is returned by every further Read.
 	err error
 }
 
 // openStream returns once a worker has started to answer.
 func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget) (*replicaStream, error) {
-	s := &replicaStream{query: q, chunk: chunk, target: target, ctx: ctx}
-	q.router.reads.countRead(chunk.Version)
-	request := q.newReadRequest(chunk)
-	if target.kind == kindEngine {
-		request.Engine, request.Operator, s.engineDigest = true, target.operator, new(maphash.Hash)
+	s := &replicaStream{query: q, chunk: chunk, target: target}
+	return s, s.startRead(ctx)
+}
+
+// startRead returns once a worker has started to answer from s.offset on.
+func (s *replicaStream) startRead(ctx context.Context) error {
+	q := s.query
+	s.ctx = ctx
+	q.router.reads.countRead(s.chunk.Version)
+	request := q.newReadRequest(s.chunk)
+	if s.target.kind == kindEngine {
+		request.Engine, request.Operator = true, s.target.operator
+		request.IsSkipped = func(worker *Worker) bool { return slices.Contains(s.silentWorkers, worker.Name) }
+		s.engineDigest = cmp.Or(s.engineDigest, new(maphash.Hash))
 	}
 	if q.router.pool.IsDialBudgetLow() {
 		request.IsConnected = q.router.isConnected
 	}
 	s.read = q.router.selector.StartRead(request, s, q.router.getTime())
 	s.awaitFirstAnswer()
-	return s, s.err
+	return s.err
 }
 
 func (s *replicaStream) getWorkerName() string { return s.workerName }

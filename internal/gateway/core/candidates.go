@@ -98,7 +98,8 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 	var totalWeight float64
 	for index := range r.candidates {
 		entry := &r.candidates[index]
-		if entry.state != candidateReady {
+		isSkipped := r.request.IsSkipped != nil && r.request.IsSkipped(entry.worker)
+		if entry.state != candidateReady || isSkipped {
 			continue
 		}
 		entryTier, weight := r.selector.rateWorker(entry.worker, now)

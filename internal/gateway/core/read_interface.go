@@ -84,6 +84,8 @@ type ReadRequest struct {
 	Stale bool
 	// Operator, if not empty, limits the read to the workers of that operator.
 	Operator string
+	// IsSkipped, if not nil, selects the replicas on which no attempt starts for now.
+	IsSkipped func(*snapshot.Worker) bool
 	// IsConnected, if not nil, makes the read prefer the replicas that need no handshake.
 	IsConnected func(*snapshot.Worker) bool
 }
