@@ -112,14 +112,20 @@ func (b *backgroundRun) deliverResult() {
 }
 
 // cancelAfter sends no further request, and interrupts one that has been sent after gracePeriod.
-func (b *backgroundRun) cancelAfter(gracePeriod time.Duration) {
+// It calls onTimeout if the request is still running after a gracePeriod other than zero.
+func (b *backgroundRun) cancelAfter(gracePeriod time.Duration, onTimeout func()) {
 	b.abandon()
 	wasQueued := b.pool.RemoveWaiter(&b.waiter)
 	if wasQueued || gracePeriod == 0 {
 		b.abort()
 		return
 	}
-	time.AfterFunc(gracePeriod, b.abort)
+	time.AfterFunc(gracePeriod, func() {
+		if b.ctx.Err() == nil {
+			onTimeout()
+		}
+		b.abort()
+	})
 }
 
 // runExchange completes an attempt that belongs to no read. If ctx ends first, it
@@ -131,7 +137,7 @@ func (a *attempt) runExchange(ctx context.Context, pool *workerclient.Pool) bool
 	case <-group.results:
 		return true
 	case <-ctx.Done():
-		run.cancelAfter(0)
+		run.cancelAfter(0, nil)
 		return false
 	}
 }

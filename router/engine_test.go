@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -83,6 +85,27 @@ func TestAnswersOfDifferentEnginesAreNotSpliced(t *testing.T) {
 	_, err := r.runEngine(false)
 	require.ErrorIs(t, err, router.ErrEngineFailed)
 	assert.ErrorContains(t, err, "its start differs")
+}
+
+func TestSilentEngineKeepsAnAnswerThatNoOtherCanRepeat(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "100ms"}, router.Config{})
+	pause := 3 * r.cluster.Snapshot().Settings().SilenceTimeout()
+	var isOpen atomic.Bool
+	r.cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) fakecluster.Fault {
+		switch {
+		case worker == r.cluster.Workers[0]:
+			return fakecluster.Fault{TrickleInterval: pause, Alter: func([]byte) []byte { return []byte("ab") }}
+		case isOpen.Load():
+			return fakecluster.Fault{}
+		}
+		return fakecluster.Fault{Status: workerapi.StatusNoEngine}
+	})
+	query, chunk := r.pinNewest()
+	reader, err := query.OpenEngine(t.Context(), chunk, 0, 10, router.EngineRequest{})
+	isOpen.Store(true)
+	answer, err := readAll(reader, err)
+	require.NoError(t, err)
+	assert.Equal(t, "ab", string(answer))
 }
 
 func TestWorkersOfOneOperatorAreNoAgreement(t *testing.T) {

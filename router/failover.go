@@ -38,12 +38,14 @@ func (s *replicaStream) startInBackground(started *attempt) {
 // may finish for one heartbeat interval, to keep its connection: under load, a
 // handshake for each hedge or timeout would cause more of both.
 func (s *replicaStream) CancelAttempt(index int) {
+	selector := s.query.router.selector
 	var gracePeriod time.Duration
 	if s.target.kind != kindEngine {
-		gracePeriod = s.query.router.selector.Snapshot().Settings().HeartbeatInterval
+		gracePeriod = selector.Snapshot().Settings().HeartbeatInterval
 	}
 	s.attempts[index].cancelled = true
-	s.attempts[index].run.cancelAfter(gracePeriod)
+	workerID, version := s.attempts[index].worker.ID, s.chunk.Version
+	s.attempts[index].run.cancelAfter(gracePeriod, func() { selector.RecordUnansweredRead(workerID, version) })
 }
 
 // TryRestart implements gatewaycore.ReadOutput.

@@ -110,6 +110,22 @@ func TestFaultyWorkersAreBypassedAndReported(t *testing.T) {
 	}
 }
 
+func TestWorkerThatHangsEveryReadIsReported(t *testing.T) {
+	r := startRouter(t, nil, router.Config{Site: "site-1"})
+	r.cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) (fault fakecluster.Fault) {
+		if worker == r.cluster.Workers[0] {
+			fault.Delay = time.Hour
+		}
+		return fault
+	})
+	deadline := time.Now().Add(waitTimeout)
+	isHungWorker := func(read *pb.WorkerFault) bool { return read.Worker == 1 }
+	for !slices.ContainsFunc(r.cluster.LastReport.Load().GetUnansweredReads(), isHungWorker) {
+		require.True(t, time.Now().Before(deadline), "no report names worker 1")
+		r.requireCorrectAnswer(true)
+	}
+}
+
 func TestForgeryByAllReplicasIsAnError(t *testing.T) {
 	for name, fault := range listForgeries() {
 		t.Run(name, func(t *testing.T) {

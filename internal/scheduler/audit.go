@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,15 +25,22 @@ const (
 	maxAuditReadBytes = 1 << 20
 	// auditTimeoutFactor times getTimeout limits a whole audit.
 	auditTimeoutFactor = 10
+	// responseTimeoutFactor times getTimeout limits the wait for a read's header. It exceeds
+	// the sum of the timeouts of the dial and the handshake.
+	responseTimeoutFactor = 3
 )
 
-var errRefusedRead = errors.New("the worker refused the read")
+var (
+	errRefusedRead    = errors.New("the worker refused the read")
+	errUnansweredRead = errors.New("the worker did not answer the read")
+)
 
 // AuditWorker implements schedulercore.Output.
 func (s *server) AuditWorker(audit schedulercore.Audit) {
 	s.tasks.Go(func() {
 		result := s.auditWorker(audit)
-		if isDialFailure(result.Err) && s.passesOnPeer(describeAudit(audit), auditTimeoutFactor*s.getTimeout()) {
+		mayBePathFault := isDialFailure(result.Err) || errors.Is(result.Err, errUnansweredRead)
+		if mayBePathFault && s.passesOnPeer(describeAudit(audit), auditTimeoutFactor*s.getTimeout()) {
 			result = schedulercore.AuditResult{Outcome: schedulercore.AuditPassed}
 		}
 		if s.ctx.Err() == nil {
@@ -55,10 +63,17 @@ func (s *server) auditWorker(audit schedulercore.Audit) schedulercore.AuditResul
 	defer cancel()
 	client := s.newWorkerClient(audit.Name, audit.Address)
 	defer client.transport.CloseIdleConnections()
-	for _, chunk := range audit.Copies {
-		err := client.auditCopy(ctx, chunk)
+	return client.auditCopies(ctx, audit.Copies, func() error { return s.probeWorker(audit.Name, audit.Address) })
+}
+
+// auditCopies blames the worker for an unanswered read only if probe succeeds afterwards,
+// which excludes a pause or a partition.
+func (c workerClient) auditCopies(ctx context.Context, copies []schedulercore.StoredChunk, probe func() error) schedulercore.AuditResult {
+	for _, chunk := range copies {
+		err := c.auditCopy(ctx, chunk)
+		isIgnored := errors.Is(err, errUnansweredRead) && probe() == nil
 		switch {
-		case errors.Is(err, proof.ErrInvalid) || errors.Is(err, errRefusedRead):
+		case errors.Is(err, proof.ErrInvalid) || errors.Is(err, errRefusedRead) || isIgnored:
 			return schedulercore.AuditResult{Outcome: schedulercore.AuditFailed, Version: chunk.Version, Err: err}
 		case err != nil:
 			return schedulercore.AuditResult{Outcome: schedulercore.AuditInconclusive, Version: chunk.Version, Err: err}
@@ -97,9 +112,13 @@ func samplePart(start, end int64, partCount uint64) (partStart, partEnd int64) {
 }
 
 func (c workerClient) verifyRead(ctx context.Context, path string, newVerifier func(body io.Reader) io.Reader) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(c.responseTimeout, func() { cancel(fmt.Errorf("%w within %s", errUnansweredRead, c.responseTimeout)) })
 	response, err := c.sendRequest(ctx, path)
+	timer.Stop()
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer response.Body.Close()
 	switch response.StatusCode {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -57,6 +58,23 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 		}))
 		result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []schedulercore.StoredChunk{chunk}})
 		assert.Equal(t, worker.expected, result.Outcome, "%s: %v", name, result.Err)
+	}
+}
+
+func TestUnansweredReadFailsAnAuditOnlyIfTheWorkerPassesAProbe(t *testing.T) {
+	chunk := schedulercore.StoredChunk{Version: 7, Spec: &pb.ChunkSpec{End: 1, Size: 1, Root: proof.Root{1}.String()}}
+	s, authority := newUnstartedServer(t), pkitest.New(t)
+	s.credentials = authority.Issue(pki.RoleScheduler, "scheduler")
+	address := pkitest.Serve(t, authority.Issue(pki.RoleWorker, "worker").ServerTLS(), http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		<-request.Context().Done()
+	}))
+	client := s.newWorkerClient("worker", address)
+	client.responseTimeout = 100 * time.Millisecond
+	defer client.transport.CloseIdleConnections()
+	for expected, probeError := range map[schedulercore.AuditOutcome]error{schedulercore.AuditFailed: nil, schedulercore.AuditInconclusive: assert.AnError} {
+		result := client.auditCopies(t.Context(), []schedulercore.StoredChunk{chunk}, func() error { return probeError })
+		assert.Equal(t, expected, result.Outcome)
+		assert.ErrorIs(t, result.Err, errUnansweredRead)
 	}
 }
 

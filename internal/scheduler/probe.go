@@ -88,6 +88,8 @@ func (s peerService) InspectWorker(_ context.Context, request *pb.InspectWorkerR
 type workerClient struct {
 	transport *http.Transport
 	address   string
+	// responseTimeout limits the wait for the header of an audit's read.
+	responseTimeout time.Duration
 }
 
 func (s *server) newWorkerClient(name, address string) workerClient {
@@ -95,7 +97,7 @@ func (s *server) newWorkerClient(name, address string) workerClient {
 	// A cached session would outlive its worker, and a restarted worker cannot resume it.
 	clientTLS := s.credentials.ClientTLS(pki.RoleWorker, name)
 	clientTLS.ClientSessionCache = nil
-	return workerClient{address: address, transport: &http.Transport{
+	return workerClient{address: address, responseTimeout: responseTimeoutFactor * timeout, transport: &http.Transport{
 		DialContext:            (&net.Dialer{Timeout: timeout}).DialContext,
 		TLSClientConfig:        clientTLS,
 		TLSHandshakeTimeout:    timeout,

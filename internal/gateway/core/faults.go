@@ -15,6 +15,8 @@ const (
 	// The score therefore grows if the worker refuses more than a fifth of its reads.
 	refusalWeight   = 4
 	maxRefusalScore = 3 * refusalWeight
+	// maxUnansweredReads is the number of audits that one report can request.
+	maxUnansweredReads = 8
 )
 
 // refusalScore decides whether a worker keeps refusing reads that other replicas serve.
@@ -71,4 +73,23 @@ func (r *Read) Complete(now time.Duration) {
 func (r *Read) isStillListed(id uint32) bool {
 	chunk := r.selector.Snapshot().Version(r.request.Chunk.Version)
 	return !r.request.Stale && chunk != nil && slices.Contains(chunk.Replicas, id)
+}
+
+// RecordUnansweredRead makes the next report request an audit of the worker. Hedges hide
+// a worker that hangs every read from the clients, but its copies must not count.
+func (s *Selector) RecordUnansweredRead(id uint32, version uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isRecorded := slices.ContainsFunc(s.unansweredReads, func(read *pb.WorkerFault) bool { return read.Worker == id })
+	if !isRecorded && len(s.unansweredReads) < maxUnansweredReads {
+		s.unansweredReads = append(s.unansweredReads, &pb.WorkerFault{Worker: id, Version: version})
+	}
+}
+
+func (s *Selector) takeUnansweredReads() []*pb.WorkerFault {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	reads := s.unansweredReads
+	s.unansweredReads = nil
+	return reads
 }

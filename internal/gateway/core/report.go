@@ -65,6 +65,7 @@ func (c *Core) sendReport(now time.Duration) {
 		BarrierRequested:   c.View().IsStale(now),
 		UnreachableWorkers: unreachable,
 		WorkerFaults:       faults,
+		UnansweredReads:    c.selector.takeUnansweredReads(),
 		Site:               c.selector.site,
 	}
 	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {

@@ -51,7 +51,7 @@ func (c *Core) queueWorkerReport(report *pb.WorkerReport, now time.Duration) {
 
 func (c *Core) queueGatewayReport(report *pb.GatewayReport, isUrgent bool, now time.Duration) {
 	c.forwarder.gateways = append(c.forwarder.gateways, report)
-	c.accountReport(len(report.GetHotVersions())+len(report.GetUnreachableWorkers())+len(report.GetWorkerFaults()), isUrgent, now)
+	c.accountReport(len(report.GetHotVersions())+len(report.GetUnreachableWorkers())+len(report.GetWorkerFaults())+len(report.GetUnansweredReads()), isUrgent, now)
 }
 
 // accountReport schedules the batch of a queued report. isUrgent means that a change may be waiting for it.

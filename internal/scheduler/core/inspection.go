@@ -52,7 +52,7 @@ type AuditOutcome string
 // The outcomes of an audit.
 const (
 	AuditPassed AuditOutcome = "passed"
-	// AuditFailed means that the worker refused a read, or sent an invalid proof.
+	// AuditFailed means that the worker refused or ignored a read, or sent an invalid proof.
 	AuditFailed AuditOutcome = "failed"
 	// AuditInconclusive means that the worker was unreachable or overloaded.
 	AuditInconclusive AuditOutcome = "inconclusive"

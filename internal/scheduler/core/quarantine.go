@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -90,11 +91,14 @@ func (l *leader) requestAudit(fault *pb.WorkerFault, applied uint64) *faultRecor
 		return nil
 	}
 	record := l.faults.getRecord(tracker.worker)
-	record.isAuditRequested, record.accusedVersion, record.kind = true, fault.GetVersion(), fault.GetKind()
+	record.isAuditRequested, record.accusedVersion, record.kind = true, fault.GetVersion(), cmp.Or(fault.GetKind(), record.kind)
 	return record
 }
 
 func (l *leader) receiveGatewayFaults(report *pb.GatewayReport, now time.Duration) {
+	for _, read := range report.GetUnansweredReads() {
+		l.requestAudit(read, report.GetApplied())
+	}
 	for _, fault := range report.GetWorkerFaults() {
 		record := l.requestAudit(fault, report.GetApplied())
 		if record != nil {

@@ -64,6 +64,20 @@ func TestFalseAccusationsQuarantineNoWorker(t *testing.T) {
 	}
 }
 
+func TestUnansweredReadsQuarantineOnlyThroughAnAudit(t *testing.T) {
+	h := newServingHarness(t)
+	batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+	for _, name := range []string{"a", "b"} {
+		batch.Gateways = append(batch.Gateways, &pb.GatewayReport{Name: name, Applied: h.machine.State().Number(), UnansweredReads: h.buildFaults(0)})
+	}
+	h.core.ReceiveBatch(batch, h.now)
+	h.runFor(3 * time.Second)
+	require.False(t, h.getRecord(0).IsQuarantined())
+	require.Len(t, h.audits, 1)
+	h.answerAudits(schedulercore.AuditFailed, 3*time.Second)
+	assert.True(t, h.getRecord(0).IsQuarantined())
+}
+
 func TestFailedAuditQuarantinesUntilOnePasses(t *testing.T) {
 	h := newServingHarness(t)
 	h.workers[1].findings.PeerFaults = h.buildFaults(0)

@@ -2006,9 +2006,12 @@ type GatewayReport struct {
 	// Workers that the gateway has ejected as faulty, repeated while they are.
 	WorkerFaults []*WorkerFault `protobuf:"bytes,9,rep,name=worker_faults,json=workerFaults,proto3" json:"worker_faults,omitempty"`
 	// Set by the receiving scheduler from the Hello.
-	FeatureLevel  uint32 `protobuf:"varint,10,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeatureLevel uint32 `protobuf:"varint,10,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// Reads that have had no response for a heartbeat interval. The cause can be load or the
+	// network, so these only start audits.
+	UnansweredReads []*WorkerFault `protobuf:"bytes,11,rep,name=unanswered_reads,json=unansweredReads,proto3" json:"unanswered_reads,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
@@ -2109,6 +2112,13 @@ func (x *GatewayReport) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *GatewayReport) GetUnansweredReads() []*WorkerFault {
+	if x != nil {
+		return x.UnansweredReads
+	}
+	return nil
 }
 
 type VersionReads struct {
@@ -3382,7 +3392,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xab\x03\n" +
+	"\x06update\"\xf2\x03\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3395,7 +3405,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x04site\x18\b \x01(\tR\x04site\x12?\n" +
 	"\rworker_faults\x18\t \x03(\v2\x1a.chunksched.v1.WorkerFaultR\fworkerFaults\x12#\n" +
 	"\rfeature_level\x18\n" +
-	" \x01(\rR\ffeatureLevel\"G\n" +
+	" \x01(\rR\ffeatureLevel\x12E\n" +
+	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\"G\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -3628,43 +3639,44 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	26, // 36: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
 	50, // 37: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	14, // 38: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	42, // 39: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	51, // 40: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	29, // 41: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	30, // 42: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	28, // 43: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	48, // 44: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	52, // 45: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	48, // 46: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	34, // 47: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	12, // 48: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	25, // 49: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	32, // 50: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	53, // 51: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	48, // 52: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	40, // 53: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	41, // 54: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	45, // 55: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	22, // 56: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 57: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	23, // 58: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	18, // 59: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	20, // 60: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	31, // 61: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	36, // 62: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	38, // 63: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 64: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	24, // 65: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	19, // 66: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	21, // 67: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	35, // 68: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	37, // 69: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	39, // 70: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	64, // [64:71] is the sub-list for method output_type
-	57, // [57:64] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	14, // 39: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	42, // 40: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	51, // 41: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	29, // 42: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	30, // 43: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	28, // 44: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	48, // 45: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	52, // 46: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	48, // 47: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	34, // 48: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	12, // 49: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	25, // 50: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	32, // 51: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	53, // 52: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	48, // 53: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	40, // 54: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	41, // 55: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	45, // 56: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	22, // 57: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 58: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	23, // 59: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	18, // 60: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	20, // 61: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	31, // 62: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	36, // 63: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	38, // 64: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 65: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	24, // 66: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	19, // 67: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	21, // 68: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	35, // 69: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	37, // 70: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	39, // 71: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	65, // [65:72] is the sub-list for method output_type
+	58, // [58:65] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
