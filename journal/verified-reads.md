@@ -44,12 +44,13 @@ The rest is spread over unchanged code, such as the system calls; its cause is u
 
 ## Each check is necessary
 
-Each of 18 checks was removed alone, and a test then failed.
+Each of 19 checks was removed alone, and a test then failed.
 
 | removed check | failing test |
 | --- | --- |
 | root; hash of a later frame; truncation | `TestVerifierRejectsEveryFlippedByteAndTruncation` |
 | leading line feed; empty span; row before; row after; whole last line; resume offset | `TestNoProvenSpanYieldsAWrongAnswer`, which tries every span of a file |
+| a row in a span that reaches the end | the same test, since it covers files that end in a line feed |
 | one leading row at most | `TestSpanWithSurplusLeadingRowsIsRejected` |
 | a worker's claim to be old | `TestOnlyOldWorkersAreUnprovenAndOnlyUntilProofsAreRequired` |
 | skip after an unproven start | `TestRowsResumeBetweenOldAndNewWorkers` |
@@ -72,3 +73,49 @@ A slow transfer is replaced without a token: one trickling replica of three woul
 ## Two more guesses about the cost
 
 At `8d3f02d`, two runs side by side on a lightly loaded machine gave +35% for 4 KiB and 75% for 8 MiB, and with `GOGC=1600` +35% and 69%. So the removed GC tuner is not the cause. A `perf` comparison with b376605 is flat: BLAKE3 is 6% of the samples, and no other new function reaches 1%.
+
+## A wrong answer that the tests missed
+
+A review found that a valid proof of a file's last line feed passed as a complete, empty answer to any query: the check of the leading row ran only when there was a row.
+The test of every span had one file, which did not end in a line feed. It now has six endings, of which four failed before the fix. `FuzzAnswersEqualTheModel` compares random files, queries and forgeries with a model.
+
+## Where the cost was
+
+The VMs have no instruction counters, and a busy host hides the difference. What worked: builds with one part removed, as further gateways of one `proxies cost` run on an idle VM, compared by the median ratio of 11 to 25 rounds.
+Two processes of one binary still differ by up to 9 points. Cells are the gateway's CPU time relative to b376605, before `lanes_amd64.s`.
+
+| build | 4 KiB | 8 MiB |
+| --- | --- | --- |
+| complete | 1.25, 1.19, 1.21 | 1.23 |
+| without hashing | 1.07, 1.04, 1.10 | 1.03 |
+| without proofs | 1.06 | 0.92 |
+| without the check of line ends | | 1.16 |
+| BLAKE3 with AVX2 only | 1.24, 1.28 | |
+
+| change | gain alone |
+| --- | --- |
+| Writes of 127 KiB, not 128. With its framing, 128 KiB exceeds two of the kernel's 64 KiB packets by a few bytes. That cause is computed; packets were not counted. | 8 MiB: 1.49 to 1.23. On a busy host, 128, 127 and 255 KiB gave 1.14, 0.96 and 1.02. The worker's batch shrank likewise, unmeasured. |
+| The concurrency limit no longer queues 64 clients ([admission.md](admission.md)) | Removing the gate saved 5 to 12 points before, and nothing afterwards. |
+| One AVX-512 call for the unaligned leaves of a short read | 10.6 to 7.5 µs in `BenchmarkProvenRows`. Nine processes each: 1.16 to 1.23 (median 1.19) before, 1.11 to 1.22 (1.15) after. |
+| Keys by the row scanner, the answer's end by a backward search, hashing without recursion | Together, 9.7 to 8.3 µs to verify. In one comparison, 1 MiB rose from 369 to 426 µs; in a second, from 474 to 481. |
+| The worker bisects an index interval, and encodes from its view in place | With the previous row, 17.6 to 11.1 µs to encode. |
+| The worker reads cached pages by `preadv2(RWF_NOWAIT)`, as b376605 did; 8e2dd12 had dropped that | Not measured alone. Ordinary reads woke the runtime's monitor thread, which took 22% of the workers' time in `fleet-1000.yaml`. A file system that blocked in spite of the flag would stall the whole worker, not only one query. |
+| The top 64 KiB of an open tree stay in memory | One file read a query instead of three; their share of the worker's profile was 2%. |
+| No regular expression for the caller's name; no map of parameters; one context for each connection | Each was 2% of that profile. |
+
+A worker now needs 1.14 to 1.25 times the CPU time of an unproven 4 KiB answer.
+
+**Roofline.** A leaf is 16 dependent compressions, about 1.5 µs however many lanes run. The path to the root of 8 MiB is about 17 more, 2 µs. So 4 KiB needs about 3.5 µs, 5% of the old gateway's 74 µs.
+For large reads, the library's 16-lane kernel is three quarters of the hashing, and takes under half the time of TLS decryption.
+
+Not kept:
+
+- Two subtrees in one library call, read from the children of the resulting node: 8.3 against 8.1 µs.
+- `GOGC=400`: 1 point. Fixed concurrency limits of 8 and 16: 13 and 8 points worse.
+- A cache of verified upper nodes, not built: about 1 µs, and only for hot chunks.
+- A vectorized check of line ends, not built: at most 6% of a large read.
+- [A GC percentage that falls as the heap grows](gateway-garbage.patch): 96 MB instead of 116 to 127 for a gateway of 200,000 chunks, for a computed 5 µs a query. It gains no time, which is the rule of [optimization-audit.md](optimization-audit.md), and `GOGC=35` gives 94 MB.
+
+Wrong guess: that 256 KiB buffers had ruled out the size of a write. Every power of two from 64 KiB on has the same remainder packet.
+
+`scenarios/extra/forgers.yaml` on six cores gave no wrong answer in 798,958 queries, but 13,406 failed, at a median latency of 2 s. At a quarter of its rate, none of 199,512 was wrong or failed.
