@@ -140,7 +140,7 @@ func newCluster(t testing.TB, heartbeatInterval string) *cluster {
 
 // startCluster has long Raft timeouts, so that a busy machine causes no election.
 func startCluster(t *testing.T) *cluster {
-	c := newCluster(t, "10s")
+	c := newCluster(t, "20s")
 	c.startMembers(c.members...)
 	return c
 }
