@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -19,7 +20,8 @@ func TestStalledWorkerGetsFewHandshakes(t *testing.T) {
 	const readCount, maxDialCount = 100, 4
 	// No dial times out within the test.
 	r := startRouter(t, map[string]string{"heartbeat_interval": "1m", "repair_delay": "10m"}, router.Config{})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	// Other tests may still dial an ephemeral port, whose last server they have stopped.
+	listener, err := net.Listen("tcp", portstest.ReserveAddress(t))
 	require.NoError(t, err)
 	defer listener.Close()
 	var dialCount atomic.Int64

@@ -13,7 +13,7 @@ import (
 )
 
 func TestRestartKeepsTheDeadline(t *testing.T) {
-	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "10s"})
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "200ms", "max_query_duration": "10s"})
 	cluster.PutChunks(0, 10)
 	original := cluster.Snapshot()
 	cluster.PutChunks(0, 10)

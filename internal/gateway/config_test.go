@@ -54,7 +54,7 @@ func TestRenewedCertificateIsServedWithoutRestart(t *testing.T) {
 	}
 	saveCertificate("first")
 	pair := filepath.Join(directory, pki.NodeFile)
-	g := launchGateway(t, fakecluster.New(t, nil), gateway.Config{TLSCertificateFile: pair, TLSKeyFile: pair})
+	g := launchGateway(t, fakecluster.New(t, map[string]string{"heartbeat_interval": "200ms"}), gateway.Config{TLSCertificateFile: pair, TLSKeyFile: pair})
 	isServed := func(name string) bool {
 		connection, err := tls.Dial("tcp", g.address, &tls.Config{InsecureSkipVerify: true})
 		if err != nil {

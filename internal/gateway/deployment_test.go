@@ -52,7 +52,7 @@ func TestShutdownFailsReadinessAndLetsQueriesFinish(t *testing.T) {
 
 func TestIdleGatewayAnswersDuringShutdownDelay(t *testing.T) {
 	t.Parallel()
-	cluster := fakecluster.New(t, nil)
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "200ms"})
 	cluster.PutChunks(0, 10)
 	g := launchGateway(t, cluster, gateway.Config{ShutdownDelay: 4 * time.Second}).waitUntilCurrent()
 	g.stop()

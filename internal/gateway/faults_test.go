@@ -129,7 +129,7 @@ func TestStartRule(t *testing.T) {
 
 func TestStaleRule(t *testing.T) {
 	t.Parallel()
-	cluster := fakecluster.New(t, map[string]string{"grace_window": "600ms"})
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "200ms", "grace_window": "600ms"})
 	cluster.PutChunks(0, 10, 20)
 	g := startGateway(t, cluster)
 	for _, worker := range cluster.Workers {

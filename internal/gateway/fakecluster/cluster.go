@@ -59,7 +59,8 @@ func NewUpgrading(t testing.TB, overrides map[string]string) *Cluster {
 }
 
 func startCluster(t testing.TB, overrides map[string]string, areProofsRequired bool) *Cluster {
-	values := map[string]string{"cycle": "100ms", "heartbeat_interval": "200ms"}
+	// A read fails after one heartbeat interval without data, which a busy machine must not cause.
+	values := map[string]string{"cycle": "100ms", "heartbeat_interval": "1s"}
 	maps.Copy(values, overrides)
 	clusterSettings, err := settings.Default().With(values)
 	require.NoError(t, err)
