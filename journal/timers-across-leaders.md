@@ -30,4 +30,4 @@ Each term loses the time after its last barrier, so terms shorter than one heart
 
 **A site lost with its scheduler.** On separate machines its workers became suspect after 13.3 s, because of the grace period, and a rewrite took 87.9 s. Making every worker overdue after 6 s of silence failed `TestSchedulerFaultCausesNoRepair`: a paused follower started last-copy repairs. Only workers with downloads now become overdue then, so that those get a spare.
 
-**A restore's wait for inventories** had no timeout: one worker that restarted every 2 s, or never finished its inventory, kept it running for a simulated hour. Its timer now travels in the barriers too. A fixed timeout was rejected, because recording 15 million replicas alone takes 2,500 cycles. So was one that runs during a mass failure: it would have expired when the fleet returned, and published empty replica lists.
+**A restore's wait for inventories** had no timeout: one worker that restarted every 2 s, or never finished its inventory, kept it running for a simulated hour. Its timer now travels in the barriers too. A fixed timeout was rejected, because recording 15 million replicas alone takes 2,500 cycles. So was one that runs during a mass failure: it would have expired when the fleet returned, and published empty replica lists. The first fix held reports back after the timeout until the planner was idle, and hung in 3 of 5,000 random simulations. The timeout now ends the restore by itself.

@@ -45,22 +45,6 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	l.markPostponedSuspects(now)
 	step.MassFailure = l.isMassFailure(now)
 	l.advanceRestore(step)
-	if !l.haveInventoriesTimedOut() {
-		l.addObservations(step)
-	}
-	l.planner.Plan(step)
-	// A drop relies on the liveness of the other holders.
-	if l.areVerdictsCurrent(now) {
-		l.collector.Plan(step)
-		if len(step.Operations) == 0 && l.canEndRestore() {
-			step.Add(&pb.Operation{Kind: state.OpEndRestore})
-		}
-	}
-	return step
-}
-
-// addObservations adds the operations that record what the nodes have reported.
-func (l *leader) addObservations(step *planner.Step) {
 	l.addWorkerOperations(step)
 	if l.state.HasVersion2() {
 		l.advanceUpgrade(step)
@@ -68,6 +52,15 @@ func (l *leader) addObservations(step *planner.Step) {
 		l.addObjectOperations(step)
 		l.addQuarantineOperations(step)
 	}
+	l.planner.Plan(step)
+	// A drop relies on the liveness of the other holders.
+	if l.areVerdictsCurrent(now) {
+		l.collector.Plan(step)
+		if l.canEndRestore(step) {
+			step.Add(&pb.Operation{Kind: state.OpEndRestore})
+		}
+	}
+	return step
 }
 
 // isUrgentCommit reports whether the commit leaves work that should not wait for the periodic cycle.

@@ -10,8 +10,8 @@ import (
 )
 
 // This file ends a restore once every worker's inventory is recorded and listed. So that
-// no worker can postpone that, inventories have a timeout. After it, reports wait while
-// the planner lists the recorded copies, and a late worker is treated like a returning one.
+// no worker can postpone that, inventories have a timeout. A later worker is treated like a
+// returning one.
 
 const (
 	// minReplicasPerCycle is a quarter of the inventory entries that a cycle can record.
@@ -71,9 +71,6 @@ func (l *leader) advanceRestore(step *planner.Step) {
 }
 
 func (l *leader) haveInventoriesTimedOut() bool {
-	if !l.state.IsRestoring() {
-		return false
-	}
 	replicaCount := 0
 	for dataset := range l.state.Datasets() {
 		replicaCount += int(dataset.VisibleChunks) * dataset.Replicas
@@ -81,15 +78,15 @@ func (l *leader) haveInventoriesTimedOut() bool {
 	return l.restore.duration >= l.settings.RepairDelay+time.Duration(replicaCount/minReplicasPerCycle)*l.settings.Cycle
 }
 
-// canEndRestore requires that the current step is empty.
-func (l *leader) canEndRestore() bool {
-	if !l.state.IsRestoring() || !l.planner.IsIdle() {
-		return false
-	}
+func (l *leader) canEndRestore(step *planner.Step) bool {
+	return l.state.IsRestoring() && (l.haveInventoriesTimedOut() || l.areInventoriesListed(step))
+}
+
+func (l *leader) areInventoriesListed(step *planner.Step) bool {
 	for worker := range l.state.Workers() {
 		if worker.Liveness != state.Dead && !worker.IsConnected() && !worker.IsQuarantined() {
-			return l.haveInventoriesTimedOut()
+			return false
 		}
 	}
-	return true
+	return len(step.Operations) == 0 && l.planner.IsIdle()
 }
