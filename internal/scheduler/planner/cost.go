@@ -64,6 +64,8 @@ const (
 	maxFillPrice = 5
 	// fullWeight multiplies the price of a fill beyond policy.freeShare.
 	fullWeight = 4
+	// maxReservedChunks limits the free space that repairs leave on one worker.
+	maxReservedChunks = 32
 	// tieWeight prefers the emptier of two workers that finish at about the same time.
 	tieWeight = 0.03
 	// overheadCycles is the fixed time of a download, for its request and its fsync.
@@ -123,9 +125,9 @@ func (m *costModel) getRampPrice(fill, pivot float64) float64 {
 	return min(max(typicalFillPrice*(1+(fill-pivot)/m.fillStep), 0), maxFillPrice)
 }
 
-// getFillPrice returns the seconds that a download of this age waits to avoid a worker of this fill.
-func (m *costModel) getFillPrice(reason pb.Reason, fill, age float64) float64 {
-	weights := &policies[reason]
+// getFillPrice returns the seconds that a download of this age waits to avoid the candidate's fill.
+func (m *costModel) getFillPrice(reason pb.Reason, candidate *node, age float64) float64 {
+	weights, fill := &policies[reason], candidate.entry.fill
 	price := max(weights.fillWeight*m.getRampPrice(fill, m.typicalFill)*m.transferSeconds-age, 0)
 	freeShare := weights.freeShare
 	if reason == largeChange && m.isLoading {
@@ -133,6 +135,9 @@ func (m *costModel) getFillPrice(reason pb.Reason, fill, age float64) float64 {
 	}
 	if freeShare < 1 {
 		fullFill := m.finalFill + freeShare*(1-m.finalFill)
+		if reason == repair {
+			fullFill = max(fullFill, 1-maxReservedChunks*m.meanSize/float64(candidate.entry.capacity))
+		}
 		price += fullWeight * m.getRampPrice(fill, fullFill+m.fillStep) * m.transferSeconds
 	}
 	return price + tieWeight*fill*m.transferSeconds
@@ -163,7 +168,7 @@ func (p *Planner) getCost(r *request, quoted *offer) float64 {
 // getIndexCost is getCost for a new request of the mean size, at any site.
 func (m *costModel) getIndexCost(reason pb.Reason, candidate *node) float64 {
 	quoted := m.quoteDownload(reason, candidate, m.meanSize)
-	return quoted.getFinishTime() + candidate.getPreemptionCost(reason, quoted.duration) + m.getFillPrice(reason, candidate.entry.fill, 0)
+	return quoted.getFinishTime() + candidate.getPreemptionCost(reason, quoted.duration) + m.getFillPrice(reason, candidate, 0)
 }
 
 func (n *node) getPreemptionCost(reason pb.Reason, duration float64) float64 {
@@ -173,7 +178,7 @@ func (n *node) getPreemptionCost(reason pb.Reason, duration float64) float64 {
 // getPlacementPrice returns the price of the move that may follow a placement on the
 // candidate. A local build leaves the chunk at the sites at which it is.
 func (p *Planner) getPlacementPrice(r *request, candidate *node, isLocal bool) float64 {
-	price := p.fleet.model.getFillPrice(r.reason, candidate.entry.fill, r.age)
+	price := p.fleet.model.getFillPrice(r.reason, candidate, r.age)
 	if isLocal {
 		return price
 	}
