@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -40,4 +41,14 @@ func (p *Planner) recordAbsence(version *state.Version, worker *state.Worker) {
 		*lost = lostCopies{versionIDs: map[uint64]bool{}, expiresAt: p.now + p.settings.RepairDelay<<maxFailureDoublings}
 	}
 	lost.versionIDs[version.ID] = true
+}
+
+// prefersDownload reports whether a copy that has reappeared after a loss stays retired. Its
+// reuse would cancel a working download, and the holder may lose it again at once.
+func (p *Planner) prefersDownload(version *state.Version, c *replicaSummary, holder *state.Worker) bool {
+	isWorking := func(worker *state.Worker) bool {
+		entry := p.findDownload(version, worker)
+		return entry != nil && entry.lastError == "" && entry.destination.health.penalty == 0
+	}
+	return p.fleet.getNode(holder).hasLost(version) && slices.ContainsFunc(c.incoming, isWorking)
 }

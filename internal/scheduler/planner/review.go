@@ -184,7 +184,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 	version := task.version
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
-		if replica.State != state.Retired || !worker.IsEligible() || p.fleet.overdue[worker] || p.fleet.getNode(worker).hasLost(version) {
+		if replica.State != state.Retired || !worker.IsEligible() || p.fleet.overdue[worker] {
 			continue
 		}
 		counted := task.planned
@@ -199,6 +199,8 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 		case reason == noReason:
 			return
 		case !isEmergency(reason) && (worker.Draining || !addsOperator):
+			continue
+		case reason != unavailable && p.prefersDownload(version, c, worker):
 			continue
 		case version.Phase == state.Visible:
 			p.emit(task, state.OpList, worker, noReason)
