@@ -106,3 +106,42 @@ The price is one time to first byte in each cycle. `BenchmarkDistantDownload`, b
 | 180, 200, 9 | 40.3 | 47.2 |
 
 The target of 40 s is missed at 180 ms. A longer `cycle` divides that price.
+
+## The limit
+
+Let an answer take d, and never less than m. If the delay falls from d to m, one cycle C receives the requests of C + d - m. So no schedule of requests can
+keep every sliding cycle within B at more than B per C + d - m. B is 13,888,888 whole bytes, so the last 32 bytes of 500 MB need a 37th round, and the time is 36 (C + d - m) + d.
+
+| Reading of P5, with a server delay of 50 ms | 2 ms | 90 ms | 180 ms |
+| --- | --- | --- | --- |
+| consecutive cycles of the worker's clock; a sliding cycle can then hold 2 B, which the simulator's check rejects | 36.1 | 36.1 | 36.2 |
+| **every sliding cycle, with m the network's round trip** | 37.9 | 37.9 | 38.0 |
+| every sliding cycle, even if the route shortens to nothing | 37.9 | 41.2 | 44.5 |
+
+So 40 s at a distance and safety against a shorter route exclude each other. The fault remains, and is now bounded: a range starts early only while the bytes requested early are within
+rate x round trip. Before, a whole budget could be early. `BenchmarkShortenedRoute` lowers 180 ms in mid-download. Peak over B, of which up to 0.005 is framing:
+
+| New round trip | Before | Now | Bound before; now |
+| --- | --- | --- | --- |
+| 120 ms | 1.005 | 0.999 | 2; 1.24 |
+| 90 ms | 1.002 | **1.010** | 2; 1.24 |
+| 2 ms | **1.129** | **1.080** | 2; 1.24 |
+
+I expected more from the old build. By then its ranges had spread over the cycle, and their slow pacing was a margin.
+
+## The checks, compared with b376605
+
+- The simulator's check is unchanged.
+- The benchmark's check was believed to be weaker, because it counts only transfers wholly inside a window. For downloads it was not: each is one instant, that of its request.
+  `TestEveryDownloadCountsAtItsRequest` compares it with the release's rule on random histories, with patches and peers.
+- Uploads, which the release did not count, lasted from request to arrival, so a delayed burst could pass. The relay now records when a connection was last idle.
+  Counting at the arrival would be simpler, but a stalled observer would then cause violations. A source behind a fault proxy keeps the longer interval.
+- The core's harness was weaker. It again assumes an immediate answer, unless a test states a network round trip. It also checks each arrival, and counts proofs.
+
+| Deliberately wrong worker | Result |
+| --- | --- |
+| 1.25 budgets, on small.yaml | 36 violations |
+| uploads three budgets at once in every fourth cycle, during an origin outage | 4 violations; found without the idle times too |
+| 1.01 budgets; credit for the server's delay; uncharged proofs | each fails at least two tests of the core |
+
+The real worker has no violation on small.yaml, nor on chaos.yaml at half its length and 200 queries/s, before and after these changes.

@@ -51,3 +51,44 @@ A proven copy from a peer with the same budget, on loopback, took 37.3 s and no 
   A plain floor of 256 KiB then lost up to 29% at 1 MB a cycle, in remainders too small to request. So only the splitting has that floor.
 
 The estimated delay broke P5, and [download-budget.md](download-budget.md) has the rule that replaced it.
+
+## Sixteen connections
+
+At 180 ms a download took 41.5 s, and [the limit](download-budget.md#the-limit) with two handshakes is 38.4 s. I had blamed the origin's delay, which is already in that limit.
+A trace showed that the body of every range took 94 to 98 ms. BBR paces a connection at 2.89 times the most that it has delivered in a round trip,
+so ranges of equal length take round trip / 1.89, whatever that length is. They are faster only on a connection that has carried a longer range.
+
+So a download has at most N ranges in flight, of up to B/N each. Single runs at 180 ms, from assignment to copy, while the host took at most 1% of the CPU time:
+
+| N; shortest range | Seconds | Requests |
+| --- | --- | --- |
+| no limit; all B/32 (before) | 41.4, 41.5 | 1,153 |
+| 16; B/32 | 41.1 | 1,028 |
+| 12; B/48 | 40.4 | 1,364 |
+| 16; B/64, but up to B/8 | 41.2 | 1,556 |
+| 16; B/53 | 40.6 | 1,610 |
+| the same with the bound on early bytes, as in the rows below | 40.4 | 1,622 |
+| 12; B/48 | 40.8 | 1,405 |
+| **16; B/64** | 40.2 | 1,860 |
+| 24; B/96 | 40.1 | 2,618 |
+| 32; B/128 | 40.1 | 3,267 |
+
+It costs 60% more requests from a distant source. With Reno, which does not pace, it **loses** 0.3 s (39.9 to 40.2 s), probably to the longer slow start.
+When the host took 40% of the CPU time, it took 41.5 s. `docs/worker.md` has the other links; the earlier ranges took 38.6, 39.8 and 41.6 s, 39.7, 40.4 and 41.5 s, and 44.1 and 47.1 s for its three rows.
+
+## Low budgets
+
+At 55 kB a cycle, 1 MB needs 19 requests. On a busy machine the pieces of one range fell into several buckets of cycle/256, and returned as several ranges.
+Such a budget now has 16 buckets. The worker's timer also follows a deadline that moves later; by reading, it fired once too early for each range.
+Both changes together, with the settings of fleet-1000.yaml and 100 workers on four cores, in three alternating runs:
+
+| | before | now |
+| --- | --- | --- |
+| requests for each MB from the origin | 28.0, 31.2, 38.9 | 19.6, 19.8, 19.6 |
+| from peers | 35.0, 34.2, 31.0 | 26.1, 22.0, 22.5 |
+| workers' CPU seconds for their start and the initial fill | 29.7, 36.2, 32.6 | 26.0, 27.7, 24.5 |
+| their context switches, thousands | 435, 487, 608 | 363, 368, 387 |
+| median correction, s | 3.75, 3.86, 3.77 | 3.82, 3.74, 3.75 |
+| worst correction, s | 4.5, 4.0, 3.8 | **4.4, 5.3, 4.8** |
+
+Five workers crash in each run, which probably decides the worst of its ten or so corrections. I did not trace that.

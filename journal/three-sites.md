@@ -38,4 +38,29 @@ Passes 1 and 2 shared their machines, and pass 2 had other seeds.
 ## The simulator
 
 Its worst times for pass 4 are low by 9.9% for rewrites, 6% for the cut and 7% for undos on capped disks, within the target of 10%. Most of the difference for rewrites is the download at 180 ms.
-They are **high by 29% for edits and 91% for undos**, because its default disk is slower than these, and by **38%** for edits on capped disks, which was not investigated.
+They were **high by 29% for edits, 91% for undos and 38% for edits on capped disks**. The control path was right; the causes were these:
+
+- One rate stood for a build and for an undo's read. A build takes about 1.1 s here, and a direct transfer of 500 MB 0.24 s. `disk_read_rate` now separates them.
+- The scenario stated no rate. At the default, an undo lasts long enough to delay the next edit, which the simulator submits 0.5 s later. A real edit first spends seconds in `chunk put`.
+- The capped run had about 14 s between its first edits, and was compared with a simulation at 10 s, in which edits queued behind undos.
+
+| worst, s | real | before | now | seeds 1 and 2 |
+| --- | --- | --- | --- | --- |
+| edit | 3.20 | 4.13 | 3.34 | 3.21, 3.24 |
+| undo | 1.57 | 3.01 | 1.48 | **1.26**, 1.42 |
+| edit at 150 MB/s | 4.92 | 6.80 | 4.45 | 4.45, 4.43 |
+| undo at 150 MB/s | 4.67 | 4.34 | 4.31 | 4.35, 4.29 |
+
+The first two rows are a calibration, not a prediction: the rates, and the three workers at half of them, were chosen with the real results known.
+
+## After the change to 16 connections
+
+The 43 machines were not run again. The same kit ran on four cores, in three network namespaces behind a TUN router with the same delays:
+9 workers, 2 chunks, 40 queries/s, and three alternating runs of four rewrites for each build. No answer was wrong and no query failed.
+
+| best to worst of 12, s | before | [now](ranges-in-flight.md#sixteen-connections) |
+| --- | --- | --- |
+| download beside the origin | 38.2 to 38.7 | 38.2 to 38.7 |
+| at 90 ms | 39.1 to **40.2** | 38.6 to 39.2 |
+| at 180 ms | 39.9 to **41.6** | 39.0 to 39.8 |
+| rewrite | 41.2 to **43.1** | 40.1 to 41.2 |

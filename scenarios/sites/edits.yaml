@@ -3,7 +3,7 @@
 name: sites-edits
 seed: 31
 warmup: 10s
-duration: 7m30s
+duration: 5m
 settle: 10s
 network_latency: 1ms
 origin_first_byte: 50ms
@@ -19,7 +19,7 @@ workers:
 datasets:
   - {name: edits, chunks: 24, chunk_size: 500MB, replicas: 3}
 queries: {rate: 400/s, zipf: 1.0}
-# No change overlaps the previous one, even on disks of 150 MB/s.
+# On disks of 150 MB/s, use an interval of 15s, or each edit waits for the previous revert.
 events:
-  - {at: 0s, action: correct_chunks, count: 1, atomic: true, changed_fraction: 0.0000256, every: 15s, times: 30}
-  - {at: 9500ms, action: revert_change, every: 15s, times: 30}
+  - {at: 0s, action: correct_chunks, count: 1, atomic: true, changed_fraction: 0.0000256, every: 10s, times: 30}
+  - {at: 9500ms, action: revert_change, every: 10s, times: 30}
