@@ -8,9 +8,9 @@ With 9,000 busy connections, a gateway that could serve 15,200 queries/s served 
 Refusing cannot solve that. On loopback a delayed refusal costs about 110 µs and a connection 300 µs (estimated from a profile), against 110 to 140 µs for an answer of 1 KiB.
 At three times the capacity, refusals alone would need two cores. The excess has to wait in the kernel or at the client.
 
-## Design
+## The second gate
 
-A concurrency limit, a fair queue with a delay target, and a token bucket for refusals and new connections. Each step below is one run of `proxies overload` and of the audit's load scenarios.
+The [third](#the-third-gate) has replaced it. A concurrency limit, a fair queue with a delay target, and a token bucket for refusals and new connections. Each step below is one run of `proxies overload` and of the audit's load scenarios.
 
 | step | result |
 | --- | --- |
@@ -42,7 +42,7 @@ That design failed `stalls` at 700/s on four cores with 2,019 avoidable failures
 
 A third class for 1 to 16 MiB was tried again ([a patch](admission-medium-class.patch) for `a53586a`). No small query then failed in `stalls`, but `silences` had 6,441 avoidable failures and `pauses` 4,359.
 
-## Last measurements
+## Measurements of the second gate
 
 These are of `87a04c6`, before the last two rows above, with seed 9101. Five tests ran at a time on separate cores of a 32-core VM. Counts are avoidable failures.
 
@@ -67,3 +67,52 @@ These are of `87a04c6`, before the last two rows above, with seed 9101. Five tes
 On a contended machine, `TestBlockedQueriesDoNotFailThoseOfOtherChunks` hung. The limit's step followed the progress, all 256 running queries were blocked, and the idle branch, which adds one anyway, never ran. Both branches now add at least one slot for each interval. On one core shared with six busy loops, the test did not end in 25 s before, and takes 2.9 s now.
 
 After it, at `932802a`, each on its own 8-core VM and once: `silences` and `pauses` pass. `overload` fails two goodput windows, the first with 1,510 answers. `flood` fails one window, and has 398 avoidable failures.
+
+## The third gate
+
+The second had again accumulated rules: leases for blocked queries, a CUSUM, newest first, and exemptions for short queues. Time series of the run queue, the limit and each client's queue, and profiles, showed this:
+
+- In `overload`, refusals take about half of the core, and no function dominates. The first window also pays for some 6,000 connections, whose number follows the time until detection.
+- One detector for all clients cannot protect a light one.
+- Whenever the queue was short for a moment, the accept loop took the kernel's whole backlog: 1,600 connections within half a second, at a limit of 50 a second.
+
+The limit now follows the number of runnable goroutines, a documented metric of the runtime. A blocked query is not runnable, so it needs no exemption. Each client has its own detector, and every queue is in arrival order.
+A host that took up to 35% of the CPU time varied the capacity between 1,100 and 15,000 queries/s, so the rows show only large effects.
+
+| change | result |
+| --- | --- |
+| a client's refusals count toward its share (with a longer tolerance for bursts) | `flood` on the slowed machine: from 4,383 avoidable failures to 1,394; none on a quiet one |
+| the limit's lower bound includes the answers of 10 ms | 64 closed loops no longer queue, which had cost about 6% more CPU time |
+| the accept loop yields when it has no token; a growth by half suffices; 300 connections a second, not 400 | `overload` and `flood`: from 0 of 4 runs to 4 of 6. Not measured apart |
+| fewer connections while many queries are answered | 1 KiB, timeout 10 s: from 59 to 73% to 72 to 80%, and recovery from up to 3.0 s to 0.4 s. No clear gain with 2 s. The price: a saturated gateway needs about 10 s to accept 1,000 connections |
+| 8 slots for large answers, not 16 | `downloads` passed; with 16 no download completed. With 4 it passed three times, but a few parallel scans would wait for each other |
+| a burst includes the running queries | In virtual time with 1 s of worker latency, the falling limit had looked like an excess: 714 refusals, then none |
+
+Wrong guesses, as passed runs of `silences` and `pauses` alternated on eight VMs, where the second gate passed 12 of 16:
+
+- **A run queue target of 10 for each processor**: 1 of 8. The client shares the cores, and falls behind.
+- **With it, refusing at 2/3 of the timeout in an outage**, not at 3/4: 2 of 8.
+- **A target of one for each processor**: 8 of 16, and it throttles distant workers in the unit tests.
+- **5 further queries a second in an outage**, not 20: 12 of 16. Not kept, because a limit that blocked queries fill then rises four times more slowly, which fails unit tests.
+- **Fixed rates of 4,500 refusals a second** left a slowed gateway 43 to 67% of its capacity.
+- **Raw samples of the run queue** held the limit too low at 200 ms of worker latency, because answers arrive in batches.
+
+Two unit bounds are wider than before. Without newest first, a query that is admitted under overload waits for up to 80 answers or 550 ms, not 50 ms. Blocked queries may delay others once, by 10 ms.
+
+## Last measurements
+
+These are of `0aee22f`, with the seeds 9101, 2 and 3, each alone on an 8-core VM. The VMs' speeds differ by up to a factor of two. `b376605` ran on the same VMs earlier.
+
+| scenario, queries/s | passed | failures | `b376605` |
+| --- | --- | --- | --- |
+| `overload`, 5,000 | 6 of 6, with 36,000 to 57,000 answers | | 0 of 1, with 35,000 |
+| `flood`, 300 | 3 of 3, with 29,000 to 30,000 | | 1 of 1, with 53,000, directly after 64,000 and 69,000 of `f7502b7` |
+| `surge`, 500 | 3 of 3 | | 1 of 1 |
+| `stalls`, `restarts`, `partitions`, 1,000 on eight cores | 3 of 3 each | | |
+| `downloads`, 700 | 2 of 3 | no download completed | |
+| `silences`, 1,000 on four cores | 2 of 6 | 1, 7, 7 and 224 avoidable; up to 253 late | 0 of 1 |
+| `pauses`, likewise | 2 of 6 | 6 to 1,211 late; once 115 avoidable | 0 of 2 |
+
+- In `silences` and `pauses`, the four cores are 96 to 100% busy for 6 to 8 s after the second outage, in passing runs too. The backlog is then 7.5 s old, so a few percent of speed decide. The second gate passed more often.
+- `stalls` at 700 on four cores passed one run of four shortly before `f724312`, and `b376605` its one run. One gateway has a mild excess for 12 s, which `b376605` queues and this gate partly refuses.
+- With 1 KiB, the gateway's profile has 10 to 14 points of overhead under overload. The load generator takes more: beside the same excess, sent to a listener that never accepts, 64 closed loops got 72 to 105% of the capacity (median 86%, six runs). Goodput was 74 to 93% of that control, and 63 to 82% of the capacity.
