@@ -88,12 +88,12 @@ A host that took up to 35% of the CPU time varied the capacity between 1,100 and
 | 8 slots for large answers, not 16 | `downloads` passed; with 16 no download completed. With 4 it passed three times, but a few parallel scans would wait for each other |
 | a burst includes the running queries | In virtual time with 1 s of worker latency, the falling limit had looked like an excess: 714 refusals, then none |
 
-Wrong guesses, as passed runs of `silences` and `pauses` alternated on eight VMs, where the second gate passed 12 of 16:
+Wrong guesses, as passed runs of `silences` and `pauses` alternated on eight VMs, where the second gate passed 17 of 24:
 
 - **A run queue target of 10 for each processor**: 1 of 8. The client shares the cores, and falls behind.
 - **With it, refusing at 2/3 of the timeout in an outage**, not at 3/4: 2 of 8.
 - **A target of one for each processor**: 8 of 16, and it throttles distant workers in the unit tests.
-- **5 further queries a second in an outage**, not 20: 12 of 16. Not kept, because a limit that blocked queries fill then rises four times more slowly, which fails unit tests.
+- **5 further queries a second in an outage**, not 20: 12 of 16, and later 11 of 16 against 5 of 16 with only that changed. It is the most promising next step. Not kept, because a limit that blocked queries fill then rises four times more slowly, which fails unit tests.
 - **Fixed rates of 4,500 refusals a second** left a slowed gateway 43 to 67% of its capacity.
 - **Raw samples of the run queue** held the limit too low at 200 ms of worker latency, because answers arrive in batches.
 
