@@ -67,10 +67,12 @@ func TestUnwritablePartialIsDiskFailure(t *testing.T) {
 	f.addObject(1, 1000)
 	// A starting worker would delete the directory as an unassigned partial file.
 	w.waitForReport(func(*pb.WorkerReport) bool { return true })
-	require.NoError(t, os.Mkdir(w.getPath("partial", 1), 0o755))
+	// A failed attempt would delete an empty directory, and a concurrent one could then succeed.
+	require.NoError(t, os.MkdirAll(w.getPath("partial", 1)+"/entry", 0o755))
 	w.setState(1, stateAssigned)
 	report := w.waitForReport(func(report *pb.WorkerReport) bool { return len(report.Failures) == 1 })
 	assert.Equal(t, pb.FailureKind_FAILURE_KIND_DISK, report.Failures[0].Kind)
+	require.NoError(t, os.RemoveAll(w.getPath("partial", 1)))
 	f.addObject(2, 1000)
 	w.placeReplica(2)
 }

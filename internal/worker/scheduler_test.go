@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -130,7 +131,7 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 		return []*pb.WorkerUpdate{{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}}}
 	case report.Session != record.session:
 		s.number++
-		record.session, record.incarnation, record.spec = report.Session, s.number, report.Spec
+		record.session, record.incarnation, record.spec = report.Session, s.number, cmp.Or(report.Spec, record.spec)
 	case report.Leaving != record.report.GetLeaving():
 		s.number++
 	}
