@@ -34,6 +34,8 @@ type Options struct {
 	Progress io.Writer
 	// UsesPutCommand publishes each edit of a single chunk with `chunk put --base`, not through the API.
 	UsesPutCommand bool
+	// SharesMachine keeps every node at the normal priority, so that other busy programs cannot starve it.
+	SharesMachine bool
 	// BreaksDown fills Result.Breakdown.
 	BreaksDown bool
 	// External selects a running cluster instead of local processes.

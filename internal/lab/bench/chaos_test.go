@@ -25,7 +25,9 @@ func TestChaosScenarioKeepsEveryPromise(t *testing.T) {
 	}
 	s, err := scenario.Load("../../../scenarios/chaos.yaml")
 	require.NoError(t, err)
-	result, err := bench.Run(t.Context(), s, newOptions(t))
+	options := newOptions(t)
+	options.SharesMachine = false
+	result, err := bench.Run(t.Context(), s, options)
 	require.NoError(t, err)
 	figures := result.Report
 	require.NoError(t, figures.WriteText(t.Output()))

@@ -115,7 +115,7 @@ func (d *localDeployment) startCluster() (err error) {
 	// starve this process if it carries their reads. A lower priority has its own cost:
 	// any other busy program then starves the workers.
 	var niceness map[localcluster.Role]int
-	if d.network.ProxiesMostReads() {
+	if d.network.ProxiesMostReads() && !r.options.SharesMachine {
 		niceness = map[localcluster.Role]int{localcluster.RoleGateway: 5, localcluster.RoleWorker: 10}
 	}
 	d.cluster, err = localcluster.Open(localcluster.Config{

@@ -23,5 +23,5 @@ func newOptions(t *testing.T) bench.Options {
 	binary := filepath.Join(t.TempDir(), "chunksched")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", binary, "../../../cmd/chunksched").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	return bench.Options{Binary: binary, Directory: t.TempDir(), Progress: t.Output()}
+	return bench.Options{Binary: binary, Directory: t.TempDir(), Progress: t.Output(), SharesMachine: true}
 }
