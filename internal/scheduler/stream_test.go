@@ -42,7 +42,7 @@ func TestChangeIsServedOnceGatewayAppliesIt(t *testing.T) {
 	c.createDatasets(follower, "blocks")
 	c.startWorker(follower.address, "worker")
 	stream := c.openGatewayStream(follower, "gateway", newHello())
-	require.NoError(t, sendGatewayReport(stream, &pb.GatewayReport{Name: "another", Sequence: 1}))
+	require.NoError(t, sendGatewayReport(stream, &pb.GatewayReport{Name: "another", Sequence: 1, BarrierRequested: true}))
 	c.waitUntil("the gateway is in contact", func() bool { return len(c.listNodes(leader).Gateways) == 1 })
 	assert.Equal(t, "gateway", c.listNodes(leader).Gateways[0].Name)
 

@@ -103,7 +103,7 @@ func TestRestartResumesPartial(t *testing.T) {
 	f.interceptOrigin(nil)
 	f.takeRequests()
 	w.startProcess().waitUntilComplete(1)
-	assert.Contains(t, f.takeRequests()[0].Header.Get("Range"), fmt.Sprintf("bytes=%d-", received))
+	assert.Equal(t, received, f.takeLowestOffset())
 	w.requireServes(1, data)
 }
 

@@ -82,6 +82,17 @@ func (f *fixture) takeRequests() []*http.Request {
 	return requests
 }
 
+// takeLowestOffset returns the lowest start among takeRequests, because concurrent ranges arrive in any order.
+func (f *fixture) takeLowestOffset() int64 {
+	requests := f.takeRequests()
+	offsets := make([]int64, len(requests))
+	for index, request := range requests {
+		_, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-", &offsets[index])
+		require.NoError(f.t, err)
+	}
+	return slices.Min(offsets)
+}
+
 // addObject stores random bytes in the origin, and registers them as version after
 // applying edits to the chunk.
 func (f *fixture) addObject(version uint64, size int, edits ...func(*pb.ChunkSpec)) []byte {

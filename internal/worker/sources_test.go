@@ -139,7 +139,7 @@ func TestForgingPeerIsBlamed(t *testing.T) {
 	faults := f.scheduler.copyRecord("alpha").report.PeerFaults
 	require.Len(t, faults, 1)
 	assert.EqualValues(t, 7, faults[0].Worker)
-	assert.Contains(t, f.takeRequests()[0].Header.Get("Range"), "bytes=16384-", "the verified bytes are kept")
+	assert.EqualValues(t, 16384, f.takeLowestOffset(), "the verified bytes are kept")
 }
 
 func TestRefusalByOriginIsAccessFailure(t *testing.T) {
