@@ -26,31 +26,8 @@ func (s *hashStack) pushHash(part byteRange, hash *[hashSize]byte) {
 	s.mergeSiblings(part)
 }
 
-// pushLeaves takes leaves within one group of an object of size bytes, and their data.
-func (s *hashStack) pushLeaves(leaves byteRange, data []byte, size int64) {
-	fitsLanes := len(data) <= laneCount*LeafSize && len(data)%LeafSize == 0
-	if canCompressLanes && fitsLanes && getFirstSubtree(leaves, size) != leaves {
-		s.pushEachLeaf(leaves.start, data)
-		return
-	}
-	for leaves.start < leaves.end {
-		subtree := getFirstSubtree(leaves, size)
-		s.pushSubtree(subtree, data[:subtree.getSize()])
-		leaves.start, data = subtree.end, data[subtree.getSize():]
-	}
-}
-
-func (s *hashStack) pushEachLeaf(offset int64, data []byte) {
-	var hashes [laneCount]chainingValue
-	hashEachLeaf(&hashes, data, offset)
-	for _, hash := range hashes[:len(data)/LeafSize] {
-		*s.getHash(s.depth) = hash
-		s.mergeSiblings(byteRange{offset, offset + LeafSize})
-		offset += LeafSize
-	}
-}
-
-func (s *hashStack) pushSubtree(part byteRange, data []byte) {
+// pushLeaves takes a subtree within one group, and its bytes.
+func (s *hashStack) pushLeaves(part byteRange, data []byte) {
 	var output [2 * hashWordCount]uint32
 	node := hashLeaves(data, part.start)
 	guts.Compress(&output, &node.CV, &node.Block, node.Counter, node.BlockLen, node.Flags|s.getRootFlag(part))

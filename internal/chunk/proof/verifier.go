@@ -120,7 +120,11 @@ func (v *Verifier) verifyFrame(next frame, siblings []byteRange, data []byte) bo
 	for index, sibling := range siblings[:leftCount] {
 		v.stack.pushHash(sibling, v.getHash(index))
 	}
-	v.stack.pushLeaves(next.leaves, data, v.size)
+	for part := next.leaves; part.start < part.end; {
+		subtree := getFirstSubtree(part, v.size)
+		v.stack.pushLeaves(subtree, data[:subtree.getSize()])
+		part.start, data = subtree.end, data[subtree.getSize():]
+	}
 	for index := leftCount; index < len(siblings); index++ {
 		if siblings[index].start < v.requested.end {
 			decodeHash(&v.anchors[getAnchorIndex(siblings[index])], v.getHash(index))
