@@ -5,21 +5,21 @@
 Loopback shows neither distance nor a real disk. `docs/performance-sites.md` has the layout and the method. Every run is listed here, with misses in bold. None had a wrong answer or a violation.
 Passes 1 and 2 shared their machines, and pass 2 had other seeds.
 
-| median / worst | pass 1 (ebeb7a8) | pass 2 (cb41ad1) | pass 3 (d4defa7) | pass 4 (be46490) | target |
-| --- | --- | --- | --- | --- | --- |
-| edit, s | 4.3 / **5.2** | 3.9 / 4.8 | 2.2 / 3.0 | 2.4 / 3.2 | 5 |
-| edit with `chunk put`, s | 9.2 / **10.2** | 8.9 / **10.4** | 3.6 / 4.4 | 4.0 / 4.8 | 9 |
-| undo, s | 1.0 / 1.5 | 1.0 / 1.4 | 1.0 / 1.2 | 1.4 / 1.6 | 2 |
-| edit at 150 MB/s, s (12 chunks; 10 to 15 edits) | 4.8 / 5.1 | | 4.5 / 4.6 | 4.5 / 4.9 | |
-| undo at 150 MB/s, s | 1.0 / 1.1 | | 0.9 / 1.1 | 4.4 / 4.7 | |
-| download beside the origin, s | 37.0 / 37.2 | 37.0 / 37.3 | 37.2 / 37.9 | 38.6 / 38.8 | 40 |
-| at 90 ms | 39.1 / 39.9 | 38.9 / 39.6 | 38.4 / 39.2 | 39.5 / **40.01** | 40 |
-| at 180 ms | 40.9 / **41.8** | 39.6 / **40.4** | 40.1 / **41.4** | 41.1 / **41.7** | 40 |
-| rewrite, s | 42.1 / **43.2** | 40.9 / 41.6 | 41.5 / 42.7 | 42.4 / **43.4** | 43 |
-| worst rewrite with a site cut off, s | **87.9** | | 81.5 | 84.2 | 85 |
-| failed queries inside that site; elsewhere | 0; 0 | | **2,906**; 0 | 0; 0 | 0; 0 |
-| remote reads with edits; with rewrites | 0.004%; 0 | 0; 0 | 0; 0.37% | 0; 0 | 0.5% |
-| query p99 with edits; with rewrites, ms | **22; 17** | **21; 18** | **22; 104** | **20; 18** | 15 |
+| median / worst | pass 1 (ebeb7a8) | pass 2 (cb41ad1) | pass 3 (d4defa7) | pass 4 (be46490) | pass 5 (74ac32b) | target |
+| --- | --- | --- | --- | --- | --- | --- |
+| edit, s | 4.3 / **5.2** | 3.9 / 4.8 | 2.2 / 3.0 | 2.4 / 3.2 | 2.3 / 3.4 | 5 |
+| edit with `chunk put`, s | 9.2 / **10.2** | 8.9 / **10.4** | 3.6 / 4.4 | 4.0 / 4.8 | 3.8 / 4.9 | 9 |
+| undo, s | 1.0 / 1.5 | 1.0 / 1.4 | 1.0 / 1.2 | 1.4 / 1.6 | 1.5 / 1.9 | 2 |
+| edit at 150 MB/s, s (12 chunks; 10 to 15 edits) | 4.8 / 5.1 | | 4.5 / 4.6 | 4.5 / 4.9 | | |
+| undo at 150 MB/s, s | 1.0 / 1.1 | | 0.9 / 1.1 | 4.4 / 4.7 | | |
+| download beside the origin, s | 37.0 / 37.2 | 37.0 / 37.3 | 37.2 / 37.9 | 38.6 / 38.8 | 38.3 / 38.5 | 40 |
+| at 90 ms | 39.1 / 39.9 | 38.9 / 39.6 | 38.4 / 39.2 | 39.5 / **40.01** | 38.7 / 39.0 | 40 |
+| at 180 ms | 40.9 / **41.8** | 39.6 / **40.4** | 40.1 / **41.4** | 41.1 / **41.7** | 39.4 / **40.2** | 40 |
+| rewrite, s | 42.1 / **43.2** | 40.9 / 41.6 | 41.5 / 42.7 | 42.4 / **43.4** | 40.4 / 41.4 | 43 |
+| worst rewrite with a site cut off, s | **87.9** | | 81.5 | 84.2 | 84.1 | 85 |
+| failed queries inside that site; elsewhere | 0; 0 | | **2,906**; 0 | 0; 0 | 0; 0 | 0; 0 |
+| remote reads with edits; with rewrites | 0.004%; 0 | 0; 0 | 0; 0.37% | 0; 0 | 0; 0 | 0.5% |
+| query p99 with edits; with rewrites, ms | **22; 17** | **21; 18** | **22; 104** | **20; 18** | **25; 15.05** | 15 |
 
 ## What the misses were
 
@@ -55,7 +55,7 @@ The first two rows are a calibration, not a prediction: the rates, and the three
 
 ## After the change to 16 connections
 
-The 43 machines were not run again. The same kit ran on four cores, in three network namespaces behind a TUN router with the same delays:
+Before pass 5, the same kit ran on four cores, in three network namespaces behind a TUN router with the same delays:
 9 workers, 2 chunks, 40 queries/s, and three alternating runs of four rewrites for each build. No answer was wrong and no query failed.
 
 | best to worst of 12, s | before | [now](ranges-in-flight.md#sixteen-connections) |
@@ -64,3 +64,20 @@ The 43 machines were not run again. The same kit ran on four cores, in three net
 | at 90 ms | 39.1 to **40.2** | 38.6 to 39.2 |
 | at 180 ms | 39.9 to **41.6** | 39.0 to 39.8 |
 | rewrite | 41.2 to **43.1** | 40.1 to 41.2 |
+
+## Pass 5
+
+Each scenario ran once, from empty directories, on new machines. The run with capped disks was not repeated. The method differs from pass 4 in two ways:
+
+- The benchmark had its site's delay to the gateways too, which adds about 90 ms to each change. The table's query latency is that of its own site's gateway, so it is not comparable with the earlier passes.
+  The others had medians of 97 to 99 ms and 183 to 185 ms, and a p99 of two round trips without any remote read, probably from the benchmark's own connections.
+- The workers of the partition run had 4 cores, not 2.
+
+Results:
+
+- **Rewrites** gained 2.0 s, of which the download at 180 ms gave 1.7 s at the median. One download took **40.16 s** and the next longest 39.78 s. The only complete one at 180 ms in the partition run took **40.09 s**. Neither was traced.
+- **The worst undo** rose from 1.57 to 1.92 s, and the median by only the added delay. Five of 30 took over 1.8 s; they became visible after 1.5 to 1.7 s. I did not find out whether these disks read more slowly.
+- **The cut** came 39 s after the submission of the slowest rewrite. Its spare started 5.6 s later and took 39 s. Downloads at 180 ms end up to 40.7 s after submission, so a later cut would probably take about **86 s**.
+  After the site returned, 435 of the run's 65,900 queries were read remotely.
+- **The simulator**, with the rates chosen for pass 4, is low by 2% for edits, 5.5% for rewrites, 9.5% for the cut and **23% for undos**.
+  For the cut it ran `partition.yaml` with `duration: 46s` and `{at: 45s, action: partition_site, site: asia, duration: 90s}`.
