@@ -116,3 +116,5 @@ These are of `0aee22f`, with the seeds 9101, 2 and 3, each alone on an 8-core VM
 - In `silences` and `pauses`, the four cores are 96 to 100% busy for 6 to 8 s after the second outage, in passing runs too. The backlog is then 7.5 s old, so a few percent of speed decide. The second gate passed more often.
 - `stalls` at 700 on four cores passed one run of four shortly before `f724312`, and `b376605` its one run. One gateway has a mild excess for 12 s, which `b376605` queues and this gate partly refuses.
 - With 1 KiB, the gateway's profile has 10 to 14 points of overhead under overload. The load generator takes more: beside the same excess, sent to a listener that never accepts, 64 closed loops got 72 to 105% of the capacity (median 86%, six runs). Goodput was 74 to 93% of that control, and 63 to 82% of the capacity.
+
+A narrower variant, which admits 5 queries a second only once nothing has been written for the delay target, alternated with `74ac32b` on 14 VMs. `silences` passed 9 times against 6, and `pauses` 11 times against 10. Not kept: that is within chance, and it delays queries to workers with 2 s of latency by 190 ms.

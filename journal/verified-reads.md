@@ -82,7 +82,7 @@ The test of every span had one file, which did not end in a line feed. It now ha
 ## Where the cost was
 
 The VMs have no instruction counters, and a busy host hides the difference. What worked: builds with one part removed, as further gateways of one `proxies cost` run on an idle VM, compared by the median ratio of 11 to 25 rounds.
-Two processes of one binary still differ by up to 9 points. Cells are the gateway's CPU time relative to b376605, before `lanes_amd64.s`.
+Two processes of one binary still differ by up to 9 points. Cells are the gateway's CPU time relative to b376605, without the kernel of `f4e98b3`.
 
 | build | 4 KiB | 8 MiB |
 | --- | --- | --- |
@@ -110,6 +110,7 @@ For large reads, the library's 16-lane kernel is three quarters of the hashing, 
 
 Not kept:
 
+- The AVX-512 kernel above (`f4e98b3`), although the limit is missed on some machines without it. In alternating runs of 41 rounds, one VM gave 1.34, 1.28 and 1.31 without it, and 1.24, 1.26 and 1.31 with it; another gave 1.19, 1.19 and 1.22, and 1.19, 1.18 and 1.30. One to four points do not pay for a hash function in assembly.
 - Two subtrees in one library call, read from the children of the resulting node: 8.3 against 8.1 µs.
 - `GOGC=400`: 1 point. Fixed concurrency limits of 8 and 16: 13 and 8 points worse.
 - A cache of verified upper nodes, not built: about 1 µs, and only for hot chunks.
@@ -118,4 +119,4 @@ Not kept:
 
 Wrong guess: that 256 KiB buffers had ruled out the size of a write. Every power of two from 64 KiB on has the same remainder packet.
 
-`scenarios/extra/forgers.yaml` on six cores gave no wrong answer in 798,958 queries, but 13,406 failed, at a median latency of 2 s. At a quarter of its rate, none of 199,512 was wrong or failed.
+`scenarios/extra/forgers.yaml` on six cores gave no wrong answer in 798,958 queries, but 13,406 failed, at a median latency of 2 s. At a quarter of its rate, none of 199,512 was wrong or failed. Unchanged on eight cores of its own, at `74ac32b`, none of 799,000 was wrong or failed, twice.
