@@ -18,27 +18,32 @@ import (
 
 func TestSubmitKeepsItsKeyThroughFailover(t *testing.T) {
 	keys := make(chan string, 100)
-	newMock := func(answer func(context.Context) error) mockScheduler {
+	// Probes choose the schedulers, so the faults follow the order of the calls.
+	var callCount atomic.Int32
+	newMock := func(index uint64) mockScheduler {
 		return mockScheduler{submitChange: func(ctx context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
 			keys <- request.Change.IdempotencyKey
-			return &pb.Change{Id: 7}, answer(ctx)
+			switch callCount.Add(1) {
+			case 1:
+				<-ctx.Done()
+				return nil, ctx.Err()
+			case 2:
+				return nil, errNoLeader
+			}
+			return &pb.Change{Id: index}, nil
 		}}
 	}
-	config := serveSchedulers(t,
-		newMock(func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }),
-		newMock(func(context.Context) error { return errNoLeader }),
-		newMock(func(context.Context) error { return nil }))
+	config := serveSchedulers(t, newMock(0), newMock(1), newMock(2))
 	config.AttemptTimeout = 500 * time.Millisecond
 	client := newTestClient(t, config)
 
 	change, err := client.Submit(t.Context(), "blocks", nil, ChangeOptions{})
 	require.NoError(t, err)
-	assert.EqualValues(t, 7, change.Id)
 	firstKeys := drainChannel(keys)
-	assert.GreaterOrEqual(t, len(firstKeys), 2)
+	assert.GreaterOrEqual(t, len(firstKeys), 3)
 	assert.Len(t, slices.Compact(firstKeys), 1)
 	assert.NotEmpty(t, firstKeys[0])
-	assert.EqualValues(t, 2, client.schedulerIndex.Load(), "the scheduler that answered is tried first")
+	assert.EqualValues(t, change.Id, client.schedulerIndex.Load(), "the scheduler that answered is tried first")
 
 	_, err = client.Submit(t.Context(), "blocks", nil, ChangeOptions{})
 	require.NoError(t, err)

@@ -136,6 +136,8 @@ func TestStaleRule(t *testing.T) {
 		worker.Replaced.Store(uint64(2), true)
 	}
 	cluster.Silent.Store(true)
+	// Until then, an acknowledgement in flight could make a stale gateway fresh again.
+	time.Sleep(cluster.Snapshot().Settings().GraceWindow)
 	g.waitUntil(func() bool { return g.getRows(0, 10).header.Get("Chunksched-Stale") == "true" })
 	requireBody(t, g.getRows(0, 10), http.StatusOK, cluster.FormatAnswer(0, 10))
 	requireProblem(t, g.getRows(10, 20), http.StatusServiceUnavailable, "stale_snapshot")
