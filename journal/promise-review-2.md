@@ -64,7 +64,7 @@ SIGTERM; a hung, full or failing scheduler disk; a damaged log; a third of the w
 missing and wrong patches; the change feed across a deleted dataset; and 1,440 queries of unusual JSON Lines files (CRLF, byte order marks, blank lines,
 200 kB rows, nested and repeated keys), which gave the same rows before and after an upgrade. `bench` kept every promise on `forged-repairs.yaml`.
 
-Not reviewed: S3, the dashboard, the alert rules, the HTML report, gateway overload, and workers that lie on the control stream.
+Not reviewed: S3, the dashboard, the alert rules, the HTML report, gateway overload, and workers that lie on the control stream. See the [third review](promise-review-3.md).
 
 ## Changed tests
 
