@@ -46,3 +46,28 @@ Both runs are of `932802a`, on another 32-core machine than the above. Neither h
 | --- | --- | --- | --- | --- |
 | 30, with tests on the other two | 918,113 of 19.4 million | 4.4 s | 5.2 s | 22.4 s |
 | 32 | 1,002,971 of 19.2 million | 1.9 s | 5.4 s | 25.3 s |
+
+## Its two causes
+
+A profile showed 350 µs of worker time for each query, 22% of it in the runtime's monitor thread: proofs had lost the raw file reads ([verified-reads.md](verified-reads.md)). The other cause was the host, which at times withheld half of the CPU time (steal). I had not recorded that before.
+
+| build | steal | failed queries | query p50; p99 | correction p99 | repair p99 |
+| --- | --- | --- | --- | --- | --- |
+| `f9c0ef9` | 0 to 9% | 0 | 1.0 ms; 7.8 ms | 3.8 s | 20.2 s |
+| `74ac32b`, beside other work | 0 | 0 | 1.6 ms; 2.1 s | 4.3 s | 19.6 s |
+| `c8db10c`, the same product | 4 to 48% | 67,953 | 2.7 ms; 5.1 s | 5.2 s | 19.7 s |
+| b376605 | 0 | 0 | 0.8 ms; 2.2 ms | 4.1 s | 18.2 s |
+| `d5e767f`, the same product, directly after it | 0 | 0 | 0.9 ms; 2.4 ms | 3.8 s | 19.9 s |
+| 376c3d9 | 0 to 2% | 1,610,251 | 5.0 s; 10 s | 6.3 s | 19.3 s |
+
+That pair took 13,107 and 13,441 CPU seconds. Runs cut to 40 or 45 s, without crashes, on a shared host:
+
+| warmup | build | query p99; failures |
+| --- | --- | --- |
+| 10 s | b376605 | 1.4 s; at 40% steal, 1.2 of 2.1 million failed |
+| 10 s | `74ac32b` | 3.2 s; beside other work, 90,036 failed |
+| 20 s | `f9c0ef9` | 24 ms |
+| 20 s | `74ac32b` | 210 ms, 61 ms |
+| 20 s | the same with a minimum concurrency limit of 256 | 48 ms |
+
+Wrong guesses: that the gateway's limit caused the tail, and that workers need `runtimetuner` back. With 60 workers on contended cores, that saved at most a tenth of their time, which was the resolution of the measurement.
