@@ -37,6 +37,7 @@ The query p99 misses its target of 10 ms. The likely cause is that 14% more CPU 
 
 The speed costs bytes. Changes go to the fast workers, and are moved off them afterwards: 740 to 750 MB for balance, against 30 to 50 MB.
 The measured changes are only 204 MB, so most of that probably follows the initial load, which had ended 8 s before the measurement.
+Single runs of `74ac32b` agree: 3.58 with that warmup, and 1.59 in the 90 s after a warmup of 150 s. Their slowest rewrites took 1.9 and 2.2 s.
 
 ## The unchanged file
 
