@@ -172,11 +172,7 @@ func TestLeaderWithWrongS3CredentialsTransfersLeadership(t *testing.T) {
 	}
 	w.writeFile("rows.jsonl", buildRows(0, 100, 0))
 	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100"), "SignatureDoesNotMatch")
-	waitUntil(t, "another scheduler leads", func() bool {
-		// An election can interrupt the transfer, which the next failed upload repeats.
-		_, _, _ = w.tryCommand("chunk put events rows.jsonl --range 0:100")
-		return w.getStatus().Leader != faultyName
-	})
+	waitUntil(t, "another scheduler leads", func() bool { return w.getStatus().Leader != faultyName })
 	w.putRows(100, 0)
 	requireRevision(t, gateway, 0)
 }

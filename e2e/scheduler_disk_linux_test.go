@@ -86,13 +86,7 @@ func TestSchedulersWithSlowDisksPublishAndElect(t *testing.T) {
 	dev := w.startWithSlowSchedulerDisks(250*time.Millisecond, "heartbeat_interval=2s")
 	w.putRows(100, 1)
 	killNode(t, dev.getNode(w.getStatus().Leader))
-	// An election takes about 6 s here. If a busy machine causes a second one, they outlast one command's retries.
-	w.writeFile("rows.jsonl", buildRows(0, 100, 2))
-	const put = "chunk put events rows.jsonl --range 0:100 --wait"
-	if _, stderr, err := w.tryCommand(put); err != nil {
-		require.Contains(t, stderr, "cluster unavailable")
-		w.runCommand(put)
-	}
+	w.putRows(100, 2)
 }
 
 // The change takes 40 log entries, whose commits together outlast the client's 15 s of retries.

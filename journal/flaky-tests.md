@@ -67,4 +67,4 @@ Open: a gateway that starts, and becomes ready, between the start of the empty s
 - **Short timeouts that were not the subject.** The router's tests failed a read after 200 ms without data, and the scheduler's API tests met elections. Their heartbeat intervals are longer.
 - **Missing waits**, for a compaction, a worker's start, and a transfer that an election interrupts.
 - **Priorities.** The bench ran workers at nice 10, so other tests starved them. Wrong guess: the gateway's admission. Beside busy loops, the slowest query took 2.0 to 6.9 s, and 0.6 to 0.8 s at the normal priority.
-- **One limit was raised.** With 250 ms for each fsync an election takes 6 s, and under steal a second one exceeded the client's 15 s. That test may now repeat the command once. Without the adaptive election timeout it still fails 6 of 6 runs.
+- **Two retries were added and removed again.** With 250 ms for each fsync an election takes 6 s, and under steal a second one exceeded the client's 15 s. That test repeated the command once, and the test of wrong S3 credentials repeated its upload, because nothing repeats a transfer that an election interrupts. Both made a fault test easier. The two causes remain. CI runs the chaos test on the disk again.
