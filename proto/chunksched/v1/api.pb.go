@@ -522,7 +522,9 @@ type CollectOriginRequest struct {
 	// Lists the objects without deleting them.
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// The next_cursor of the previous page.
-	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Includes the uploads from before a restore, which the backup's source cluster may still use.
+	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,13 +580,22 @@ func (x *CollectOriginRequest) GetCursor() string {
 	return ""
 }
 
+func (x *CollectOriginRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type CollectOriginResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Objects []*OriginObject        `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
 	// Empty on the last page. An earlier page can have no objects.
-	NextCursor    string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// The uploads of this page that only force would include.
+	InheritedCount uint32 `protobuf:"varint,3,opt,name=inherited_count,json=inheritedCount,proto3" json:"inherited_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CollectOriginResponse) Reset() {
@@ -629,6 +640,13 @@ func (x *CollectOriginResponse) GetNextCursor() string {
 		return x.NextCursor
 	}
 	return ""
+}
+
+func (x *CollectOriginResponse) GetInheritedCount() uint32 {
+	if x != nil {
+		return x.InheritedCount
+	}
+	return 0
 }
 
 type OriginObject struct {
@@ -2154,8 +2172,12 @@ type GetStatusResponse struct {
 	RepairRemainingBytes int64 `protobuf:"varint,35,opt,name=repair_remaining_bytes,json=repairRemainingBytes,proto3" json:"repair_remaining_bytes,omitempty"`
 	// Time until the next suspect worker is dead. Zero if there is none.
 	NextRepairSeconds float64 `protobuf:"fixed64,36,opt,name=next_repair_seconds,json=nextRepairSeconds,proto3" json:"next_repair_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if this cluster has never had a dataset, and refuses nodes of that cluster.
+	AwaitedClusterId string `protobuf:"bytes,37,opt,name=awaited_cluster_id,json=awaitedClusterId,proto3" json:"awaited_cluster_id,omitempty"`
+	// What a restore in progress is waiting for.
+	RestoreWaitingReason string `protobuf:"bytes,38,opt,name=restore_waiting_reason,json=restoreWaitingReason,proto3" json:"restore_waiting_reason,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2438,6 +2460,20 @@ func (x *GetStatusResponse) GetNextRepairSeconds() float64 {
 		return x.NextRepairSeconds
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetAwaitedClusterId() string {
+	if x != nil {
+		return x.AwaitedClusterId
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetRestoreWaitingReason() string {
+	if x != nil {
+		return x.RestoreWaitingReason
+	}
+	return ""
 }
 
 type WorkerProblem struct {
@@ -2960,7 +2996,7 @@ type WorkerInfo struct {
 	ListedBytes  int64                  `protobuf:"varint,8,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
 	RetiredBytes int64                  `protobuf:"varint,9,opt,name=retired_bytes,json=retiredBytes,proto3" json:"retired_bytes,omitempty"`
 	// Records in every state, without the deletes that a quarantined worker leaves undone.
-	// A draining worker with none can be switched off.
+	// A draining worker with none can be switched off, so it has at least one while its inventory is unknown.
 	ReplicaCount  uint32 `protobuf:"varint,10,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	DownloadCount uint32 `protobuf:"varint,11,opt,name=download_count,json=downloadCount,proto3" json:"download_count,omitempty"`
 	// Bytes per second in the last seconds of downloading. Absent until this leader has measured it.
@@ -3769,7 +3805,9 @@ func (x *BackupResponse) GetData() []byte {
 type RestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in the last message, and in no other.
-	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// In the last message: replaces another cluster's catalog, and accepts chunks whose objects cannot be found.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3809,6 +3847,13 @@ func (x *RestoreRequest) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *RestoreRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type RestoreResponse struct {
@@ -3882,16 +3927,18 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x12GetChunkURLRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"'\n" +
 	"\x13GetChunkURLResponse\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\"\xa0\x01\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"\xb6\x01\n" +
 	"\x14CollectOriginRequest\x12;\n" +
 	"\x17older_than_milliseconds\x18\x01 \x01(\x03H\x00R\x15olderThanMilliseconds\x88\x01\x01\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursorB\x1a\n" +
-	"\x18_older_than_milliseconds\"o\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05force\x18\x04 \x01(\bR\x05forceB\x1a\n" +
+	"\x18_older_than_milliseconds\"\x98\x01\n" +
 	"\x15CollectOriginResponse\x125\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.chunksched.v1.OriginObjectR\aobjects\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
-	"nextCursor\"4\n" +
+	"nextCursor\x12'\n" +
+	"\x0finherited_count\x18\x03 \x01(\rR\x0einheritedCount\"4\n" +
 	"\fOriginObject\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\"{\n" +
@@ -4000,7 +4047,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xd4\v\n" +
+	"\x10GetStatusRequest\"\xb8\f\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4042,7 +4089,9 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x05sites\x18! \x03(\v2\x17.chunksched.v1.SiteInfoR\x05sites\x12#\n" +
 	"\rwrong_objects\x18\" \x03(\x04R\fwrongObjects\x124\n" +
 	"\x16repair_remaining_bytes\x18# \x01(\x03R\x14repairRemainingBytes\x12.\n" +
-	"\x13next_repair_seconds\x18$ \x01(\x01R\x11nextRepairSeconds\";\n" +
+	"\x13next_repair_seconds\x18$ \x01(\x01R\x11nextRepairSeconds\x12,\n" +
+	"\x12awaited_cluster_id\x18% \x01(\tR\x10awaitedClusterId\x124\n" +
+	"\x16restore_waiting_reason\x18& \x01(\tR\x14restoreWaitingReason\";\n" +
 	"\rWorkerProblem\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc3\x01\n" +
@@ -4131,9 +4180,10 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"checkpoint\x18\x01 \x01(\bR\n" +
 	"checkpoint\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"$\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\":\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"-\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"-\n" +
 	"\x0fRestoreResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot2\xf0\x11\n" +
 	"\x10SchedulerService\x12Z\n" +

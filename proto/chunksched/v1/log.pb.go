@@ -1506,6 +1506,61 @@ func (x *Registration) GetSpec() *WorkerSpec {
 	return nil
 }
 
+// RestoreOptions precedes a backup in the log, from command version 3 on.
+type RestoreOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader's wall time, which selects the first number within the new epoch.
+	UnixMilliseconds int64 `protobuf:"varint,1,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	// The visible versions whose objects the leader did not find.
+	MissingVersions []uint64 `protobuf:"varint,2,rep,packed,name=missing_versions,json=missingVersions,proto3" json:"missing_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RestoreOptions) Reset() {
+	*x = RestoreOptions{}
+	mi := &file_chunksched_v1_log_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreOptions) ProtoMessage() {}
+
+func (x *RestoreOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_log_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreOptions.ProtoReflect.Descriptor instead.
+func (*RestoreOptions) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RestoreOptions) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
+	}
+	return 0
+}
+
+func (x *RestoreOptions) GetMissingVersions() []uint64 {
+	if x != nil {
+		return x.MissingVersions
+	}
+	return nil
+}
+
 var File_chunksched_v1_log_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_log_proto_rawDesc = "" +
@@ -1611,7 +1666,10 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12-\n" +
-	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec*\xff\a\n" +
+	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\"h\n" +
+	"\x0eRestoreOptions\x12+\n" +
+	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12)\n" +
+	"\x10missing_versions\x18\x02 \x03(\x04R\x0fmissingVersions*\xff\a\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -1658,7 +1716,7 @@ func file_chunksched_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_chunksched_v1_log_proto_goTypes = []any{
 	(OperationKind)(0),     // 0: chunksched.v1.OperationKind
 	(*Command)(nil),        // 1: chunksched.v1.Command
@@ -1677,16 +1735,17 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(*Cycle)(nil),          // 14: chunksched.v1.Cycle
 	(*Operation)(nil),      // 15: chunksched.v1.Operation
 	(*Registration)(nil),   // 16: chunksched.v1.Registration
-	(*Dataset)(nil),        // 17: chunksched.v1.Dataset
-	(*Settings)(nil),       // 18: chunksched.v1.Settings
-	(*BatchID)(nil),        // 19: chunksched.v1.BatchID
-	(*LeaderTimers)(nil),   // 20: chunksched.v1.LeaderTimers
-	(*ChangeRequest)(nil),  // 21: chunksched.v1.ChangeRequest
-	(Reason)(0),            // 22: chunksched.v1.Reason
-	(Liveness)(0),          // 23: chunksched.v1.Liveness
-	(ChunkFormat)(0),       // 24: chunksched.v1.ChunkFormat
-	(ObjectState)(0),       // 25: chunksched.v1.ObjectState
-	(*WorkerSpec)(nil),     // 26: chunksched.v1.WorkerSpec
+	(*RestoreOptions)(nil), // 17: chunksched.v1.RestoreOptions
+	(*Dataset)(nil),        // 18: chunksched.v1.Dataset
+	(*Settings)(nil),       // 19: chunksched.v1.Settings
+	(*BatchID)(nil),        // 20: chunksched.v1.BatchID
+	(*LeaderTimers)(nil),   // 21: chunksched.v1.LeaderTimers
+	(*ChangeRequest)(nil),  // 22: chunksched.v1.ChangeRequest
+	(Reason)(0),            // 23: chunksched.v1.Reason
+	(Liveness)(0),          // 24: chunksched.v1.Liveness
+	(ChunkFormat)(0),       // 25: chunksched.v1.ChunkFormat
+	(ObjectState)(0),       // 26: chunksched.v1.ObjectState
+	(*WorkerSpec)(nil),     // 27: chunksched.v1.WorkerSpec
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
@@ -1695,9 +1754,9 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	5,  // 3: chunksched.v1.Command.submit_changes:type_name -> chunksched.v1.SubmitChanges
 	6,  // 4: chunksched.v1.Command.stage_chunks:type_name -> chunksched.v1.StageChunks
 	10, // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
-	17, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
-	17, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
-	18, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
+	18, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
+	18, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
+	19, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
 	11, // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
 	12, // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
 	13, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
@@ -1705,20 +1764,20 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	8,  // 13: chunksched.v1.Command.register_upload:type_name -> chunksched.v1.RegisterUpload
 	9,  // 14: chunksched.v1.Command.collect_uploads:type_name -> chunksched.v1.CollectUploads
 	4,  // 15: chunksched.v1.Command.forget_uploads:type_name -> chunksched.v1.NameList
-	18, // 16: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	19, // 17: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
+	19, // 16: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	20, // 17: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
 	4,  // 18: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
-	20, // 19: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
-	21, // 20: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
-	21, // 21: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
+	21, // 19: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
+	22, // 20: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
+	22, // 21: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
 	15, // 22: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
 	0,  // 23: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	22, // 24: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	23, // 25: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	23, // 24: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	24, // 25: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
 	16, // 26: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	24, // 27: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	25, // 28: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	26, // 29: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	25, // 27: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	26, // 28: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	27, // 29: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
 	30, // [30:30] is the sub-list for method output_type
 	30, // [30:30] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
@@ -1757,7 +1816,7 @@ func file_chunksched_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_log_proto_rawDesc), len(file_chunksched_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -139,7 +139,10 @@ type Hello struct {
 	// until it has reached that number itself.
 	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	// nodeprotocol.FeatureLevel of the node's release.
-	FeatureLevel  uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The node has no chunk of cluster_id. A restored cluster then answers with its Welcome
+	// alone, and the node connects again with that ID.
+	HasNoChunks   bool `protobuf:"varint,6,opt,name=has_no_chunks,json=hasNoChunks,proto3" json:"has_no_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +203,13 @@ func (x *Hello) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *Hello) GetHasNoChunks() bool {
+	if x != nil {
+		return x.HasNoChunks
+	}
+	return false
 }
 
 // Welcome is the first message of a scheduler on every stream.
@@ -658,8 +668,10 @@ type Assignment struct {
 	// The committed command version. A registration at a lower one has lost the newer
 	// fields of its spec, so the worker registers again when it rises.
 	CommandVersion uint32 `protobuf:"varint,11,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A restore is in progress, so no gateway gets this number.
+	Restoring     bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -767,6 +779,13 @@ func (x *Assignment) GetCommandVersion() uint32 {
 		return x.CommandVersion
 	}
 	return 0
+}
+
+func (x *Assignment) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
 }
 
 type AssignmentEntry struct {
@@ -1018,9 +1037,12 @@ type WorkerReport struct {
 	// A persistent error or hang of a file operation. Empty while the disk works.
 	DiskError string `protobuf:"bytes,19,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// Peers that sent bytes which failed verification.
-	PeerFaults    []*WorkerFault `protobuf:"bytes,20,rep,name=peer_faults,json=peerFaults,proto3" json:"peer_faults,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeerFaults []*WorkerFault `protobuf:"bytes,20,rep,name=peer_faults,json=peerFaults,proto3" json:"peer_faults,omitempty"`
+	// During a restore: the names that were revoked before it, and that the assignment lacks.
+	// Absent if the worker never had a list.
+	FormerRevocations *RevokedNames `protobuf:"bytes,21,opt,name=former_revocations,json=formerRevocations,proto3" json:"former_revocations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WorkerReport) Reset() {
@@ -1189,6 +1211,13 @@ func (x *WorkerReport) GetDiskError() string {
 func (x *WorkerReport) GetPeerFaults() []*WorkerFault {
 	if x != nil {
 		return x.PeerFaults
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetFormerRevocations() *RevokedNames {
+	if x != nil {
+		return x.FormerRevocations
 	}
 	return nil
 }
@@ -2010,8 +2039,10 @@ type GatewayReport struct {
 	// Reads that have had no response for a heartbeat interval. The cause can be load or the
 	// network, so these only start audits.
 	UnansweredReads []*WorkerFault `protobuf:"bytes,11,rep,name=unanswered_reads,json=unansweredReads,proto3" json:"unanswered_reads,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Until the stream has delivered a heartbeat: the revoked names of the gateway's snapshot, if it has one.
+	FormerRevocations *RevokedNames `protobuf:"bytes,12,opt,name=former_revocations,json=formerRevocations,proto3" json:"former_revocations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
@@ -2121,6 +2152,57 @@ func (x *GatewayReport) GetUnansweredReads() []*WorkerFault {
 	return nil
 }
 
+func (x *GatewayReport) GetFormerRevocations() *RevokedNames {
+	if x != nil {
+		return x.FormerRevocations
+	}
+	return nil
+}
+
+type RevokedNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedNames) Reset() {
+	*x = RevokedNames{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedNames) ProtoMessage() {}
+
+func (x *RevokedNames) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedNames.ProtoReflect.Descriptor instead.
+func (*RevokedNames) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RevokedNames) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type VersionReads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2131,7 +2213,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2225,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2238,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2214,7 +2296,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2308,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2321,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2390,7 +2472,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2484,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2497,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2513,7 +2595,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2607,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2620,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -2621,7 +2703,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2715,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2728,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -2742,7 +2824,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2836,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2849,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -2823,7 +2905,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2917,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2930,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -2907,7 +2989,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3001,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3014,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -2988,7 +3070,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3082,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3095,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3038,7 +3120,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3132,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3145,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 type ProbeOriginRequest struct {
@@ -3076,7 +3158,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3170,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3183,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3119,7 +3201,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3213,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3226,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 type InspectWorkerRequest struct {
@@ -3159,7 +3241,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3253,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3266,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3216,7 +3298,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3310,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,20 +3323,21 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\x96\x01\n" +
+	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xba\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12#\n" +
-	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevelJ\x04\b\x04\x10\x05\"\x88\x01\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x12\"\n" +
+	"\rhas_no_chunks\x18\x06 \x01(\bR\vhasNoChunksJ\x04\b\x04\x10\x05\"\x88\x01\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -3283,7 +3366,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"schedulers\x18\x05 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
 	"\x06update\"\x0e\n" +
-	"\fUnregistered\"\xa1\x03\n" +
+	"\fUnregistered\"\xbf\x03\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -3298,7 +3381,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\bsettings\x18\t \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12#\n" +
 	"\rrevoked_nodes\x18\n" +
 	" \x03(\tR\frevokedNodes\x12'\n" +
-	"\x0fcommand_version\x18\v \x01(\rR\x0ecommandVersion\"\xd3\x01\n" +
+	"\x0fcommand_version\x18\v \x01(\rR\x0ecommandVersion\x12\x1c\n" +
+	"\trestoring\x18\f \x01(\bR\trestoring\"\xd3\x01\n" +
 	"\x0fAssignmentEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12\x1a\n" +
@@ -3318,7 +3402,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11needs_object_read\x18\t \x01(\bR\x0fneedsObjectRead\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\n" +
-	" \x01(\bR\tneedsRows\"\xfc\x05\n" +
+	" \x01(\bR\tneedsRows\"\xc8\x06\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -3342,7 +3426,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"disk_error\x18\x13 \x01(\tR\tdiskError\x12;\n" +
 	"\vpeer_faults\x18\x14 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\n" +
-	"peerFaults\"l\n" +
+	"peerFaults\x12J\n" +
+	"\x12former_revocations\x18\x15 \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\"l\n" +
 	"\bCopyRoot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x122\n" +
@@ -3392,7 +3477,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xf2\x03\n" +
+	"\x06update\"\xbe\x04\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3406,7 +3491,10 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rworker_faults\x18\t \x03(\v2\x1a.chunksched.v1.WorkerFaultR\fworkerFaults\x12#\n" +
 	"\rfeature_level\x18\n" +
 	" \x01(\rR\ffeatureLevel\x12E\n" +
-	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\"G\n" +
+	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\x12J\n" +
+	"\x12former_revocations\x18\f \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\"$\n" +
+	"\fRevokedNames\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -3542,7 +3630,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -3570,37 +3658,38 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*GatewayMessage)(nil),          // 23: chunksched.v1.GatewayMessage
 	(*GatewayUpdate)(nil),           // 24: chunksched.v1.GatewayUpdate
 	(*GatewayReport)(nil),           // 25: chunksched.v1.GatewayReport
-	(*VersionReads)(nil),            // 26: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 27: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 28: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 29: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 30: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 31: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 32: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 33: chunksched.v1.LeaderTimers
-	(*BatchID)(nil),                 // 34: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 35: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 36: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 37: chunksched.v1.ProbeOriginResponse
-	(*InspectWorkerRequest)(nil),    // 38: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 39: chunksched.v1.InspectWorkerResponse
-	nil,                             // 40: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 41: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 42: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 43: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 44: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 45: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 46: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 47: chunksched.v1.WorkerSpec
-	(ChunkFormat)(0),                // 48: chunksched.v1.ChunkFormat
-	(TransferSource)(0),             // 49: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 50: google.protobuf.Duration
-	(*Dataset)(nil),                 // 51: chunksched.v1.Dataset
-	(Liveness)(0),                   // 52: chunksched.v1.Liveness
-	(ObjectState)(0),                // 53: chunksched.v1.ObjectState
+	(*RevokedNames)(nil),            // 26: chunksched.v1.RevokedNames
+	(*VersionReads)(nil),            // 27: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 28: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 29: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 30: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 31: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 32: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 33: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 34: chunksched.v1.LeaderTimers
+	(*BatchID)(nil),                 // 35: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 36: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 37: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 38: chunksched.v1.ProbeOriginResponse
+	(*InspectWorkerRequest)(nil),    // 39: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 40: chunksched.v1.InspectWorkerResponse
+	nil,                             // 41: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 42: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 43: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 44: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 45: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 46: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 47: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 48: chunksched.v1.WorkerSpec
+	(ChunkFormat)(0),                // 49: chunksched.v1.ChunkFormat
+	(TransferSource)(0),             // 50: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 51: google.protobuf.Duration
+	(*Dataset)(nil),                 // 52: chunksched.v1.Dataset
+	(Liveness)(0),                   // 53: chunksched.v1.Liveness
+	(ObjectState)(0),                // 54: chunksched.v1.ObjectState
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	42, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	43, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	12, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -3609,74 +3698,76 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	10, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	43, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	42, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	44, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	44, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	43, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	45, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	11, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	45, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	46, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	29, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	46, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	47, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	30, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	19, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	47, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	48, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	15, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	16, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	17, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
 	13, // 21: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
 	14, // 22: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	48, // 23: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 24: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 25: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	49, // 26: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	29, // 27: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	22, // 28: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	11, // 29: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 30: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	25, // 31: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	3,  // 32: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	27, // 33: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	5,  // 34: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	4,  // 35: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	26, // 36: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	50, // 37: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	14, // 38: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	14, // 39: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	42, // 40: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	51, // 41: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	29, // 42: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	30, // 43: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	28, // 44: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	48, // 45: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	52, // 46: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	48, // 47: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	34, // 48: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	12, // 49: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	25, // 50: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	32, // 51: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	53, // 52: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	48, // 53: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	40, // 54: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	41, // 55: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	45, // 56: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	22, // 57: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 58: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	23, // 59: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	18, // 60: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	20, // 61: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	31, // 62: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	36, // 63: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	38, // 64: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 65: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	24, // 66: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	19, // 67: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	21, // 68: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	35, // 69: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	37, // 70: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	39, // 71: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	65, // [65:72] is the sub-list for method output_type
-	58, // [58:65] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	26, // 23: chunksched.v1.WorkerReport.former_revocations:type_name -> chunksched.v1.RevokedNames
+	49, // 24: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 25: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 26: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	50, // 27: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	30, // 28: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	22, // 29: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	11, // 30: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 31: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	25, // 32: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	3,  // 33: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	28, // 34: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	5,  // 35: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	4,  // 36: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	27, // 37: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	51, // 38: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	14, // 39: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	14, // 40: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	26, // 41: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
+	43, // 42: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	52, // 43: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	30, // 44: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	31, // 45: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	29, // 46: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	49, // 47: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	53, // 48: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	49, // 49: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	35, // 50: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	12, // 51: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	25, // 52: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	33, // 53: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	54, // 54: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	49, // 55: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	41, // 56: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	42, // 57: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	46, // 58: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	22, // 59: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 60: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	23, // 61: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	18, // 62: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	20, // 63: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	32, // 64: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	37, // 65: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	39, // 66: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 67: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	24, // 68: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	19, // 69: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	21, // 70: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	36, // 71: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	38, // 72: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	40, // 73: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	67, // [67:74] is the sub-list for method output_type
+	60, // [60:67] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -3706,14 +3797,14 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[25].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
