@@ -708,7 +708,10 @@ type CreateUploadRequest struct {
 	Sha256  string                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// Objects are never replaced, so content whose object is wrong gets another URL:
 	// that of the next generation. The first is 0.
-	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The MD5 of each part of an earlier response, for a bucket that refuses parts without
+	// a checksum, as with Object Lock.
+	PartMd5       [][]byte `protobuf:"bytes,5,rep,name=part_md5,json=partMd5,proto3" json:"part_md5,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +772,13 @@ func (x *CreateUploadRequest) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *CreateUploadRequest) GetPartMd5() [][]byte {
+	if x != nil {
+		return x.PartMd5
+	}
+	return nil
 }
 
 type CreateUploadResponse struct {
@@ -2176,8 +2186,11 @@ type GetStatusResponse struct {
 	AwaitedClusterId string `protobuf:"bytes,37,opt,name=awaited_cluster_id,json=awaitedClusterId,proto3" json:"awaited_cluster_id,omitempty"`
 	// What a restore in progress is waiting for.
 	RestoreWaitingReason string `protobuf:"bytes,38,opt,name=restore_waiting_reason,json=restoreWaitingReason,proto3" json:"restore_waiting_reason,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The last error, while so many workers' downloads from the origin fail that the
+	// fault is not theirs.
+	OriginProblem string `protobuf:"bytes,39,opt,name=origin_problem,json=originProblem,proto3" json:"origin_problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2472,6 +2485,13 @@ func (x *GetStatusResponse) GetAwaitedClusterId() string {
 func (x *GetStatusResponse) GetRestoreWaitingReason() string {
 	if x != nil {
 		return x.RestoreWaitingReason
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetOriginProblem() string {
+	if x != nil {
+		return x.OriginProblem
 	}
 	return ""
 }
@@ -3941,14 +3961,15 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x03 \x01(\rR\x0einheritedCount\"4\n" +
 	"\fOriginObject\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"{\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\x96\x01\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\tR\x06sha256\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"\xb9\x01\n" +
+	"generation\x12\x19\n" +
+	"\bpart_md5\x18\x05 \x03(\fR\apartMd5\"\xb9\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
@@ -4047,7 +4068,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xb8\f\n" +
+	"\x10GetStatusRequest\"\xdf\f\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4091,7 +4112,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x16repair_remaining_bytes\x18# \x01(\x03R\x14repairRemainingBytes\x12.\n" +
 	"\x13next_repair_seconds\x18$ \x01(\x01R\x11nextRepairSeconds\x12,\n" +
 	"\x12awaited_cluster_id\x18% \x01(\tR\x10awaitedClusterId\x124\n" +
-	"\x16restore_waiting_reason\x18& \x01(\tR\x14restoreWaitingReason\";\n" +
+	"\x16restore_waiting_reason\x18& \x01(\tR\x14restoreWaitingReason\x12%\n" +
+	"\x0eorigin_problem\x18' \x01(\tR\roriginProblem\";\n" +
 	"\rWorkerProblem\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc3\x01\n" +

@@ -1041,8 +1041,11 @@ type WorkerReport struct {
 	// During a restore: the names that were revoked before it, and that the assignment lacks.
 	// Absent if the worker never had a list.
 	FormerRevocations *RevokedNames `protobuf:"bytes,21,opt,name=former_revocations,json=formerRevocations,proto3" json:"former_revocations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Versions whose object the worker has just found missing or wrong, although it
+	// may get them from peers.
+	SuspectObjects []uint64 `protobuf:"varint,22,rep,packed,name=suspect_objects,json=suspectObjects,proto3" json:"suspect_objects,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WorkerReport) Reset() {
@@ -1218,6 +1221,13 @@ func (x *WorkerReport) GetPeerFaults() []*WorkerFault {
 func (x *WorkerReport) GetFormerRevocations() *RevokedNames {
 	if x != nil {
 		return x.FormerRevocations
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetSuspectObjects() []uint64 {
+	if x != nil {
+		return x.SuspectObjects
 	}
 	return nil
 }
@@ -2897,8 +2907,11 @@ type ObjectReport struct {
 	// The cause of UNCHECKED or WRONG.
 	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// Set if the contents are valid.
-	Root          []byte      `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
-	Format        ChunkFormat `protobuf:"varint,5,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	Root   []byte      `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	Format ChunkFormat `protobuf:"varint,5,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	// With WRONG: the whole object was read. Otherwise the origin has refused it, which
+	// may be temporary.
+	ContentsWrong bool `protobuf:"varint,6,opt,name=contents_wrong,json=contentsWrong,proto3" json:"contents_wrong,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2966,6 +2979,13 @@ func (x *ObjectReport) GetFormat() ChunkFormat {
 		return x.Format
 	}
 	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+}
+
+func (x *ObjectReport) GetContentsWrong() bool {
+	if x != nil {
+		return x.ContentsWrong
+	}
+	return false
 }
 
 // LeaderTimers holds the running timers of a leader. Each periodic barrier carries
@@ -3402,7 +3422,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11needs_object_read\x18\t \x01(\bR\x0fneedsObjectRead\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\n" +
-	" \x01(\bR\tneedsRows\"\xc8\x06\n" +
+	" \x01(\bR\tneedsRows\"\xf1\x06\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -3427,7 +3447,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"disk_error\x18\x13 \x01(\tR\tdiskError\x12;\n" +
 	"\vpeer_faults\x18\x14 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\n" +
 	"peerFaults\x12J\n" +
-	"\x12former_revocations\x18\x15 \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\"l\n" +
+	"\x12former_revocations\x18\x15 \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\x12'\n" +
+	"\x0fsuspect_objects\x18\x16 \x03(\x04R\x0esuspectObjects\"l\n" +
 	"\bCopyRoot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x122\n" +
@@ -3564,13 +3585,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x04 \x01(\bR\n" +
 	"overloaded\x125\n" +
-	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xb8\x01\n" +
+	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xdf\x01\n" +
 	"\fObjectReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x122\n" +
-	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\xdb\x04\n" +
+	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12%\n" +
+	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\"\xdb\x04\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +

@@ -92,6 +92,9 @@ const (
 	ObjectState_OBJECT_STATE_PRESENT ObjectState = 2
 	// It is missing, or has another size or hash.
 	ObjectState_OBJECT_STATE_WRONG ObjectState = 3
+	// A worker may have adopted its copy, so the version cannot become visible before
+	// the object is PRESENT. From command version 3 on.
+	ObjectState_OBJECT_STATE_ADOPTED ObjectState = 4
 )
 
 // Enum value maps for ObjectState.
@@ -101,12 +104,14 @@ var (
 		1: "OBJECT_STATE_UNCHECKED",
 		2: "OBJECT_STATE_PRESENT",
 		3: "OBJECT_STATE_WRONG",
+		4: "OBJECT_STATE_ADOPTED",
 	}
 	ObjectState_value = map[string]int32{
 		"OBJECT_STATE_UNSPECIFIED": 0,
 		"OBJECT_STATE_UNCHECKED":   1,
 		"OBJECT_STATE_PRESENT":     2,
 		"OBJECT_STATE_WRONG":       3,
+		"OBJECT_STATE_ADOPTED":     4,
 	}
 )
 
@@ -1546,12 +1551,13 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
 	"\x13CHUNK_FORMAT_OPAQUE\x10\x02\x12\x18\n" +
-	"\x14CHUNK_FORMAT_PARQUET\x10\x03*y\n" +
+	"\x14CHUNK_FORMAT_PARQUET\x10\x03*\x93\x01\n" +
 	"\vObjectState\x12\x1c\n" +
 	"\x18OBJECT_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16OBJECT_STATE_UNCHECKED\x10\x01\x12\x18\n" +
 	"\x14OBJECT_STATE_PRESENT\x10\x02\x12\x16\n" +
-	"\x12OBJECT_STATE_WRONG\x10\x03*\x9d\x01\n" +
+	"\x12OBJECT_STATE_WRONG\x10\x03\x12\x18\n" +
+	"\x14OBJECT_STATE_ADOPTED\x10\x04*\x9d\x01\n" +
 	"\x0eTransferSource\x12\x1f\n" +
 	"\x1bTRANSFER_SOURCE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TRANSFER_SOURCE_ORIGIN\x10\x01\x12\x18\n" +
