@@ -22,8 +22,10 @@ const (
 )
 
 type CreateDatasetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dataset       *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// See SchedulerService. Required if a dataset of this name has been deleted.
+	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (x *CreateDatasetRequest) GetDataset() *Dataset {
 		return x.Dataset
 	}
 	return nil
+}
+
+func (x *CreateDatasetRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
 }
 
 type CreateDatasetResponse struct {
@@ -110,8 +119,10 @@ func (x *CreateDatasetResponse) GetDataset() *Dataset {
 }
 
 type UpdateDatasetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dataset       *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// Required; see SchedulerService.
+	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +162,13 @@ func (x *UpdateDatasetRequest) GetDataset() *Dataset {
 		return x.Dataset
 	}
 	return nil
+}
+
+func (x *UpdateDatasetRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
 }
 
 type UpdateDatasetResponse struct {
@@ -282,8 +300,10 @@ type DatasetInfo struct {
 	Dataset       *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	VisibleChunks int64                  `protobuf:"varint,2,opt,name=visible_chunks,json=visibleChunks,proto3" json:"visible_chunks,omitempty"`
 	VisibleBytes  int64                  `protobuf:"varint,3,opt,name=visible_bytes,json=visibleBytes,proto3" json:"visible_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The change that deleted the last dataset of this name, or zero.
+	PreviousDeletion uint64 `protobuf:"varint,4,opt,name=previous_deletion,json=previousDeletion,proto3" json:"previous_deletion,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DatasetInfo) Reset() {
@@ -337,11 +357,23 @@ func (x *DatasetInfo) GetVisibleBytes() int64 {
 	return 0
 }
 
+func (x *DatasetInfo) GetPreviousDeletion() uint64 {
+	if x != nil {
+		return x.PreviousDeletion
+	}
+	return 0
+}
+
 type DeleteDatasetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Required; see SchedulerService.
+	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// If set, it must equal DatasetInfo.previous_deletion, so that a late call cannot delete
+	// a later dataset of this name.
+	PreviousDeletion *uint64 `protobuf:"varint,3,opt,name=previous_deletion,json=previousDeletion,proto3,oneof" json:"previous_deletion,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeleteDatasetRequest) Reset() {
@@ -379,6 +411,20 @@ func (x *DeleteDatasetRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DeleteDatasetRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
+func (x *DeleteDatasetRequest) GetPreviousDeletion() uint64 {
+	if x != nil && x.PreviousDeletion != nil {
+		return *x.PreviousDeletion
+	}
+	return 0
 }
 
 type DeleteDatasetResponse struct {
@@ -524,7 +570,9 @@ type CollectOriginRequest struct {
 	// The next_cursor of the previous page.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Includes the uploads from before a restore, which the backup's source cluster may still use.
-	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	// Required without dry_run, and new for each page; see SchedulerService.
+	CallId        string `protobuf:"bytes,8,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +633,13 @@ func (x *CollectOriginRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *CollectOriginRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
 }
 
 type CollectOriginResponse struct {
@@ -1050,7 +1105,11 @@ type SubmitChangeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Change *ChangeRequest         `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// Validates and describes the change without committing it.
-	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// See SchedulerService. Without it, a change is identified by its idempotency key and contents.
+	CallId string `protobuf:"bytes,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// If not empty, another cluster refuses the call. See Change.cluster_id.
+	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1099,6 +1158,20 @@ func (x *SubmitChangeRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *SubmitChangeRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
+func (x *SubmitChangeRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 type SubmitChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
@@ -1144,9 +1217,13 @@ func (x *SubmitChangeResponse) GetChange() *Change {
 }
 
 type SubmitChangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*ChangeRequest       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
-	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*ChangeRequest       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	DryRun  bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// See SchedulerService. Without it, a change is identified by its idempotency key and contents.
+	CallId string `protobuf:"bytes,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// If not empty, another cluster refuses the call. See Change.cluster_id.
+	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1270,20 @@ func (x *SubmitChangesRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *SubmitChangesRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
+func (x *SubmitChangesRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type SubmitChangesResponse struct {
@@ -1298,8 +1389,10 @@ type GetChangeRequest struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Waits this long at most for the change to be served or to end otherwise.
 	WaitMilliseconds uint32 `protobuf:"varint,2,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not empty, another cluster refuses the call. See Change.cluster_id.
+	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetChangeRequest) Reset() {
@@ -1344,6 +1437,13 @@ func (x *GetChangeRequest) GetWaitMilliseconds() uint32 {
 		return x.WaitMilliseconds
 	}
 	return 0
+}
+
+func (x *GetChangeRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type GetChangeResponse struct {
@@ -1532,8 +1632,12 @@ func (x *ListChangesResponse) GetNextBeforeId() uint64 {
 }
 
 type CancelChangeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// See SchedulerService.
+	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// If not empty, another cluster refuses the call. See Change.cluster_id.
+	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1573,6 +1677,20 @@ func (x *CancelChangeRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *CancelChangeRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
+func (x *CancelChangeRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type CancelChangeResponse struct {
@@ -3229,7 +3347,9 @@ type DrainNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Ends the drain.
-	Undrain       bool `protobuf:"varint,2,opt,name=undrain,proto3" json:"undrain,omitempty"`
+	Undrain bool `protobuf:"varint,2,opt,name=undrain,proto3" json:"undrain,omitempty"`
+	// Required; see SchedulerService.
+	CallId        string `protobuf:"bytes,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3278,6 +3398,13 @@ func (x *DrainNodeRequest) GetUndrain() bool {
 	return false
 }
 
+func (x *DrainNodeRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
 type DrainNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3317,7 +3444,9 @@ func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
 type MarkNodesDeadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects every suspect worker.
-	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// Required; see SchedulerService.
+	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3359,6 +3488,13 @@ func (x *MarkNodesDeadRequest) GetNames() []string {
 	return nil
 }
 
+func (x *MarkNodesDeadRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
 type MarkNodesDeadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3396,8 +3532,10 @@ func (*MarkNodesDeadResponse) Descriptor() ([]byte, []int) {
 }
 
 type RevokeNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// See SchedulerService.
+	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3435,6 +3573,13 @@ func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
 func (x *RevokeNodeRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *RevokeNodeRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
 	}
 	return ""
 }
@@ -3478,7 +3623,9 @@ func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
 type TransferLeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects the most up-to-date follower.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// See SchedulerService.
+	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3516,6 +3663,13 @@ func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
 func (x *TransferLeaderRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *TransferLeaderRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
 	}
 	return ""
 }
@@ -3645,8 +3799,10 @@ func (x *GetSettingsResponse) GetSettings() *Settings {
 }
 
 type UpdateSettingsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Required; see SchedulerService.
+	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3686,6 +3842,13 @@ func (x *UpdateSettingsRequest) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *UpdateSettingsRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
 }
 
 type UpdateSettingsResponse struct {
@@ -3827,9 +3990,15 @@ type RestoreRequest struct {
 	// Empty in the last message, and in no other.
 	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// In the last message: replaces another cluster's catalog, and accepts chunks whose objects cannot be found.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// Required in the first message; see SchedulerService. A second attempt is refused.
+	CallId string `protobuf:"bytes,8,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// In the first message: the cluster_id and snapshot of GetStatus. If set, the call is
+	// refused once another restore has followed that snapshot.
+	ObservedClusterId string `protobuf:"bytes,9,opt,name=observed_cluster_id,json=observedClusterId,proto3" json:"observed_cluster_id,omitempty"`
+	ObservedSnapshot  uint64 `protobuf:"varint,10,opt,name=observed_snapshot,json=observedSnapshot,proto3" json:"observed_snapshot,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -3874,6 +4043,27 @@ func (x *RestoreRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *RestoreRequest) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
+func (x *RestoreRequest) GetObservedClusterId() string {
+	if x != nil {
+		return x.ObservedClusterId
+	}
+	return ""
+}
+
+func (x *RestoreRequest) GetObservedSnapshot() uint64 {
+	if x != nil {
+		return x.ObservedSnapshot
+	}
+	return 0
 }
 
 type RestoreResponse struct {
@@ -3924,35 +4114,42 @@ var File_chunksched_v1_api_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/api.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\"H\n" +
+	"\x17chunksched/v1/api.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\"a\n" +
 	"\x14CreateDatasetRequest\x120\n" +
-	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"I\n" +
+	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12\x17\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\"I\n" +
 	"\x15CreateDatasetResponse\x120\n" +
-	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"H\n" +
+	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"a\n" +
 	"\x14UpdateDatasetRequest\x120\n" +
-	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"I\n" +
+	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12\x17\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\"I\n" +
 	"\x15UpdateDatasetResponse\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"\x15\n" +
 	"\x13ListDatasetsRequest\"N\n" +
 	"\x14ListDatasetsResponse\x126\n" +
-	"\bdatasets\x18\x01 \x03(\v2\x1a.chunksched.v1.DatasetInfoR\bdatasets\"\x8b\x01\n" +
+	"\bdatasets\x18\x01 \x03(\v2\x1a.chunksched.v1.DatasetInfoR\bdatasets\"\xb8\x01\n" +
 	"\vDatasetInfo\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
-	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\"*\n" +
+	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\x12+\n" +
+	"\x11previous_deletion\x18\x04 \x01(\x04R\x10previousDeletion\"\x8b\x01\n" +
 	"\x14DeleteDatasetRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"F\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\x120\n" +
+	"\x11previous_deletion\x18\x03 \x01(\x04H\x00R\x10previousDeletion\x88\x01\x01B\x14\n" +
+	"\x12_previous_deletion\"F\n" +
 	"\x15DeleteDatasetResponse\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\".\n" +
 	"\x12GetChunkURLRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"'\n" +
 	"\x13GetChunkURLResponse\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\"\xb6\x01\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"\xcf\x01\n" +
 	"\x14CollectOriginRequest\x12;\n" +
 	"\x17older_than_milliseconds\x18\x01 \x01(\x03H\x00R\x15olderThanMilliseconds\x88\x01\x01\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05force\x18\x04 \x01(\bR\x05forceB\x1a\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\x12\x17\n" +
+	"\acall_id\x18\b \x01(\tR\x06callIdB\x1a\n" +
 	"\x18_older_than_milliseconds\"\x98\x01\n" +
 	"\x15CollectOriginResponse\x125\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.chunksched.v1.OriginObjectR\aobjects\x12\x1f\n" +
@@ -3995,23 +4192,31 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
 	"generation\"\x18\n" +
-	"\x16CompleteUploadResponse\"d\n" +
+	"\x16CompleteUploadResponse\"\x9c\x01\n" +
 	"\x13SubmitChangeRequest\x124\n" +
 	"\x06change\x18\x01 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x06change\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"E\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
+	"\acall_id\x18\x03 \x01(\tR\x06callId\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"E\n" +
 	"\x14SubmitChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"g\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x9f\x01\n" +
 	"\x14SubmitChangesRequest\x126\n" +
 	"\achanges\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\achanges\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"N\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
+	"\acall_id\x18\x03 \x01(\tR\x06callId\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"N\n" +
 	"\x15SubmitChangesResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.chunksched.v1.SubmitResultR\aresults\"S\n" +
 	"\fSubmitResult\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"O\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"n\n" +
 	"\x10GetChangeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
-	"\x11wait_milliseconds\x18\x02 \x01(\rR\x10waitMilliseconds\"B\n" +
+	"\x11wait_milliseconds\x18\x02 \x01(\rR\x10waitMilliseconds\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"B\n" +
 	"\x11GetChangeResponse\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xda\x01\n" +
 	"\x12ListChangesRequest\x12\x18\n" +
@@ -4023,9 +4228,12 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMilliseconds\"l\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12$\n" +
-	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeId\"%\n" +
+	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeId\"]\n" +
 	"\x13CancelChangeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"E\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"E\n" +
 	"\x14CancelChangeResponse\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x93\x01\n" +
 	"\x11ListChunksRequest\x12\x18\n" +
@@ -4175,26 +4383,31 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
 	"\alagging\x18\x03 \x01(\bR\alagging\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
-	"\x06silent\x18\x05 \x01(\bR\x06silent\"@\n" +
+	"\x06silent\x18\x05 \x01(\bR\x06silent\"Y\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aundrain\x18\x02 \x01(\bR\aundrain\"\x13\n" +
-	"\x11DrainNodeResponse\",\n" +
+	"\aundrain\x18\x02 \x01(\bR\aundrain\x12\x17\n" +
+	"\acall_id\x18\x03 \x01(\tR\x06callId\"\x13\n" +
+	"\x11DrainNodeResponse\"E\n" +
 	"\x14MarkNodesDeadRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x17\n" +
-	"\x15MarkNodesDeadResponse\"'\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x17\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\"\x17\n" +
+	"\x15MarkNodesDeadResponse\"@\n" +
 	"\x11RevokeNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12RevokeNodeResponse\"+\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\"\x14\n" +
+	"\x12RevokeNodeResponse\"D\n" +
 	"\x15TransferLeaderRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"0\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x14\n" +
 	"\x12GetSettingsRequest\"J\n" +
 	"\x13GetSettingsResponse\x123\n" +
-	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"L\n" +
+	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"e\n" +
 	"\x15UpdateSettingsRequest\x123\n" +
-	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"M\n" +
+	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12\x17\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\"M\n" +
 	"\x16UpdateSettingsResponse\x123\n" +
 	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"/\n" +
 	"\rBackupRequest\x12\x1e\n" +
@@ -4202,10 +4415,14 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"checkpoint\x18\x01 \x01(\bR\n" +
 	"checkpoint\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\":\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xb0\x01\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"-\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
+	"\acall_id\x18\b \x01(\tR\x06callId\x12.\n" +
+	"\x13observed_cluster_id\x18\t \x01(\tR\x11observedClusterId\x12+\n" +
+	"\x11observed_snapshot\x18\n" +
+	" \x01(\x04R\x10observedSnapshot\"-\n" +
 	"\x0fRestoreResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot2\xf0\x11\n" +
 	"\x10SchedulerService\x12Z\n" +
@@ -4435,6 +4652,7 @@ func file_chunksched_v1_api_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
+	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}

@@ -41,6 +41,7 @@ type CheckpointRecord struct {
 	//	*CheckpointRecord_Deletion
 	//	*CheckpointRecord_ChangeDetails
 	//	*CheckpointRecord_Upload
+	//	*CheckpointRecord_CallReceipt
 	Record        isCheckpointRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -200,6 +201,15 @@ func (x *CheckpointRecord) GetUpload() *UploadRecord {
 	return nil
 }
 
+func (x *CheckpointRecord) GetCallReceipt() *CallReceiptRecord {
+	if x != nil {
+		if x, ok := x.Record.(*CheckpointRecord_CallReceipt); ok {
+			return x.CallReceipt
+		}
+	}
+	return nil
+}
+
 type isCheckpointRecord_Record interface {
 	isCheckpointRecord_Record()
 }
@@ -260,6 +270,10 @@ type CheckpointRecord_Upload struct {
 	Upload *UploadRecord `protobuf:"bytes,13,opt,name=upload,proto3,oneof"`
 }
 
+type CheckpointRecord_CallReceipt struct {
+	CallReceipt *CallReceiptRecord `protobuf:"bytes,15,opt,name=call_receipt,json=callReceipt,proto3,oneof"`
+}
+
 func (*CheckpointRecord_Header) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Worker) isCheckpointRecord_Record() {}
@@ -285,6 +299,8 @@ func (*CheckpointRecord_Deletion) isCheckpointRecord_Record() {}
 func (*CheckpointRecord_ChangeDetails) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Upload) isCheckpointRecord_Record() {}
+
+func (*CheckpointRecord_CallReceipt) isCheckpointRecord_Record() {}
 
 type CheckpointHeader struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -1278,6 +1294,60 @@ func (x *ReceiptRecord) GetChange() uint64 {
 	return 0
 }
 
+// CallReceiptRecord is the first outcome of a call. Those of one owner are stored oldest first.
+type CallReceiptRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without cluster_id.
+	Call          *Call        `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	Outcome       *CallOutcome `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallReceiptRecord) Reset() {
+	*x = CallReceiptRecord{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallReceiptRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallReceiptRecord) ProtoMessage() {}
+
+func (x *CallReceiptRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallReceiptRecord.ProtoReflect.Descriptor instead.
+func (*CallReceiptRecord) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CallReceiptRecord) GetCall() *Call {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *CallReceiptRecord) GetOutcome() *CallOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
 // ChangeDetails describes an ended change.
 type ChangeDetails struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1290,7 +1360,7 @@ type ChangeDetails struct {
 
 func (x *ChangeDetails) Reset() {
 	*x = ChangeDetails{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1372,7 @@ func (x *ChangeDetails) String() string {
 func (*ChangeDetails) ProtoMessage() {}
 
 func (x *ChangeDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1385,7 @@ func (x *ChangeDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDetails.ProtoReflect.Descriptor instead.
 func (*ChangeDetails) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeDetails) GetStatus() *Change {
@@ -1344,7 +1414,7 @@ type ChangeContents struct {
 
 func (x *ChangeContents) Reset() {
 	*x = ChangeContents{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1426,7 @@ func (x *ChangeContents) String() string {
 func (*ChangeContents) ProtoMessage() {}
 
 func (x *ChangeContents) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1439,7 @@ func (x *ChangeContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeContents.ProtoReflect.Descriptor instead.
 func (*ChangeContents) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeContents) GetAdded() []*VersionRecord {
@@ -1404,7 +1474,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1486,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1499,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UploadRecord) GetUrl() string {
@@ -1478,7 +1548,7 @@ var File_chunksched_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xe7\x05\n" +
+	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xb4\x06\n" +
 	"\x10CheckpointRecord\x129\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.chunksched.v1.CheckpointHeaderH\x00R\x06header\x125\n" +
 	"\x06worker\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerRecordH\x00R\x06worker\x128\n" +
@@ -1493,7 +1563,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	" \x01(\v2\x1e.chunksched.v1.TombstoneRecordH\x00R\ttombstone\x12;\n" +
 	"\bdeletion\x18\v \x01(\v2\x1d.chunksched.v1.DeletionRecordH\x00R\bdeletion\x12'\n" +
 	"\x0echange_details\x18\f \x01(\fH\x00R\rchangeDetails\x125\n" +
-	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06uploadB\b\n" +
+	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06upload\x12K\n" +
+	"\fcall_receipt\x18\x0f \x01(\v2 .chunksched.v1.CallReceiptRecordB\x04\x88\xb5\x18\x03H\x00R\vcallReceiptB\b\n" +
 	"\x06record\"\x98\x06\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
@@ -1598,7 +1669,10 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\bkey_high\x18\x01 \x01(\x06R\akeyHigh\x12\x17\n" +
 	"\akey_low\x18\x02 \x01(\x06R\x06keyLow\x12!\n" +
 	"\frequest_hash\x18\x03 \x01(\x06R\vrequestHash\x12\x16\n" +
-	"\x06change\x18\x04 \x01(\x04R\x06change\"Z\n" +
+	"\x06change\x18\x04 \x01(\x04R\x06change\"r\n" +
+	"\x11CallReceiptRecord\x12'\n" +
+	"\x04call\x18\x01 \x01(\v2\x13.chunksched.v1.CallR\x04call\x124\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\aoutcome\"Z\n" +
 	"\rChangeDetails\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06status\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\"|\n" +
@@ -1625,7 +1699,7 @@ func file_chunksched_v1_checkpoint_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_checkpoint_proto_rawDescData
 }
 
-var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*CheckpointRecord)(nil),    // 0: chunksched.v1.CheckpointRecord
 	(*CheckpointHeader)(nil),    // 1: chunksched.v1.CheckpointHeader
@@ -1637,58 +1711,64 @@ var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*TombstoneRecord)(nil),     // 7: chunksched.v1.TombstoneRecord
 	(*DeletionRecord)(nil),      // 8: chunksched.v1.DeletionRecord
 	(*ReceiptRecord)(nil),       // 9: chunksched.v1.ReceiptRecord
-	(*ChangeDetails)(nil),       // 10: chunksched.v1.ChangeDetails
-	(*ChangeContents)(nil),      // 11: chunksched.v1.ChangeContents
-	(*UploadRecord)(nil),        // 12: chunksched.v1.UploadRecord
-	(*Change)(nil),              // 13: chunksched.v1.Change
-	(*StageChunks)(nil),         // 14: chunksched.v1.StageChunks
-	(*Settings)(nil),            // 15: chunksched.v1.Settings
-	(*Dataset)(nil),             // 16: chunksched.v1.Dataset
-	(*Registration)(nil),        // 17: chunksched.v1.Registration
-	(*WorkerStatus)(nil),        // 18: chunksched.v1.WorkerStatus
-	(ChunkFormat)(0),            // 19: chunksched.v1.ChunkFormat
-	(*Patch)(nil),               // 20: chunksched.v1.Patch
-	(ObjectState)(0),            // 21: chunksched.v1.ObjectState
-	(ReplicaState)(0),           // 22: chunksched.v1.ReplicaState
-	(Reason)(0),                 // 23: chunksched.v1.Reason
-	(ChangePriority)(0),         // 24: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),            // 25: chunksched.v1.KeyRange
+	(*CallReceiptRecord)(nil),   // 10: chunksched.v1.CallReceiptRecord
+	(*ChangeDetails)(nil),       // 11: chunksched.v1.ChangeDetails
+	(*ChangeContents)(nil),      // 12: chunksched.v1.ChangeContents
+	(*UploadRecord)(nil),        // 13: chunksched.v1.UploadRecord
+	(*Change)(nil),              // 14: chunksched.v1.Change
+	(*StageChunks)(nil),         // 15: chunksched.v1.StageChunks
+	(*Settings)(nil),            // 16: chunksched.v1.Settings
+	(*Dataset)(nil),             // 17: chunksched.v1.Dataset
+	(*Registration)(nil),        // 18: chunksched.v1.Registration
+	(*WorkerStatus)(nil),        // 19: chunksched.v1.WorkerStatus
+	(ChunkFormat)(0),            // 20: chunksched.v1.ChunkFormat
+	(*Patch)(nil),               // 21: chunksched.v1.Patch
+	(ObjectState)(0),            // 22: chunksched.v1.ObjectState
+	(ReplicaState)(0),           // 23: chunksched.v1.ReplicaState
+	(Reason)(0),                 // 24: chunksched.v1.Reason
+	(ChangePriority)(0),         // 25: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),            // 26: chunksched.v1.KeyRange
+	(*Call)(nil),                // 27: chunksched.v1.Call
+	(*CallOutcome)(nil),         // 28: chunksched.v1.CallOutcome
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	1,  // 0: chunksched.v1.CheckpointRecord.header:type_name -> chunksched.v1.CheckpointHeader
 	3,  // 1: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
 	4,  // 2: chunksched.v1.CheckpointRecord.version:type_name -> chunksched.v1.VersionRecord
 	6,  // 3: chunksched.v1.CheckpointRecord.pending_change:type_name -> chunksched.v1.PendingChangeRecord
-	13, // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
-	13, // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
+	14, // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
+	14, // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
 	9,  // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
-	14, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
+	15, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
 	7,  // 8: chunksched.v1.CheckpointRecord.tombstone:type_name -> chunksched.v1.TombstoneRecord
 	8,  // 9: chunksched.v1.CheckpointRecord.deletion:type_name -> chunksched.v1.DeletionRecord
-	12, // 10: chunksched.v1.CheckpointRecord.upload:type_name -> chunksched.v1.UploadRecord
-	15, // 11: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
-	16, // 12: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
-	2,  // 13: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
-	17, // 14: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	18, // 15: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	19, // 16: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
-	5,  // 17: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	19, // 18: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	20, // 19: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
-	21, // 20: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
-	22, // 21: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	23, // 22: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	24, // 23: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
-	4,  // 24: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
-	25, // 25: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
-	13, // 26: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
-	4,  // 27: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
-	4,  // 28: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	13, // 10: chunksched.v1.CheckpointRecord.upload:type_name -> chunksched.v1.UploadRecord
+	10, // 11: chunksched.v1.CheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceiptRecord
+	16, // 12: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
+	17, // 13: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
+	2,  // 14: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
+	18, // 15: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	19, // 16: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	20, // 17: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
+	5,  // 18: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	20, // 19: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	21, // 20: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
+	22, // 21: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
+	23, // 22: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	24, // 23: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	25, // 24: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
+	4,  // 25: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
+	26, // 26: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
+	27, // 27: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
+	28, // 28: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
+	14, // 29: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
+	4,  // 30: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
+	4,  // 31: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }
@@ -1712,6 +1792,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 		(*CheckpointRecord_Deletion)(nil),
 		(*CheckpointRecord_ChangeDetails)(nil),
 		(*CheckpointRecord_Upload)(nil),
+		(*CheckpointRecord_CallReceipt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1719,7 +1800,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_checkpoint_proto_rawDesc), len(file_chunksched_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

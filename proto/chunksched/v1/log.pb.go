@@ -203,6 +203,7 @@ type Command struct {
 	//	*Command_RegisterUpload
 	//	*Command_CollectUploads
 	//	*Command_ForgetUploads
+	//	*Command_RecordOutcome
 	Command isCommand_Command `protobuf_oneof:"command"`
 	// The ranges that submit_changes empties are remembered. An entry without this
 	// field is replayed with its original results.
@@ -212,8 +213,10 @@ type Command struct {
 	CommandVersion uint32 `protobuf:"varint,14,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
 	// The leader's wall clock, for display. No rule reads it.
 	UnixMilliseconds int64 `protobuf:"varint,15,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if an API call proposed the command.
+	Call          *Call `protobuf:"bytes,20,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -397,6 +400,15 @@ func (x *Command) GetForgetUploads() *NameList {
 	return nil
 }
 
+func (x *Command) GetRecordOutcome() *CallOutcome {
+	if x != nil {
+		if x, ok := x.Command.(*Command_RecordOutcome); ok {
+			return x.RecordOutcome
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRecordsDeletions() bool {
 	if x != nil {
 		return x.RecordsDeletions
@@ -416,6 +428,13 @@ func (x *Command) GetUnixMilliseconds() int64 {
 		return x.UnixMilliseconds
 	}
 	return 0
+}
+
+func (x *Command) GetCall() *Call {
+	if x != nil {
+		return x.Call
+	}
+	return nil
 }
 
 type isCommand_Command interface {
@@ -489,6 +508,11 @@ type Command_ForgetUploads struct {
 	ForgetUploads *NameList `protobuf:"bytes,19,opt,name=forget_uploads,json=forgetUploads,proto3,oneof"`
 }
 
+type Command_RecordOutcome struct {
+	// Stores an outcome of call that the leader has determined.
+	RecordOutcome *CallOutcome `protobuf:"bytes,21,opt,name=record_outcome,json=recordOutcome,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Command() {}
 
 func (*Command_Cycle) isCommand_Command() {}
@@ -521,6 +545,143 @@ func (*Command_CollectUploads) isCommand_Command() {}
 
 func (*Command_ForgetUploads) isCommand_Command() {}
 
+func (*Command_RecordOutcome) isCommand_Command() {}
+
+// Call identifies an API call across its attempts.
+type Call struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the caller's name and the call_id. Empty without one, and for submit_changes.
+	ReceiptKey  []byte `protobuf:"bytes,1,opt,name=receipt_key,json=receiptKey,proto3" json:"receipt_key,omitempty"`
+	RequestHash uint64 `protobuf:"fixed64,2,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	// The name whose limit the call's receipts count toward. Administrative calls share the empty one.
+	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	// If not empty, another cluster refuses the command.
+	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Call) Reset() {
+	*x = Call{}
+	mi := &file_chunksched_v1_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Call) ProtoMessage() {}
+
+func (x *Call) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Call.ProtoReflect.Descriptor instead.
+func (*Call) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Call) GetReceiptKey() []byte {
+	if x != nil {
+		return x.ReceiptKey
+	}
+	return nil
+}
+
+func (x *Call) GetRequestHash() uint64 {
+	if x != nil {
+		return x.RequestHash
+	}
+	return 0
+}
+
+func (x *Call) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Call) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+// CallOutcome is the result of a call, or of one of its change requests.
+type CallOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The state.ErrorCode of a refusal, or zero.
+	ErrorCode uint32 `protobuf:"varint,1,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	// The text of a refusal, or the attempt that may perform a call whose effect is not a command.
+	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Change        uint64 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallOutcome) Reset() {
+	*x = CallOutcome{}
+	mi := &file_chunksched_v1_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallOutcome) ProtoMessage() {}
+
+func (x *CallOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallOutcome.ProtoReflect.Descriptor instead.
+func (*CallOutcome) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CallOutcome) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *CallOutcome) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *CallOutcome) GetChange() uint64 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
+}
+
 // Initialize is the first command of a cluster. A repetition has no effect.
 type Initialize struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -532,7 +693,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[1]
+	mi := &file_chunksched_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +705,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[1]
+	mi := &file_chunksched_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +718,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{1}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Initialize) GetClusterId() string {
@@ -598,7 +759,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[2]
+	mi := &file_chunksched_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +771,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[2]
+	mi := &file_chunksched_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +784,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Barrier) GetBatches() []*BatchID {
@@ -691,7 +852,7 @@ type NameList struct {
 
 func (x *NameList) Reset() {
 	*x = NameList{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[3]
+	mi := &file_chunksched_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +864,7 @@ func (x *NameList) String() string {
 func (*NameList) ProtoMessage() {}
 
 func (x *NameList) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[3]
+	mi := &file_chunksched_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +877,7 @@ func (x *NameList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameList.ProtoReflect.Descriptor instead.
 func (*NameList) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NameList) GetNames() []string {
@@ -735,14 +896,16 @@ type SubmitChanges struct {
 	// The number of StageChunks entries that must have been applied.
 	StagedPartCount uint32 `protobuf:"varint,3,opt,name=staged_part_count,json=stagedPartCount,proto3" json:"staged_part_count,omitempty"`
 	// The name in the submitter's certificate.
-	Author        string `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
+	Author string `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
+	// For each request, the key of its call receipt. It is empty if the request has no identity.
+	ReceiptKeys   [][]byte `protobuf:"bytes,5,rep,name=receipt_keys,json=receiptKeys,proto3" json:"receipt_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitChanges) Reset() {
 	*x = SubmitChanges{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[4]
+	mi := &file_chunksched_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +917,7 @@ func (x *SubmitChanges) String() string {
 func (*SubmitChanges) ProtoMessage() {}
 
 func (x *SubmitChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[4]
+	mi := &file_chunksched_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +930,7 @@ func (x *SubmitChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChanges.ProtoReflect.Descriptor instead.
 func (*SubmitChanges) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitChanges) GetRequests() []*ChangeRequest {
@@ -798,20 +961,30 @@ func (x *SubmitChanges) GetAuthor() string {
 	return ""
 }
 
-// StageChunks holds part of a large change until SubmitChanges names it. Staged
-// parts are discarded when the term changes.
+func (x *SubmitChanges) GetReceiptKeys() [][]byte {
+	if x != nil {
+		return x.ReceiptKeys
+	}
+	return nil
+}
+
+// StageChunks holds part of a large change until SubmitChanges names it.
 type StageChunks struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	StagingId uint64                 `protobuf:"varint,1,opt,name=staging_id,json=stagingId,proto3" json:"staging_id,omitempty"`
 	// Only the repeated fields are set.
-	Part          *ChangeRequest `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	Part *ChangeRequest `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	// The elapsed time at which the parts so far are discarded. Zero selects the end of the term.
+	ExpiresAtNanoseconds int64 `protobuf:"varint,3,opt,name=expires_at_nanoseconds,json=expiresAtNanoseconds,proto3" json:"expires_at_nanoseconds,omitempty"`
+	// The number of earlier parts. With expires_at_nanoseconds, a repetition has no effect.
+	PartIndex     uint32 `protobuf:"varint,4,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageChunks) Reset() {
 	*x = StageChunks{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[5]
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +996,7 @@ func (x *StageChunks) String() string {
 func (*StageChunks) ProtoMessage() {}
 
 func (x *StageChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[5]
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1009,7 @@ func (x *StageChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageChunks.ProtoReflect.Descriptor instead.
 func (*StageChunks) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StageChunks) GetStagingId() uint64 {
@@ -853,18 +1026,34 @@ func (x *StageChunks) GetPart() *ChangeRequest {
 	return nil
 }
 
+func (x *StageChunks) GetExpiresAtNanoseconds() int64 {
+	if x != nil {
+		return x.ExpiresAtNanoseconds
+	}
+	return 0
+}
+
+func (x *StageChunks) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
+}
+
 // DeleteDataset removes a dataset with all its chunks.
 type DeleteDataset struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Author        string                 `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Author string                 `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
+	// As in DeleteDatasetRequest.
+	PreviousDeletion *uint64 `protobuf:"varint,3,opt,name=previous_deletion,json=previousDeletion,proto3,oneof" json:"previous_deletion,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeleteDataset) Reset() {
 	*x = DeleteDataset{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1065,7 @@ func (x *DeleteDataset) String() string {
 func (*DeleteDataset) ProtoMessage() {}
 
 func (x *DeleteDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1078,7 @@ func (x *DeleteDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDataset.ProtoReflect.Descriptor instead.
 func (*DeleteDataset) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteDataset) GetName() string {
@@ -906,6 +1095,13 @@ func (x *DeleteDataset) GetAuthor() string {
 	return ""
 }
 
+func (x *DeleteDataset) GetPreviousDeletion() uint64 {
+	if x != nil && x.PreviousDeletion != nil {
+		return *x.PreviousDeletion
+	}
+	return 0
+}
+
 // RegisterUpload records that the cluster owns the object at content_url + "." + token,
 // unless it already has a reusable one for content_url.
 type RegisterUpload struct {
@@ -920,7 +1116,7 @@ type RegisterUpload struct {
 
 func (x *RegisterUpload) Reset() {
 	*x = RegisterUpload{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1128,7 @@ func (x *RegisterUpload) String() string {
 func (*RegisterUpload) ProtoMessage() {}
 
 func (x *RegisterUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1141,7 @@ func (x *RegisterUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterUpload.ProtoReflect.Descriptor instead.
 func (*RegisterUpload) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegisterUpload) GetContentUrl() string {
@@ -980,7 +1176,7 @@ type CollectUploads struct {
 
 func (x *CollectUploads) Reset() {
 	*x = CollectUploads{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1188,7 @@ func (x *CollectUploads) String() string {
 func (*CollectUploads) ProtoMessage() {}
 
 func (x *CollectUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1201,7 @@ func (x *CollectUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectUploads.ProtoReflect.Descriptor instead.
 func (*CollectUploads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CollectUploads) GetUrls() []string {
@@ -1031,7 +1227,7 @@ type CancelChange struct {
 
 func (x *CancelChange) Reset() {
 	*x = CancelChange{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1239,7 @@ func (x *CancelChange) String() string {
 func (*CancelChange) ProtoMessage() {}
 
 func (x *CancelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1252,7 @@ func (x *CancelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChange.ProtoReflect.Descriptor instead.
 func (*CancelChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CancelChange) GetId() uint64 {
@@ -1076,7 +1272,7 @@ type SetDraining struct {
 
 func (x *SetDraining) Reset() {
 	*x = SetDraining{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	mi := &file_chunksched_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1284,7 @@ func (x *SetDraining) String() string {
 func (*SetDraining) ProtoMessage() {}
 
 func (x *SetDraining) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	mi := &file_chunksched_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1297,7 @@ func (x *SetDraining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDraining.ProtoReflect.Descriptor instead.
 func (*SetDraining) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetDraining) GetName() string {
@@ -1129,7 +1325,7 @@ type MarkDead struct {
 
 func (x *MarkDead) Reset() {
 	*x = MarkDead{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
+	mi := &file_chunksched_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1337,7 @@ func (x *MarkDead) String() string {
 func (*MarkDead) ProtoMessage() {}
 
 func (x *MarkDead) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
+	mi := &file_chunksched_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1350,7 @@ func (x *MarkDead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDead.ProtoReflect.Descriptor instead.
 func (*MarkDead) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MarkDead) GetNames() []string {
@@ -1173,7 +1369,7 @@ type RevokeNode struct {
 
 func (x *RevokeNode) Reset() {
 	*x = RevokeNode{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
+	mi := &file_chunksched_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1381,7 @@ func (x *RevokeNode) String() string {
 func (*RevokeNode) ProtoMessage() {}
 
 func (x *RevokeNode) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
+	mi := &file_chunksched_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1394,7 @@ func (x *RevokeNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNode.ProtoReflect.Descriptor instead.
 func (*RevokeNode) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokeNode) GetName() string {
@@ -1224,7 +1420,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[13]
+	mi := &file_chunksched_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1432,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[13]
+	mi := &file_chunksched_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1445,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cycle) GetTerm() uint64 {
@@ -1305,7 +1501,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[14]
+	mi := &file_chunksched_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1513,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[14]
+	mi := &file_chunksched_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1526,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Operation) GetKind() OperationKind {
@@ -1450,7 +1646,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[15]
+	mi := &file_chunksched_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1658,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[15]
+	mi := &file_chunksched_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1671,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Registration) GetName() string {
@@ -1519,7 +1715,7 @@ type RestoreOptions struct {
 
 func (x *RestoreOptions) Reset() {
 	*x = RestoreOptions{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[16]
+	mi := &file_chunksched_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1727,7 @@ func (x *RestoreOptions) String() string {
 func (*RestoreOptions) ProtoMessage() {}
 
 func (x *RestoreOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[16]
+	mi := &file_chunksched_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1740,7 @@ func (x *RestoreOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreOptions.ProtoReflect.Descriptor instead.
 func (*RestoreOptions) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestoreOptions) GetUnixMilliseconds() int64 {
@@ -1561,11 +1757,110 @@ func (x *RestoreOptions) GetMissingVersions() []uint64 {
 	return nil
 }
 
+type CommitCommandResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each request of submit_changes.
+	Submissions   []*CommittedSubmission `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitCommandResponse) Reset() {
+	*x = CommitCommandResponse{}
+	mi := &file_chunksched_v1_log_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitCommandResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitCommandResponse) ProtoMessage() {}
+
+func (x *CommitCommandResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_log_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitCommandResponse.ProtoReflect.Descriptor instead.
+func (*CommitCommandResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CommitCommandResponse) GetSubmissions() []*CommittedSubmission {
+	if x != nil {
+		return x.Submissions
+	}
+	return nil
+}
+
+type CommittedSubmission struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Change *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	// Set instead of change.
+	Refusal       *CallOutcome `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommittedSubmission) Reset() {
+	*x = CommittedSubmission{}
+	mi := &file_chunksched_v1_log_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommittedSubmission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommittedSubmission) ProtoMessage() {}
+
+func (x *CommittedSubmission) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_log_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommittedSubmission.ProtoReflect.Descriptor instead.
+func (*CommittedSubmission) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CommittedSubmission) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *CommittedSubmission) GetRefusal() *CallOutcome {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 var File_chunksched_v1_log_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\xba\t\n" +
+	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\xb4\n" +
+	"\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -1586,11 +1881,25 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0edelete_dataset\x18\x10 \x01(\v2\x1c.chunksched.v1.DeleteDatasetB\x04\x88\xb5\x18\x02H\x00R\rdeleteDataset\x12N\n" +
 	"\x0fregister_upload\x18\x11 \x01(\v2\x1d.chunksched.v1.RegisterUploadB\x04\x88\xb5\x18\x02H\x00R\x0eregisterUpload\x12N\n" +
 	"\x0fcollect_uploads\x18\x12 \x01(\v2\x1d.chunksched.v1.CollectUploadsB\x04\x88\xb5\x18\x02H\x00R\x0ecollectUploads\x12F\n" +
-	"\x0eforget_uploads\x18\x13 \x01(\v2\x17.chunksched.v1.NameListB\x04\x88\xb5\x18\x02H\x00R\rforgetUploads\x12+\n" +
+	"\x0eforget_uploads\x18\x13 \x01(\v2\x17.chunksched.v1.NameListB\x04\x88\xb5\x18\x02H\x00R\rforgetUploads\x12I\n" +
+	"\x0erecord_outcome\x18\x15 \x01(\v2\x1a.chunksched.v1.CallOutcomeB\x04\x88\xb5\x18\x03H\x00R\rrecordOutcome\x12+\n" +
 	"\x11records_deletions\x18\r \x01(\bR\x10recordsDeletions\x12'\n" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x121\n" +
-	"\x11unix_milliseconds\x18\x0f \x01(\x03B\x04\x88\xb5\x18\x02R\x10unixMillisecondsB\t\n" +
-	"\acommand\"`\n" +
+	"\x11unix_milliseconds\x18\x0f \x01(\x03B\x04\x88\xb5\x18\x02R\x10unixMilliseconds\x12-\n" +
+	"\x04call\x18\x14 \x01(\v2\x13.chunksched.v1.CallB\x04\x88\xb5\x18\x03R\x04callB\t\n" +
+	"\acommand\"\x7f\n" +
+	"\x04Call\x12\x1f\n" +
+	"\vreceipt_key\x18\x01 \x01(\fR\n" +
+	"receiptKey\x12!\n" +
+	"\frequest_hash\x18\x02 \x01(\x06R\vrequestHash\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"^\n" +
+	"\vCallOutcome\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x01 \x01(\rR\terrorCode\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
+	"\x06change\x18\x03 \x01(\x04R\x06change\"`\n" +
 	"\n" +
 	"Initialize\x12\x1d\n" +
 	"\n" +
@@ -1606,20 +1915,26 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\relapsed_since\x18\a \x01(\x04B\x04\x88\xb5\x18\x02R\felapsedSince\x123\n" +
 	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\" \n" +
 	"\bNameList\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xb2\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xdb\x01\n" +
 	"\rSubmitChanges\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\brequests\x12\x1d\n" +
 	"\n" +
 	"staging_id\x18\x02 \x01(\x04R\tstagingId\x12*\n" +
 	"\x11staged_part_count\x18\x03 \x01(\rR\x0fstagedPartCount\x12\x1c\n" +
-	"\x06author\x18\x04 \x01(\tB\x04\x88\xb5\x18\x02R\x06author\"^\n" +
+	"\x06author\x18\x04 \x01(\tB\x04\x88\xb5\x18\x02R\x06author\x12'\n" +
+	"\freceipt_keys\x18\x05 \x03(\fB\x04\x88\xb5\x18\x03R\vreceiptKeys\"\xbf\x01\n" +
 	"\vStageChunks\x12\x1d\n" +
 	"\n" +
 	"staging_id\x18\x01 \x01(\x04R\tstagingId\x120\n" +
-	"\x04part\x18\x02 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x04part\";\n" +
+	"\x04part\x18\x02 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x04part\x12:\n" +
+	"\x16expires_at_nanoseconds\x18\x03 \x01(\x03B\x04\x88\xb5\x18\x03R\x14expiresAtNanoseconds\x12#\n" +
+	"\n" +
+	"part_index\x18\x04 \x01(\rB\x04\x88\xb5\x18\x03R\tpartIndex\"\x89\x01\n" +
 	"\rDeleteDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06author\x18\x02 \x01(\tR\x06author\"[\n" +
+	"\x06author\x18\x02 \x01(\tR\x06author\x126\n" +
+	"\x11previous_deletion\x18\x03 \x01(\x04B\x04\x88\xb5\x18\x03H\x00R\x10previousDeletion\x88\x01\x01B\x14\n" +
+	"\x12_previous_deletion\"[\n" +
 	"\x0eRegisterUpload\x12\x1f\n" +
 	"\vcontent_url\x18\x01 \x01(\tR\n" +
 	"contentUrl\x12\x14\n" +
@@ -1669,7 +1984,12 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\"h\n" +
 	"\x0eRestoreOptions\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12)\n" +
-	"\x10missing_versions\x18\x02 \x03(\x04R\x0fmissingVersions*\xff\a\n" +
+	"\x10missing_versions\x18\x02 \x03(\x04R\x0fmissingVersions\"]\n" +
+	"\x15CommitCommandResponse\x12D\n" +
+	"\vsubmissions\x18\x01 \x03(\v2\".chunksched.v1.CommittedSubmissionR\vsubmissions\"z\n" +
+	"\x13CommittedSubmission\x12-\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x124\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xff\a\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -1701,7 +2021,9 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x17OPERATION_KIND_SET_ROOT\x10\x1a\x1a\x04\x88\xb5\x18\x02\x12)\n" +
 	"\x1fOPERATION_KIND_SET_OBJECT_STATE\x10\x1b\x1a\x04\x88\xb5\x18\x02\x12'\n" +
 	"\x1dOPERATION_KIND_SET_QUARANTINE\x10\x1c\x1a\x04\x88\xb5\x18\x02\x12'\n" +
-	"\x1dOPERATION_KIND_REQUIRE_PROOFS\x10\x1d\x1a\x04\x88\xb5\x18\x02BGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\x1dOPERATION_KIND_REQUIRE_PROOFS\x10\x1d\x1a\x04\x88\xb5\x18\x022_\n" +
+	"\x0eCommandService\x12M\n" +
+	"\rCommitCommand\x12\x16.chunksched.v1.Command\x1a$.chunksched.v1.CommitCommandResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_log_proto_rawDescOnce sync.Once
@@ -1716,73 +2038,85 @@ func file_chunksched_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_chunksched_v1_log_proto_goTypes = []any{
-	(OperationKind)(0),     // 0: chunksched.v1.OperationKind
-	(*Command)(nil),        // 1: chunksched.v1.Command
-	(*Initialize)(nil),     // 2: chunksched.v1.Initialize
-	(*Barrier)(nil),        // 3: chunksched.v1.Barrier
-	(*NameList)(nil),       // 4: chunksched.v1.NameList
-	(*SubmitChanges)(nil),  // 5: chunksched.v1.SubmitChanges
-	(*StageChunks)(nil),    // 6: chunksched.v1.StageChunks
-	(*DeleteDataset)(nil),  // 7: chunksched.v1.DeleteDataset
-	(*RegisterUpload)(nil), // 8: chunksched.v1.RegisterUpload
-	(*CollectUploads)(nil), // 9: chunksched.v1.CollectUploads
-	(*CancelChange)(nil),   // 10: chunksched.v1.CancelChange
-	(*SetDraining)(nil),    // 11: chunksched.v1.SetDraining
-	(*MarkDead)(nil),       // 12: chunksched.v1.MarkDead
-	(*RevokeNode)(nil),     // 13: chunksched.v1.RevokeNode
-	(*Cycle)(nil),          // 14: chunksched.v1.Cycle
-	(*Operation)(nil),      // 15: chunksched.v1.Operation
-	(*Registration)(nil),   // 16: chunksched.v1.Registration
-	(*RestoreOptions)(nil), // 17: chunksched.v1.RestoreOptions
-	(*Dataset)(nil),        // 18: chunksched.v1.Dataset
-	(*Settings)(nil),       // 19: chunksched.v1.Settings
-	(*BatchID)(nil),        // 20: chunksched.v1.BatchID
-	(*LeaderTimers)(nil),   // 21: chunksched.v1.LeaderTimers
-	(*ChangeRequest)(nil),  // 22: chunksched.v1.ChangeRequest
-	(Reason)(0),            // 23: chunksched.v1.Reason
-	(Liveness)(0),          // 24: chunksched.v1.Liveness
-	(ChunkFormat)(0),       // 25: chunksched.v1.ChunkFormat
-	(ObjectState)(0),       // 26: chunksched.v1.ObjectState
-	(*WorkerSpec)(nil),     // 27: chunksched.v1.WorkerSpec
+	(OperationKind)(0),            // 0: chunksched.v1.OperationKind
+	(*Command)(nil),               // 1: chunksched.v1.Command
+	(*Call)(nil),                  // 2: chunksched.v1.Call
+	(*CallOutcome)(nil),           // 3: chunksched.v1.CallOutcome
+	(*Initialize)(nil),            // 4: chunksched.v1.Initialize
+	(*Barrier)(nil),               // 5: chunksched.v1.Barrier
+	(*NameList)(nil),              // 6: chunksched.v1.NameList
+	(*SubmitChanges)(nil),         // 7: chunksched.v1.SubmitChanges
+	(*StageChunks)(nil),           // 8: chunksched.v1.StageChunks
+	(*DeleteDataset)(nil),         // 9: chunksched.v1.DeleteDataset
+	(*RegisterUpload)(nil),        // 10: chunksched.v1.RegisterUpload
+	(*CollectUploads)(nil),        // 11: chunksched.v1.CollectUploads
+	(*CancelChange)(nil),          // 12: chunksched.v1.CancelChange
+	(*SetDraining)(nil),           // 13: chunksched.v1.SetDraining
+	(*MarkDead)(nil),              // 14: chunksched.v1.MarkDead
+	(*RevokeNode)(nil),            // 15: chunksched.v1.RevokeNode
+	(*Cycle)(nil),                 // 16: chunksched.v1.Cycle
+	(*Operation)(nil),             // 17: chunksched.v1.Operation
+	(*Registration)(nil),          // 18: chunksched.v1.Registration
+	(*RestoreOptions)(nil),        // 19: chunksched.v1.RestoreOptions
+	(*CommitCommandResponse)(nil), // 20: chunksched.v1.CommitCommandResponse
+	(*CommittedSubmission)(nil),   // 21: chunksched.v1.CommittedSubmission
+	(*Dataset)(nil),               // 22: chunksched.v1.Dataset
+	(*Settings)(nil),              // 23: chunksched.v1.Settings
+	(*BatchID)(nil),               // 24: chunksched.v1.BatchID
+	(*LeaderTimers)(nil),          // 25: chunksched.v1.LeaderTimers
+	(*ChangeRequest)(nil),         // 26: chunksched.v1.ChangeRequest
+	(Reason)(0),                   // 27: chunksched.v1.Reason
+	(Liveness)(0),                 // 28: chunksched.v1.Liveness
+	(ChunkFormat)(0),              // 29: chunksched.v1.ChunkFormat
+	(ObjectState)(0),              // 30: chunksched.v1.ObjectState
+	(*WorkerSpec)(nil),            // 31: chunksched.v1.WorkerSpec
+	(*Change)(nil),                // 32: chunksched.v1.Change
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
-	2,  // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
-	14, // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
-	3,  // 2: chunksched.v1.Command.barrier:type_name -> chunksched.v1.Barrier
-	5,  // 3: chunksched.v1.Command.submit_changes:type_name -> chunksched.v1.SubmitChanges
-	6,  // 4: chunksched.v1.Command.stage_chunks:type_name -> chunksched.v1.StageChunks
-	10, // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
-	18, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
-	18, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
-	19, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
-	11, // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
-	12, // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
-	13, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
-	7,  // 12: chunksched.v1.Command.delete_dataset:type_name -> chunksched.v1.DeleteDataset
-	8,  // 13: chunksched.v1.Command.register_upload:type_name -> chunksched.v1.RegisterUpload
-	9,  // 14: chunksched.v1.Command.collect_uploads:type_name -> chunksched.v1.CollectUploads
-	4,  // 15: chunksched.v1.Command.forget_uploads:type_name -> chunksched.v1.NameList
-	19, // 16: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	20, // 17: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
-	4,  // 18: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
-	21, // 19: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
-	22, // 20: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
-	22, // 21: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
-	15, // 22: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 23: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	23, // 24: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	24, // 25: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	16, // 26: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	25, // 27: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	26, // 28: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	27, // 29: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	4,  // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
+	16, // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
+	5,  // 2: chunksched.v1.Command.barrier:type_name -> chunksched.v1.Barrier
+	7,  // 3: chunksched.v1.Command.submit_changes:type_name -> chunksched.v1.SubmitChanges
+	8,  // 4: chunksched.v1.Command.stage_chunks:type_name -> chunksched.v1.StageChunks
+	12, // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
+	22, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
+	22, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
+	23, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
+	13, // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
+	14, // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
+	15, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
+	9,  // 12: chunksched.v1.Command.delete_dataset:type_name -> chunksched.v1.DeleteDataset
+	10, // 13: chunksched.v1.Command.register_upload:type_name -> chunksched.v1.RegisterUpload
+	11, // 14: chunksched.v1.Command.collect_uploads:type_name -> chunksched.v1.CollectUploads
+	6,  // 15: chunksched.v1.Command.forget_uploads:type_name -> chunksched.v1.NameList
+	3,  // 16: chunksched.v1.Command.record_outcome:type_name -> chunksched.v1.CallOutcome
+	2,  // 17: chunksched.v1.Command.call:type_name -> chunksched.v1.Call
+	23, // 18: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	24, // 19: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
+	6,  // 20: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
+	25, // 21: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
+	26, // 22: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
+	26, // 23: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
+	17, // 24: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 25: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	27, // 26: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	28, // 27: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	18, // 28: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	29, // 29: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	30, // 30: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	31, // 31: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	21, // 32: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	32, // 33: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	3,  // 34: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 35: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	20, // 36: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	36, // [36:37] is the sub-list for method output_type
+	35, // [35:36] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }
@@ -1809,16 +2143,18 @@ func file_chunksched_v1_log_proto_init() {
 		(*Command_RegisterUpload)(nil),
 		(*Command_CollectUploads)(nil),
 		(*Command_ForgetUploads)(nil),
+		(*Command_RecordOutcome)(nil),
 	}
+	file_chunksched_v1_log_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_log_proto_rawDesc), len(file_chunksched_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_chunksched_v1_log_proto_goTypes,
 		DependencyIndexes: file_chunksched_v1_log_proto_depIdxs,

@@ -1233,7 +1233,9 @@ type Change struct {
 	// Additions that have their floor of confirmed replicas.
 	ReadyCount uint32 `protobuf:"varint,13,opt,name=ready_count,json=readyCount,proto3" json:"ready_count,omitempty"`
 	// Every gateway that is in contact and not lagging serves the change.
-	Served        bool `protobuf:"varint,14,opt,name=served,proto3" json:"served,omitempty"`
+	Served bool `protobuf:"varint,14,opt,name=served,proto3" json:"served,omitempty"`
+	// The cluster that issued id. Schedulers that have lost all disks issue the same IDs again.
+	ClusterId     string `protobuf:"bytes,30,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,6 +1417,13 @@ func (x *Change) GetServed() bool {
 	return false
 }
 
+func (x *Change) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 var file_chunksched_v1_types_proto_extTypes = []protoimpl.ExtensionInfo{
 	{
 		ExtendedType:  (*descriptorpb.FieldOptions)(nil),
@@ -1519,7 +1528,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\vallow_empty\x18\n" +
 	" \x01(\bB\x04\x88\xb5\x18\x02R\n" +
 	"allowEmpty\x12)\n" +
-	"\rrevert_change\x18\v \x01(\x04B\x04\x88\xb5\x18\x02R\frevertChange\"\x8d\x06\n" +
+	"\rrevert_change\x18\v \x01(\x04B\x04\x88\xb5\x18\x02R\frevertChange\"\xac\x06\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x120\n" +
@@ -1546,7 +1555,9 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x0ewaiting_reason\x18\f \x01(\tR\rwaitingReason\x12\x1f\n" +
 	"\vready_count\x18\r \x01(\rR\n" +
 	"readyCount\x12\x16\n" +
-	"\x06served\x18\x0e \x01(\bR\x06served*{\n" +
+	"\x06served\x18\x0e \x01(\bR\x06served\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x1e \x01(\tR\tclusterId*{\n" +
 	"\vChunkFormat\x12\x1c\n" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
