@@ -326,8 +326,12 @@ type CheckpointHeader struct {
 	CommitTimes        []*CommitTime `protobuf:"bytes,19,rep,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
 	// For each of datasets, the last change before its latest deletion, or zero.
 	DatasetDeletions []uint64 `protobuf:"varint,20,rep,packed,name=dataset_deletions,json=datasetDeletions,proto3" json:"dataset_deletions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For each of datasets, its dataset_deletions when command version 3 was committed.
+	DatasetKeyGenerations []uint64 `protobuf:"varint,30,rep,packed,name=dataset_key_generations,json=datasetKeyGenerations,proto3" json:"dataset_key_generations,omitempty"`
+	// For each of datasets, whether an administrator set its format.
+	DatasetExplicitFormats []bool `protobuf:"varint,31,rep,packed,name=dataset_explicit_formats,json=datasetExplicitFormats,proto3" json:"dataset_explicit_formats,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -496,6 +500,20 @@ func (x *CheckpointHeader) GetCommitTimes() []*CommitTime {
 func (x *CheckpointHeader) GetDatasetDeletions() []uint64 {
 	if x != nil {
 		return x.DatasetDeletions
+	}
+	return nil
+}
+
+func (x *CheckpointHeader) GetDatasetKeyGenerations() []uint64 {
+	if x != nil {
+		return x.DatasetKeyGenerations
+	}
+	return nil
+}
+
+func (x *CheckpointHeader) GetDatasetExplicitFormats() []bool {
+	if x != nil {
+		return x.DatasetExplicitFormats
 	}
 	return nil
 }
@@ -931,7 +949,12 @@ type PendingChangeRecord struct {
 	RevertTargets []*VersionRecord `protobuf:"bytes,14,rep,name=revert_targets,json=revertTargets,proto3" json:"revert_targets,omitempty"`
 	NeedsRows     bool             `protobuf:"varint,15,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
 	// A revert would have to restore part of a chunk.
-	Irreversible  bool `protobuf:"varint,16,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
+	Irreversible bool `protobuf:"varint,16,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
+	// The keys whose contents the request determines, and those that the change alters.
+	RequestedRanges []*KeyRange `protobuf:"bytes,17,rep,name=requested_ranges,json=requestedRanges,proto3" json:"requested_ranges,omitempty"`
+	AlteredRanges   []*KeyRange `protobuf:"bytes,18,rep,name=altered_ranges,json=alteredRanges,proto3" json:"altered_ranges,omitempty"`
+	// It fails with a dependency, even one that it wholly replaces.
+	Conditional   bool `protobuf:"varint,19,opt,name=conditional,proto3" json:"conditional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,6 +1097,27 @@ func (x *PendingChangeRecord) GetNeedsRows() bool {
 func (x *PendingChangeRecord) GetIrreversible() bool {
 	if x != nil {
 		return x.Irreversible
+	}
+	return false
+}
+
+func (x *PendingChangeRecord) GetRequestedRanges() []*KeyRange {
+	if x != nil {
+		return x.RequestedRanges
+	}
+	return nil
+}
+
+func (x *PendingChangeRecord) GetAlteredRanges() []*KeyRange {
+	if x != nil {
+		return x.AlteredRanges
+	}
+	return nil
+}
+
+func (x *PendingChangeRecord) GetConditional() bool {
+	if x != nil {
+		return x.Conditional
 	}
 	return false
 }
@@ -1565,7 +1609,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0echange_details\x18\f \x01(\fH\x00R\rchangeDetails\x125\n" +
 	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06upload\x12K\n" +
 	"\fcall_receipt\x18\x0f \x01(\v2 .chunksched.v1.CallReceiptRecordB\x04\x88\xb5\x18\x03H\x00R\vcallReceiptB\b\n" +
-	"\x06record\"\x98\x06\n" +
+	"\x06record\"\x96\a\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1591,7 +1635,9 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0fproofs_required\x18\x11 \x01(\bR\x0eproofsRequired\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x12 \x01(\x03R\x12elapsedNanoseconds\x12<\n" +
 	"\fcommit_times\x18\x13 \x03(\v2\x19.chunksched.v1.CommitTimeR\vcommitTimes\x12+\n" +
-	"\x11dataset_deletions\x18\x14 \x03(\x04R\x10datasetDeletions\"U\n" +
+	"\x11dataset_deletions\x18\x14 \x03(\x04R\x10datasetDeletions\x12<\n" +
+	"\x17dataset_key_generations\x18\x1e \x03(\x04B\x04\x88\xb5\x18\x03R\x15datasetKeyGenerations\x12>\n" +
+	"\x18dataset_explicit_formats\x18\x1f \x03(\bB\x04\x88\xb5\x18\x03R\x16datasetExplicitFormats\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
@@ -1631,7 +1677,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12#\n" +
-	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\xcc\x04\n" +
+	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\x84\x06\n" +
 	"\x13PendingChangeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
@@ -1652,7 +1698,10 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0erevert_targets\x18\x0e \x03(\v2\x1c.chunksched.v1.VersionRecordR\rrevertTargets\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\x0f \x01(\bR\tneedsRows\x12\"\n" +
-	"\firreversible\x18\x10 \x01(\bR\firreversible\"U\n" +
+	"\firreversible\x18\x10 \x01(\bR\firreversible\x12H\n" +
+	"\x10requested_ranges\x18\x11 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\x0frequestedRanges\x12D\n" +
+	"\x0ealtered_ranges\x18\x12 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\ralteredRanges\x12&\n" +
+	"\vconditional\x18\x13 \x01(\bB\x04\x88\xb5\x18\x03R\vconditional\"U\n" +
 	"\x0fTombstoneRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
@@ -1758,17 +1807,19 @@ var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	24, // 23: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
 	25, // 24: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
 	4,  // 25: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
-	26, // 26: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
-	27, // 27: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
-	28, // 28: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
-	14, // 29: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
-	4,  // 30: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
-	4,  // 31: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	26, // 26: chunksched.v1.PendingChangeRecord.requested_ranges:type_name -> chunksched.v1.KeyRange
+	26, // 27: chunksched.v1.PendingChangeRecord.altered_ranges:type_name -> chunksched.v1.KeyRange
+	26, // 28: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
+	27, // 29: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
+	28, // 30: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
+	14, // 31: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
+	4,  // 32: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
+	4,  // 33: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }

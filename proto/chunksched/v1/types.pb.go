@@ -448,9 +448,10 @@ const (
 	ChangeState_CHANGE_STATE_UNSPECIFIED ChangeState = 0
 	ChangeState_CHANGE_STATE_PENDING     ChangeState = 1
 	ChangeState_CHANGE_STATE_VISIBLE     ChangeState = 2
-	ChangeState_CHANGE_STATE_SUPERSEDED  ChangeState = 3
-	ChangeState_CHANGE_STATE_CANCELLED   ChangeState = 4
-	ChangeState_CHANGE_STATE_FAILED      ChangeState = 5
+	// Replaced before it became visible. No change ends so from command version 3 on.
+	ChangeState_CHANGE_STATE_SUPERSEDED ChangeState = 3
+	ChangeState_CHANGE_STATE_CANCELLED  ChangeState = 4
+	ChangeState_CHANGE_STATE_FAILED     ChangeState = 5
 )
 
 // Enum value maps for ChangeState.
@@ -1071,12 +1072,19 @@ type ChangeRequest struct {
 	Replace []*KeyRange `protobuf:"bytes,3,rep,name=replace,proto3" json:"replace,omitempty"`
 	// A request that repeats a key of the same dataset returns the first change.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// The idempotency key of an import of several changes, and a hash of all its chunks.
+	// A request is refused if the key was used with another hash, or by a single change.
+	ImportKey  string `protobuf:"bytes,20,opt,name=import_key,json=importKey,proto3" json:"import_key,omitempty"`
+	ImportHash uint64 `protobuf:"fixed64,21,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
+	// The formats of the additions were detected, and not stated by the publisher. The
+	// request is refused if one differs from the format of the dataset.
+	DetectedFormats bool `protobuf:"varint,22,opt,name=detected_formats,json=detectedFormats,proto3" json:"detected_formats,omitempty"`
 	// If not empty, exactly these versions must be the ones removed. The single
 	// value 0 requires that nothing is removed.
 	ExpectedVersions []uint64       `protobuf:"varint,5,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
 	Priority         ChangePriority `protobuf:"varint,6,opt,name=priority,proto3,enum=chunksched.v1.ChangePriority" json:"priority,omitempty"`
 	// A request is refused if it repeats earlier contents and would undo a later
-	// change. force permits that, as does naming the current versions.
+	// change. force permits that, as does naming the versions that those contents replace.
 	Force bool `protobuf:"varint,7,opt,name=force,proto3" json:"force,omitempty"`
 	// Leaves out each such addition and applies the others. Not valid with replace.
 	SkipOutdated bool `protobuf:"varint,8,opt,name=skip_outdated,json=skipOutdated,proto3" json:"skip_outdated,omitempty"`
@@ -1148,6 +1156,27 @@ func (x *ChangeRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *ChangeRequest) GetImportKey() string {
+	if x != nil {
+		return x.ImportKey
+	}
+	return ""
+}
+
+func (x *ChangeRequest) GetImportHash() uint64 {
+	if x != nil {
+		return x.ImportHash
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetDetectedFormats() bool {
+	if x != nil {
+		return x.DetectedFormats
+	}
+	return false
 }
 
 func (x *ChangeRequest) GetExpectedVersions() []uint64 {
@@ -1513,12 +1542,17 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"probeError\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12,\n" +
 	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\x12+\n" +
-	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xc7\x03\n" +
+	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xc4\x04\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
 	"\areplace\x18\x03 \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12'\n" +
-	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12+\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12#\n" +
+	"\n" +
+	"import_key\x18\x14 \x01(\tB\x04\x88\xb5\x18\x03R\timportKey\x12%\n" +
+	"\vimport_hash\x18\x15 \x01(\x06B\x04\x88\xb5\x18\x03R\n" +
+	"importHash\x12/\n" +
+	"\x10detected_formats\x18\x16 \x01(\bB\x04\x88\xb5\x18\x03R\x0fdetectedFormats\x12+\n" +
 	"\x11expected_versions\x18\x05 \x03(\x04R\x10expectedVersions\x129\n" +
 	"\bpriority\x18\x06 \x01(\x0e2\x1d.chunksched.v1.ChangePriorityR\bpriority\x12\x14\n" +
 	"\x05force\x18\a \x01(\bR\x05force\x12#\n" +
