@@ -44,9 +44,9 @@ func (d *driver) stampCommand(command *pb.Command) {
 	}
 }
 
-// requireCurrentVersion must precede the proposal of a kind of command that an older scheduler would stop at.
-func (s *server) requireCurrentVersion(action string) error {
-	_, err := readAsLeader(s, func(time.Duration) (any, error) { return nil, s.machine.State().RequireCurrentVersion(action) })
+// requireVersion must precede the proposal of a kind of command that an older scheduler would stop at.
+func (s *server) requireVersion(version uint32, action string) error {
+	_, err := readAsLeader(s, func(time.Duration) (any, error) { return nil, s.machine.State().RequireVersion(version, action) })
 	return err
 }
 
@@ -111,7 +111,7 @@ func (s apiService) ListDatasets(ctx context.Context, _ *pb.ListDatasetsRequest)
 }
 
 func (s apiService) DeleteDataset(ctx context.Context, request *pb.DeleteDatasetRequest) (*pb.DeleteDatasetResponse, error) {
-	if err := s.requireCurrentVersion("deleting a dataset"); err != nil {
+	if err := s.requireVersion(2, "deleting a dataset"); err != nil {
 		return nil, err
 	}
 	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: getCaller(ctx).Name}

@@ -87,7 +87,7 @@ func (s apiService) admitChange(ctx context.Context, request *pb.ChangeRequest) 
 		return err
 	}
 	if request.GetRevertChange() != 0 {
-		return s.requireCurrentVersion("a revert")
+		return s.requireVersion(2, "a revert")
 	}
 	for _, chunk := range request.GetAdd() {
 		err := s.origins.CheckURL(chunk.GetUrl())

@@ -34,8 +34,8 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 
 // registerUpload implements origin.RegisterFunc.
 func (s apiService) registerUpload(ctx context.Context, contentURL string, size int64) (objectURL string, isNew bool, err error) {
-	version, err := readAsLeader(s.server, func(time.Duration) (uint32, error) { return s.machine.State().CommandVersion(), nil })
-	if err != nil || version < state.CommandVersion {
+	hasVersion2, err := readAsLeader(s.server, func(time.Duration) (bool, error) { return s.machine.State().HasVersion2(), nil })
+	if err != nil || !hasVersion2 {
 		return contentURL, true, err
 	}
 	registration := &pb.RegisterUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: size}
@@ -97,7 +97,7 @@ func (s apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigin
 	}
 	response, err := readLinearizable(ctx, s.server, func(time.Duration) (*pb.CollectOriginResponse, error) {
 		objects, nextCursor := s.machine.State().ListCollectableUploads(minAge, request.GetCursor())
-		return &pb.CollectOriginResponse{Objects: objects, NextCursor: nextCursor}, s.machine.State().RequireCurrentVersion("origin gc")
+		return &pb.CollectOriginResponse{Objects: objects, NextCursor: nextCursor}, s.machine.State().RequireVersion(2, "origin gc")
 	})
 	if err != nil || request.GetDryRun() || len(response.GetObjects()) == 0 {
 		return response, err

@@ -36,7 +36,7 @@ func (s *State) abortChange(root *Change, ending pb.ChangeState, message string)
 			s.rollBackHead(change)
 		}
 		for _, version := range change.Adds {
-			s.addTombstone(tombstone{getChunkKey(version, nil), change.ID, version.ID})
+			s.addTombstone(tombstone{s.getChunkKey(version, nil), change.ID, version.ID})
 			s.endVersion(version, Expired)
 		}
 		s.abortDeletion(change.ID)

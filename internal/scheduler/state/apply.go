@@ -130,7 +130,7 @@ func (s *State) applyBarrier(barrier *pb.Barrier) {
 
 func (s *State) applyUpdateSettings(values *pb.Settings) error {
 	if _, isSet := values.GetValues()["prefer_origin"]; isSet && !s.HasVersion2() {
-		return s.RequireCurrentVersion("the setting prefer_origin")
+		return s.RequireVersion(2, "the setting prefer_origin")
 	}
 	updated, err := s.settings.With(values.GetValues())
 	if err != nil {

@@ -91,8 +91,16 @@ func (s *State) linkChange(change *Change) {
 	for _, dependency := range change.dependencies {
 		dependency.Dependents = append(dependency.Dependents, change)
 	}
+	s.indexVacating(change)
+}
+
+// indexVacating updates Dataset.vacating. Below command version 3 it keeps an outdated
+// entry, which a scheduler that has loaded a checkpoint since then lacks.
+func (s *State) indexVacating(change *Change) {
 	if !coversRanges(change.Adds, change.Removes) {
 		change.Dataset.vacating.Set(change.ID, change)
+	} else if s.HasVersion3() {
+		change.Dataset.vacating.Delete(change.ID)
 	}
 }
 

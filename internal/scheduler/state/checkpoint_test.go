@@ -67,8 +67,8 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 		_, err := state.DecodeBackup(bytes.NewReader(backup[:length]), state.New())
 		require.Error(t, err, "truncated to %d bytes", length)
 	}
-	_, err := state.DecodeBackup(bytes.NewReader(bytes.Replace(backup, []byte("backup 2"), []byte("backup 3"), 1)), state.New())
-	require.ErrorContains(t, err, "format version 3")
+	_, err := state.DecodeBackup(bytes.NewReader(bytes.Replace(backup, []byte("backup 3"), []byte("backup 4"), 1)), state.New())
+	require.ErrorContains(t, err, "format version 4")
 	_, err = state.DecodeBackup(bytes.NewReader(encodeCheckpoint(t, f.BeginCheckpoint())), state.New())
 	require.ErrorContains(t, err, "not a chunksched backup")
 }

@@ -20,7 +20,7 @@ const (
 	// firstCommandVersion is in force until another is committed.
 	firstCommandVersion = 1
 	// CommandVersion is the newest version that this release applies.
-	CommandVersion = 2
+	CommandVersion = 3
 )
 
 // CommandVersion is the committed command version.
@@ -28,6 +28,9 @@ func (s *State) CommandVersion() uint32 { return s.commandVersion }
 
 // HasVersion2 reports whether the rules of command version 2 are in force.
 func (s *State) HasVersion2() bool { return s.commandVersion >= 2 }
+
+// HasVersion3 reports whether the rules of command version 3 are in force.
+func (s *State) HasVersion3() bool { return s.commandVersion >= 3 }
 
 // DecodeCommand decodes a log entry. It refuses one of a newer release, which this
 // replica would apply differently from the others.
@@ -46,20 +49,25 @@ func DecodeCommand(data []byte) (*pb.Command, error) {
 	return command, nil
 }
 
-// RequireCurrentVersion refuses an action, such as "a revert", that has no meaning
-// before this release's command version is committed.
-func (s *State) RequireCurrentVersion(action string) error {
-	if s.commandVersion < CommandVersion {
+// RequireVersion refuses an action, such as "a revert", that has no meaning before
+// the given command version is committed.
+func (s *State) RequireVersion(version uint32, action string) error {
+	if s.commandVersion < version {
 		return Errorf(Conflict, "%s needs command version %d, and the cluster has version %d: upgrade all three schedulers first",
-			action, CommandVersion, s.commandVersion)
+			action, version, s.commandVersion)
 	}
 	return nil
 }
+
+// UseSecondReleaseRules makes entries of command version 1 give the results that they had in
+// 673dc45, the release of version 2, instead of those in b376605. See getChunkKey.
+func (s *State) UseSecondReleaseRules() { s.usesSecondReleaseRules = true }
 
 func (s *State) raiseCommandVersion(version uint32) {
 	if version <= s.commandVersion {
 		return
 	}
+	formerVersion := s.commandVersion
 	s.commandVersion = version
 	if s.clusterID == "" {
 		return
@@ -70,8 +78,21 @@ func (s *State) raiseCommandVersion(version uint32) {
 	for worker := range s.Workers() {
 		s.touchStatus(worker)
 	}
-	for dataset := range s.Datasets() {
-		s.adoptDeclaredFormat(dataset)
+	s.migrateFromVersion(formerVersion)
+}
+
+// migrateFromVersion runs, inside a transaction, the migration of each command version
+// above formerVersion up to the committed one.
+func (s *State) migrateFromVersion(formerVersion uint32) {
+	if formerVersion < 2 && s.HasVersion2() {
+		for dataset := range s.Datasets() {
+			s.adoptDeclaredFormat(dataset)
+		}
+	}
+	if formerVersion < 3 && s.HasVersion3() {
+		for change := range s.PendingChanges() {
+			s.indexVacating(change)
+		}
 	}
 }
 

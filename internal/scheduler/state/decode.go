@@ -42,6 +42,7 @@ func DecodeBackup(reader io.Reader, current *State) (*State, error) {
 	s.watermark, s.gateways, s.silentGateways, s.commitTimes = 0, nil, nil, nil
 	// Both are one-way, and nodes may have seen the current values.
 	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired
+	s.usesSecondReleaseRules = current.usesSecondReleaseRules
 	s.staged.Clear()
 	s.restartUploadAges(current)
 	s.markCollectedObjects()

@@ -46,12 +46,17 @@ func (v *Version) appendContents(data []byte) []byte {
 
 // getChunkKey identifies version by its range and bytes. If other, which replaces it
 // or which it would replace, has the same ones, only the URL and format tell them apart.
-func getChunkKey(version, other *Version) contentKey {
+func (s *State) getChunkKey(version, other *Version) contentKey {
 	data := version.appendContents(nil)
 	if other == nil || other.End != version.End || other.SHA256 != version.SHA256 {
 		return hashContents("chunk", version.Dataset, data)
 	}
-	return hashContents("object", version.Dataset, append(append(data, byte(version.Format)), version.URL...))
+	format := version.Format
+	if !s.HasVersion2() && !s.usesSecondReleaseRules {
+		// b376605 hashed the declared format. 673dc45 hashed Format, which a request's version does not have yet.
+		format = version.declaredFormat
+	}
+	return hashContents("object", version.Dataset, append(append(data, byte(format)), version.URL...))
 }
 
 // getReplacementKey identifies a request with ranges to replace. adds are in key order.
@@ -88,7 +93,7 @@ func (s *State) addTombstone(entry tombstone) {
 func (s *State) recordRemovals(change *Change) {
 	for _, version := range change.Removes {
 		successor, _ := change.Dataset.head.Get(version.Start)
-		s.addTombstone(tombstone{getChunkKey(version, successor), change.ID, version.ID})
+		s.addTombstone(tombstone{s.getChunkKey(version, successor), change.ID, version.ID})
 	}
 	if change.replacementKey != nil {
 		s.addTombstone(tombstone{*change.replacementKey, change.ID, s.lastVersion})
@@ -106,7 +111,7 @@ func (s *State) explainOutdated(version *Version) string {
 	if current != nil && current.isIdentical(version) {
 		return ""
 	}
-	entry, found := s.history.tombstones.Get(tombstone{key: getChunkKey(version, current)})
+	entry, found := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, current)})
 	if !found {
 		return ""
 	}

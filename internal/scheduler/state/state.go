@@ -38,6 +38,8 @@ type State struct {
 
 	commandVersion uint32
 	proofsRequired bool
+	// usesSecondReleaseRules is not in a checkpoint: it follows from the entries after it.
+	usesSecondReleaseRules bool
 
 	// See elapsed.go. The elements of commitTimes are never modified.
 	elapsed     time.Duration
