@@ -954,9 +954,11 @@ type PendingChangeRecord struct {
 	RequestedRanges []*KeyRange `protobuf:"bytes,17,rep,name=requested_ranges,json=requestedRanges,proto3" json:"requested_ranges,omitempty"`
 	AlteredRanges   []*KeyRange `protobuf:"bytes,18,rep,name=altered_ranges,json=alteredRanges,proto3" json:"altered_ranges,omitempty"`
 	// It fails with a dependency, even one that it wholly replaces.
-	Conditional   bool `protobuf:"varint,19,opt,name=conditional,proto3" json:"conditional,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Conditional bool `protobuf:"varint,19,opt,name=conditional,proto3" json:"conditional,omitempty"`
+	// If not zero, it is a rerun, and must not remove this version or a newer one.
+	FirstProtectedVersion uint64 `protobuf:"varint,20,opt,name=first_protected_version,json=firstProtectedVersion,proto3" json:"first_protected_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PendingChangeRecord) Reset() {
@@ -1120,6 +1122,13 @@ func (x *PendingChangeRecord) GetConditional() bool {
 		return x.Conditional
 	}
 	return false
+}
+
+func (x *PendingChangeRecord) GetFirstProtectedVersion() uint64 {
+	if x != nil {
+		return x.FirstProtectedVersion
+	}
+	return 0
 }
 
 // TombstoneRecord lets the state recognize a request that repeats earlier contents.
@@ -1677,7 +1686,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12#\n" +
-	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\x84\x06\n" +
+	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\xc2\x06\n" +
 	"\x13PendingChangeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
@@ -1701,7 +1710,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\firreversible\x18\x10 \x01(\bR\firreversible\x12H\n" +
 	"\x10requested_ranges\x18\x11 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\x0frequestedRanges\x12D\n" +
 	"\x0ealtered_ranges\x18\x12 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\ralteredRanges\x12&\n" +
-	"\vconditional\x18\x13 \x01(\bB\x04\x88\xb5\x18\x03R\vconditional\"U\n" +
+	"\vconditional\x18\x13 \x01(\bB\x04\x88\xb5\x18\x03R\vconditional\x12<\n" +
+	"\x17first_protected_version\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\x15firstProtectedVersion\"U\n" +
 	"\x0fTombstoneRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
