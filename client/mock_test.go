@@ -24,6 +24,8 @@ type mockScheduler struct {
 	chunkschedv1connect.UnimplementedSchedulerServiceHandler
 	// chunks is the catalog. A version ID is an index of it.
 	chunks []*pb.ChunkInfo
+	// completionErrors holds the errors of CompleteUpload, by upload ID.
+	completionErrors map[string]error
 
 	submitChange   func(context.Context, *pb.SubmitChangeRequest) (*pb.Change, error)
 	submitChanges  func(*pb.SubmitChangesRequest) []*pb.SubmitResult
@@ -65,7 +67,7 @@ func (m mockScheduler) CreateUpload(_ context.Context, request *pb.CreateUploadR
 
 func (m mockScheduler) CompleteUpload(_ context.Context, request *pb.CompleteUploadRequest) (*pb.CompleteUploadResponse, error) {
 	m.completeUpload(request)
-	return &pb.CompleteUploadResponse{}, nil
+	return &pb.CompleteUploadResponse{}, m.completionErrors[request.UploadId]
 }
 
 func (m mockScheduler) Backup(_ context.Context, _ *pb.BackupRequest, stream chunkschedv1connect.SchedulerServiceBackupServerStream) error {

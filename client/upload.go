@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -9,10 +10,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -39,6 +42,12 @@ const maxConcurrentTransfers = 8
 // object has been stored meanwhile, or the credentials that signed them have expired.
 type obsoleteUploadError struct{ error }
 
+// missingChecksumError means that the bucket requires a checksum on each part, as with Object Lock.
+type missingChecksumError struct{ error }
+
+// archivedObjectError means that the object's storage class does not permit reads.
+type archivedObjectError struct{ error }
+
 // storeObject sends the parts of upload, and returns the object's URL. It replaces an
 // obsolete upload by a new one, which verifies the object if that now exists.
 func (c *Client) storeObject(ctx context.Context, request *pb.CreateUploadRequest, upload *pb.CreateUploadResponse,
@@ -47,8 +56,15 @@ func (c *Client) storeObject(ctx context.Context, request *pb.CreateUploadReques
 	for uploadCount := 1; ; uploadCount++ {
 		err := c.uploadObject(ctx, request, upload, content, onProgress)
 		_, isObsolete := errors.AsType[obsoleteUploadError](err)
-		if !isObsolete || uploadCount == maxUploadCount {
+		_, needsChecksums := errors.AsType[missingChecksumError](err)
+		if !isObsolete && !needsChecksums || uploadCount == maxUploadCount {
 			return upload.Url, err
+		}
+		if needsChecksums {
+			request = proto.CloneOf(request)
+			if request.PartMd5, err = hashParts(ctx, upload.Parts, content); err != nil {
+				return "", err
+			}
 		}
 		upload, err = c.createUpload(ctx, request)
 		if err != nil {
@@ -57,7 +73,21 @@ func (c *Client) storeObject(ctx context.Context, request *pb.CreateUploadReques
 	}
 }
 
-// createUpload returns the first generation whose object is missing or correct.
+// hashParts returns the MD5 of each part.
+func hashParts(ctx context.Context, parts []*pb.UploadPart, content io.ReaderAt) ([][]byte, error) {
+	digests := make([][]byte, len(parts))
+	for index, part := range parts {
+		hash := md5.New()
+		source := io.NewSectionReader(content, part.Offset, part.Size)
+		if _, err := io.Copy(hash, &observedReader{ctx: ctx, source: source, onRead: func(int64) {}}); err != nil {
+			return nil, err
+		}
+		digests[index] = hash.Sum(nil)
+	}
+	return digests, nil
+}
+
+// createUpload returns the first generation whose object is missing, or readable and correct.
 // An origin may have stored other bytes than it was sent, and a version may name
 // that object, so it is neither reused nor replaced.
 func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
@@ -72,7 +102,7 @@ func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadReque
 			digest, err = c.hashObject(ctx, upload.ExistingUrl, recordProgress)
 			return err
 		})
-		if err != nil {
+		if _, isArchived := errors.AsType[archivedObjectError](err); err != nil && !isArchived {
 			return nil, fmt.Errorf("verify the existing object %s: %w", upload.Url, err)
 		}
 		if digest == request.Sha256 {
@@ -169,6 +199,9 @@ func (c *Client) uploadObject(ctx context.Context, request *pb.CreateUploadReque
 	}
 	_, err := callSchedulerWithTimeoutFactor(ctx, c, completionTimeoutFactor, schedulerService.CompleteUpload,
 		&pb.CompleteUploadRequest{Dataset: request.Dataset, Sha256: request.Sha256, UploadId: upload.UploadId, Etags: etags, Generation: upload.Generation})
+	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal && refusal.Code == connect.CodeAborted {
+		return obsoleteUploadError{err}
+	}
 	return err
 }
 
@@ -225,10 +258,15 @@ func (c *Client) sendToOrigin(request *http.Request) (*http.Response, error) {
 	defer response.Body.Close()
 	code, detail := origin.ReadErrorBody(response)
 	err = fmt.Errorf("the origin answered %s: %.512q", response.Status, detail)
-	if isTransientStatus(response.StatusCode) || code == origin.CodeRequestTimeout {
+	switch {
+	case isTransientStatus(response.StatusCode) || code == origin.CodeRequestTimeout:
 		err = transientError{error: err}
-	} else if origin.IsWriteConflict(response.StatusCode) || origin.IsSignatureError(code, detail) {
+	case origin.IsWriteConflict(response.StatusCode) || origin.IsSignatureError(code, detail) || code == "NoSuchUpload":
 		err = obsoleteUploadError{err}
+	case code == "InvalidObjectState":
+		err = archivedObjectError{err}
+	case code == "MissingContentMD5" || code == "InvalidRequest" && strings.Contains(detail, origin.PartChecksumHeader):
+		err = missingChecksumError{err}
 	}
 	return nil, err
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"io"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -170,9 +172,59 @@ func TestLeaderWithWrongS3CredentialsTransfersLeadership(t *testing.T) {
 	if w.getStatus().Leader != faultyName {
 		w.runCommand("leader transfer %s", faultyName)
 	}
-	w.writeFile("rows.jsonl", buildRows(0, 100, 0))
-	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100"), "SignatureDoesNotMatch")
-	waitUntil(t, "another scheduler leads", func() bool { return w.getStatus().Leader != faultyName })
 	w.putRows(100, 0)
+	assert.NotEqual(t, faultyName, w.getStatus().Leader)
 	requireRevision(t, gateway, 0)
+}
+
+// startDenyingEndpoint answers with AccessDenied to each request that isDenied selects.
+func (p *s3Proxy) startDenyingEndpoint(t *testing.T, isDenied func(*http.Request) bool) (endpoint string) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !isDenied(request) {
+			p.Config.Handler.ServeHTTP(writer, request)
+			return
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+		http.Error(writer, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>", http.StatusForbidden)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// Each scheduler has its own endpoint, which stands for its permissions.
+func TestSchedulersWithoutS3PermissionsBlockNothing(t *testing.T) {
+	w := newWorkspace(t)
+	s3, _ := origintest.StartSeaweedFS(t)
+	proxy, endpoints := startS3Proxy(t, s3.Endpoint), map[string]string{}
+	var deniedReader atomic.Value
+	const deniedWriter = "scheduler-1"
+	names := []string{deniedWriter, "scheduler-2", "scheduler-3"}
+	for _, name := range names {
+		endpoints[name] = proxy.startDenyingEndpoint(t, func(request *http.Request) bool {
+			if request.Method == http.MethodPut || request.Method == http.MethodPost {
+				return name == deniedWriter
+			}
+			return request.Method == http.MethodGet && name == deniedReader.Load()
+		})
+	}
+	cluster, gateway := w.openCluster(localcluster.Config{OriginURL: "s3://archive/chunks", GetEnvironment: func(member *localcluster.Node) []string {
+		return []string{
+			"AWS_ACCESS_KEY_ID=" + s3.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + s3.SecretAccessKey,
+			"CHUNKSCHED_S3_ENDPOINT=" + cmp.Or(endpoints[member.Name], proxy.URL),
+		}
+	}})
+	addNode(t, cluster, newWorkerSpec())
+	w.runCommand("dataset create events --replicas 1")
+	w.waitUntilSchedulersRecover()
+	if w.getStatus().Leader != deniedWriter {
+		w.runCommand("leader transfer %s", deniedWriter)
+	}
+	// The worker has its stream to one of them.
+	for revision, name := range names {
+		deniedReader.Store(name)
+		w.writeFile("rows.jsonl", buildRows(0, 100, revision))
+		w.runCommand("chunk put events rows.jsonl --range 0:100 --no-patch --wait")
+		requireRevision(t, gateway, revision)
+	}
+	assert.NotContains(t, w.runCommand("status"), "faulty")
 }

@@ -37,8 +37,8 @@ func (b httpBackend) inspectTarget(ctx context.Context, object location) (upload
 	return uploadTarget{exists: status == http.StatusOK, size: response.ContentLength, acceptsTokens: interfaceVersion != "1"}, nil
 }
 
-func (httpBackend) createUpload(_ context.Context, object location, size int64) (*pb.CreateUploadResponse, error) {
-	return &pb.CreateUploadResponse{Parts: []*pb.UploadPart{{PutUrl: object.String(), Size: size}}}, nil
+func (httpBackend) createUpload(_ context.Context, object location, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
+	return &pb.CreateUploadResponse{Parts: []*pb.UploadPart{{PutUrl: object.String(), Size: request.Size}}}, nil
 }
 
 func (b httpBackend) deleteObject(ctx context.Context, object location) error {

@@ -43,6 +43,6 @@ func (movedBackend) inspectTarget(context.Context, location) (uploadTarget, erro
 	return uploadTarget{}, errReadOnly
 }
 
-func (movedBackend) createUpload(context.Context, location, int64) (*pb.CreateUploadResponse, error) {
+func (movedBackend) createUpload(context.Context, location, *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
 	return nil, errReadOnly
 }

@@ -41,6 +41,9 @@ const (
 	maxPartSize    = 5 << 30
 )
 
+// PartChecksumHeader is required on each part of an upload by a bucket with Object Lock.
+const PartChecksumHeader = "Content-MD5"
+
 // S3Config describes an S3-compatible service. An empty field takes the value of
 // the environment variable named. Without keys, the credentials come from the role
 // that the environment names, or else from the shared AWS files.
@@ -154,9 +157,34 @@ func (b *s3Backend) deleteObject(ctx context.Context, object location) error {
 	return b.classifyError(b.core.RemoveObject(ctx, object.host, object.key, minio.RemoveObjectOptions{}))
 }
 
-func (b *s3Backend) createUpload(ctx context.Context, object location, size int64) (*pb.CreateUploadResponse, error) {
+// probeWrites returns errReadOnly if S3 denies this scheduler s3:PutObject, which the
+// presigning of an upload would not show. It stores no object.
+func (b *s3Backend) probeWrites(ctx context.Context, object location) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	uploadID, err := b.core.NewMultipartUpload(ctx, object.host, object.key, minio.PutObjectOptions{})
+	if isS3Refusal(err) {
+		// If the cause was this clock, the refusal's Date has corrected it.
+		uploadID, err = b.core.NewMultipartUpload(ctx, object.host, object.key, minio.PutObjectOptions{})
+	}
+	if err == nil {
+		// An upload without parts occupies no space.
+		_ = b.core.AbortMultipartUpload(ctx, object.host, object.key, uploadID)
+	}
+	switch {
+	case minio.ToErrorResponse(err).Code == minio.AccessDenied:
+		return fmt.Errorf("%w: %w", errReadOnly, b.classifyError(err))
+	case isS3Refusal(err):
+		// If the cause concerns the upload too, its own requests report it.
+		return nil
+	}
+	return err
+}
+
+func (b *s3Backend) createUpload(ctx context.Context, object location, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
+	size := request.Size
 	if size > b.partSize {
-		return b.createMultipartUpload(ctx, object, size)
+		return b.createMultipartUpload(ctx, object, size, request.PartMd5)
 	}
 	// The signature covers the condition, so the URL cannot replace the object, and the
 	// checksum, so a service that verifies it stores no other bytes.
@@ -171,7 +199,11 @@ func (b *s3Backend) createUpload(ctx context.Context, object location, size int6
 	return &pb.CreateUploadResponse{Parts: []*pb.UploadPart{part}}, err
 }
 
-func (b *s3Backend) createMultipartUpload(ctx context.Context, object location, size int64) (*pb.CreateUploadResponse, error) {
+func (b *s3Backend) createMultipartUpload(ctx context.Context, object location, size int64, partDigests [][]byte) (*pb.CreateUploadResponse, error) {
+	partSize := max(b.partSize, (size+maxPartCount-1)/maxPartCount)
+	if partCount := (size + partSize - 1) / partSize; len(partDigests) > 0 && int64(len(partDigests)) != partCount {
+		return nil, newObjectError("part_md5 has %d elements, expected none or %d", len(partDigests), partCount)
+	}
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	uploadID, err := b.core.NewMultipartUpload(ctx, object.host, object.key, minio.PutObjectOptions{})
@@ -179,14 +211,19 @@ func (b *s3Backend) createMultipartUpload(ctx context.Context, object location, 
 		return nil, b.classifyError(err)
 	}
 	response := &pb.CreateUploadResponse{UploadId: uploadID}
-	partSize := max(b.partSize, (size+maxPartCount-1)/maxPartCount)
 	for offset := int64(0); offset < size; offset += partSize {
 		parameters := url.Values{"uploadId": {uploadID}, "partNumber": {strconv.Itoa(len(response.Parts) + 1)}}
-		putURL, err := b.presign(ctx, http.MethodPut, object, uploadURLLifetime, parameters, nil)
+		part, header := &pb.UploadPart{Offset: offset, Size: min(partSize, size-offset)}, http.Header{}
+		if len(partDigests) > 0 {
+			digest := base64.StdEncoding.EncodeToString(partDigests[len(response.Parts)])
+			part.Headers = map[string]string{PartChecksumHeader: digest}
+			header.Set(PartChecksumHeader, digest)
+		}
+		part.PutUrl, err = b.presign(ctx, http.MethodPut, object, uploadURLLifetime, parameters, header)
 		if err != nil {
 			return nil, err
 		}
-		response.Parts = append(response.Parts, &pb.UploadPart{PutUrl: putURL, Offset: offset, Size: min(partSize, size-offset)})
+		response.Parts = append(response.Parts, part)
 	}
 	return response, nil
 }
@@ -214,6 +251,9 @@ func (b *s3Backend) completeUpload(ctx context.Context, object location, uploadI
 		if _, exists, sizeErr := b.getSize(ctx, object); exists || sizeErr != nil {
 			return sizeErr
 		}
+	}
+	if IsWriteConflict(minio.ToErrorResponse(err).StatusCode) {
+		return fmt.Errorf("%w: %w", errUploadEnded, b.classifyError(err))
 	}
 	return b.classifyError(err)
 }

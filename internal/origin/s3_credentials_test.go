@@ -1,6 +1,8 @@
 package origin_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -106,4 +108,43 @@ func TestInstanceMetadataServiceNeedsItsFlag(t *testing.T) {
 	t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", service.URL)
 	_, err := origin.NewSet(origin.SetConfig{URLs: []string{"s3://archive"}, S3: origin.S3Config{Endpoint: service.URL}})
 	assert.ErrorContains(t, err, "no S3 credentials")
+}
+
+// newSetWithStallingCredentials returns a set whose credential service answers only the first request.
+func newSetWithStallingCredentials(t *testing.T, s3Clock time.Time) *origin.Set {
+	isolateCredentials(t)
+	var requestCount atomic.Int32
+	service := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.URL.Path != "/credentials":
+			writer.Header().Set("Date", s3Clock.UTC().Format(http.TimeFormat))
+			writer.WriteHeader(http.StatusNoContent)
+		case requestCount.Add(1) == 1:
+			fmt.Fprintf(writer, `{"AccessKeyId": "id", "SecretAccessKey": "secret", "Token": "first", "Expiration": "%s"}`, time.Now().Format(time.RFC3339))
+		default:
+			<-t.Context().Done()
+		}
+	}))
+	t.Cleanup(service.Close)
+	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", service.URL+"/credentials")
+	set, err := origin.NewSet(origin.SetConfig{URLs: []string{"s3://archive"}, S3: origin.S3Config{Endpoint: service.URL}})
+	require.NoError(t, err)
+	require.NoError(t, set.DeleteObject(t.Context(), "s3://archive/object"))
+	// The refresh reads the environment, so it must begin before that is restored.
+	t.Cleanup(func() {
+		require.Eventually(t, func() bool { return requestCount.Load() > 1 }, waitTimeout, time.Millisecond)
+	})
+	return set
+}
+
+func TestSilentCredentialServiceDoesNotOutlastTheContext(t *testing.T) {
+	set := newSetWithStallingCredentials(t, time.Now().Add(time.Hour))
+	ctx, cancel := context.WithTimeoutCause(t.Context(), 50*time.Millisecond, errors.New("the caller's timeout"))
+	defer cancel()
+	_, err := set.ResolveURL(ctx, "s3://archive/object")
+	assert.ErrorContains(t, err, "the caller's timeout")
+}
+
+func TestValidKeysBridgeAnOutageOfTheCredentialService(t *testing.T) {
+	assert.Equal(t, "first", getSigningToken(t, newSetWithStallingCredentials(t, time.Now().Add(-time.Hour))))
 }

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -12,7 +13,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/singleflight"
 )
+
+// refreshTimeout is how long a signature waits for new keys while the last ones are valid.
+const refreshTimeout = 20 * time.Millisecond
 
 // s3Signer signs with the S3 service's clock, which it learns from the Date of every
 // response. S3 refuses a signature that is 15 minutes off, whereas a scheduler's clock
@@ -24,6 +29,9 @@ type s3Signer struct {
 	signer      *v4.Signer
 	// lastDate is nil until the service has answered.
 	lastDate atomic.Pointer[observedDate]
+	// refresh shares one retrieval of the keys, whose last successful result is lastKeys.
+	refresh  singleflight.Group
+	lastKeys atomic.Pointer[aws.Credentials]
 }
 
 type observedDate struct {
@@ -47,14 +55,46 @@ func (s *s3Signer) getServiceTime() time.Time {
 	return time.Now()
 }
 
-func (s *s3Signer) getKeys() (aws.Credentials, error) {
+// getKeys returns when ctx ends, although minio-go's retrieval cannot be cancelled. That
+// starts well before the keys expire, so they bridge an outage of the credential service.
+func (s *s3Signer) getKeys(ctx context.Context) (aws.Credentials, error) {
+	last := s.lastKeys.Load()
+	if last == nil || !s.getServiceTime().Before(last.Expires) {
+		return s.waitForKeys(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	if keys, err := s.waitForKeys(ctx); err == nil {
+		return keys, nil
+	}
+	return *last, nil
+}
+
+func (s *s3Signer) waitForKeys(ctx context.Context) (aws.Credentials, error) {
+	select {
+	case result := <-s.refresh.DoChan("", func() (any, error) { return nil, s.refreshKeys() }):
+		if result.Err != nil {
+			return aws.Credentials{}, result.Err
+		}
+		return *s.lastKeys.Load(), nil
+	case <-ctx.Done():
+		return aws.Credentials{}, fmt.Errorf("wait for S3 credentials: %w", context.Cause(ctx))
+	}
+}
+
+func (s *s3Signer) refreshKeys() error {
 	value, err := s.credentials.GetWithContext(nil)
-	return aws.Credentials{AccessKeyID: value.AccessKeyID, SecretAccessKey: value.SecretAccessKey, SessionToken: value.SessionToken}, err
+	if err == nil {
+		s.lastKeys.Store(&aws.Credentials{
+			AccessKeyID: value.AccessKeyID, SecretAccessKey: value.SecretAccessKey, SessionToken: value.SessionToken, Expires: value.Expiration,
+		})
+	}
+	return err
 }
 
 // RoundTrip replaces the signature of one of minio-go's requests.
 func (s *s3Signer) RoundTrip(request *http.Request) (*http.Response, error) {
-	keys, err := s.getKeys()
+	keys, err := s.getKeys(request.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +115,7 @@ func (s *s3Signer) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // presignAgain replaces the signature of a URL that minio-go has presigned.
 func (s *s3Signer) presignAgain(ctx context.Context, method string, target *url.URL, lifetime time.Duration, header http.Header) (string, error) {
-	keys, err := s.getKeys()
+	keys, err := s.getKeys(ctx)
 	if err != nil {
 		return "", err
 	}

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -21,7 +22,7 @@ type backend interface {
 	// deleteObject succeeds if the object does not exist.
 	deleteObject(ctx context.Context, object location) error
 	// createUpload leaves the response's URL to the caller.
-	createUpload(ctx context.Context, object location, size int64) (*pb.CreateUploadResponse, error)
+	createUpload(ctx context.Context, object location, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error)
 }
 
 type configuredOrigin struct {
@@ -92,10 +93,15 @@ func (s *Set) findOrigin(chunkURL string) (backend, location, error) {
 	if err != nil {
 		return nil, object, fmt.Errorf("invalid url %.300q: %w", redactURL(chunkURL), err)
 	}
+	// The longest prefix wins, because a former prefix may lie inside the current one.
+	var found configuredOrigin
 	for _, origin := range s.origins {
-		if origin.prefix.contains(object) {
-			return origin.backend, object, nil
+		if origin.prefix.contains(object) && (found.backend == nil || len(origin.prefix.key) > len(found.prefix.key)) {
+			found = origin
 		}
+	}
+	if found.backend != nil {
+		return found.backend, object, nil
 	}
 	return nil, object, fmt.Errorf("url %q is outside the configured origins %q", chunkURL, s.getPrefixes())
 }
@@ -146,7 +152,9 @@ func (s *Set) SynchronizeClocks(ctx context.Context) {
 // convertError gives a failure that a retry can resolve the code Unavailable.
 func convertError(object location, err error) error {
 	code := connect.CodeUnavailable
-	if GetKind(err) != KindTransient {
+	if errors.Is(err, errUploadEnded) {
+		code = connect.CodeAborted
+	} else if GetKind(err) != KindTransient {
 		code = connect.CodeFailedPrecondition
 	}
 	return connect.Errorf(code, "origin object %s: %v", object, err)

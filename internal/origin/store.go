@@ -12,6 +12,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"github.com/fathom-archive/chunksched/internal/base/directio"
@@ -25,6 +26,9 @@ const (
 	uploadsDirectory = "uploads"
 )
 
+// uploadFilePrefix distinguishes unfinished uploads from files that others have put into uploadsDirectory.
+const uploadFilePrefix = "chunksched-upload-"
+
 var (
 	errInvalidUpload = errors.New("invalid upload")
 	errConflict      = errors.New("another file has this path")
@@ -32,16 +36,23 @@ var (
 
 // objectStore holds the files of a file origin. os.Root keeps every path,
 // including the target of a symbolic link, inside its directory.
-type objectStore struct{ data, objects *os.Root }
+type objectStore struct {
+	data, objects *os.Root
+	// unsyncedKeys holds the keys whose directory entry may not be durable. They are hidden,
+	// because a publisher does not upload an object that it finds.
+	unsyncedKeys sync.Map
+	// syncDirectory is replaced by tests.
+	syncDirectory func(root *os.Root, name string) error
+}
 
 func openObjectStore(directory string) (*objectStore, error) {
 	data, err := os.OpenRoot(directory)
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(data.RemoveAll(uploadsDirectory), data.Mkdir(uploadsDirectory, 0o700),
-		data.MkdirAll(objectsDirectory, 0o755), syncDirectory(data, "."))
-	store := &objectStore{data: data}
+	err = errors.Join(data.MkdirAll(uploadsDirectory, 0o700), removeUnfinishedUploads(data),
+		data.MkdirAll(objectsDirectory, 0o755), syncDatasetDirectories(data), syncDirectory(data, "."))
+	store := &objectStore{data: data, syncDirectory: syncDirectory}
 	if err == nil {
 		store.objects, err = data.OpenRoot(objectsDirectory)
 	}
@@ -52,13 +63,55 @@ func openObjectStore(directory string) (*objectStore, error) {
 	return store, nil
 }
 
+func removeUnfinishedUploads(data *os.Root) error {
+	paths, err := fs.Glob(data.FS(), uploadsDirectory+"/"+uploadFilePrefix+"*")
+	for _, path := range paths {
+		err = errors.Join(err, data.Remove(path))
+	}
+	return err
+}
+
+// syncDatasetDirectories completes each put whose process ended between its link and its fsync.
+func syncDatasetDirectories(data *os.Root) error {
+	entries, err := fs.ReadDir(data.FS(), objectsDirectory)
+	if err != nil {
+		return err
+	}
+	paths := []string{objectsDirectory}
+	for _, entry := range entries {
+		if entry.IsDir() {
+			paths = append(paths, filepath.Join(objectsDirectory, entry.Name()))
+		}
+	}
+	for _, path := range paths {
+		err := syncDirectory(data, path)
+		// No put has written to a foreign directory, or to a read-only file system.
+		isUnwritable := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
+		if err != nil && !isUnwritable {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *objectStore) close() {
 	s.objects.Close()
 	s.data.Close()
 }
 
-// open returns fs.ErrNotExist unless the key names a regular file inside the store.
+// open is openFile for a durable object.
 func (s *objectStore) open(key string) (*os.File, error) {
+	file, err := s.openFile(key)
+	// The key is recorded before its file appears, so it is looked up afterwards.
+	if _, isUnsynced := s.unsyncedKeys.Load(key); isUnsynced && err == nil {
+		file.Close()
+		return nil, fs.ErrNotExist
+	}
+	return file, err
+}
+
+// openFile returns fs.ErrNotExist unless the key names a regular file inside the store.
+func (s *objectStore) openFile(key string) (*os.File, error) {
 	info, err := s.objects.Stat(key)
 	// A path that leaves the root has no Errno. Any other Errno, such as EIO or
 	// EMFILE, must not look like a missing object, which would fail a change.
@@ -75,7 +128,7 @@ func (s *objectStore) open(key string) (*os.File, error) {
 // put stores content as key, durably, if it has the SHA-256 digest. It never
 // replaces a file.
 func (s *objectStore) put(key, digest string, content io.Reader) (created bool, err error) {
-	uploadPath := filepath.Join(uploadsDirectory, rand.Text())
+	uploadPath := filepath.Join(uploadsDirectory, uploadFilePrefix+rand.Text())
 	defer s.data.Remove(uploadPath) //nolint:errcheck // The next start removes it otherwise.
 	if err := s.writeUpload(uploadPath, digest, content); err != nil {
 		return false, err
@@ -83,6 +136,9 @@ func (s *objectStore) put(key, digest string, content io.Reader) (created bool, 
 	dataset := filepath.Dir(key)
 	if err := s.objects.MkdirAll(dataset, 0o755); err != nil {
 		return false, err
+	}
+	if _, err := s.objects.Lstat(key); err != nil {
+		s.unsyncedKeys.Store(key, true)
 	}
 	// Unlike a rename, a link fails if the target exists.
 	err = s.data.Link(uploadPath, filepath.Join(objectsDirectory, key))
@@ -93,7 +149,11 @@ func (s *objectStore) put(key, digest string, content io.Reader) (created bool, 
 		return false, err
 	}
 	// An existing file is synced too: its own upload may not have reached this point.
-	return created, errors.Join(syncDirectory(s.objects, dataset), syncDirectory(s.objects, "."))
+	if err := errors.Join(s.syncDirectory(s.objects, dataset), s.syncDirectory(s.objects, ".")); err != nil {
+		return false, err
+	}
+	s.unsyncedKeys.Delete(key)
+	return created, nil
 }
 
 // delete removes key durably. It succeeds if there is no such file.
@@ -103,7 +163,7 @@ func (s *objectStore) delete(key string) error {
 	} else if err != nil {
 		return err
 	}
-	return syncDirectory(s.objects, filepath.Dir(key))
+	return s.syncDirectory(s.objects, filepath.Dir(key))
 }
 
 func (s *objectStore) writeUpload(path, digest string, content io.Reader) error {
@@ -143,7 +203,7 @@ func copyAndHash(file *os.File, content io.Reader) (string, error) {
 }
 
 func (s *objectStore) verifyExisting(key, digest string) error {
-	file, err := s.open(key)
+	file, err := s.openFile(key)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,11 @@ package origin
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 
@@ -13,11 +17,15 @@ import (
 // MaxObjectSize limits an upload, in bytes.
 const MaxObjectSize int64 = 1 << 40
 
-// errReadOnly is the result of an upload to a plain HTTP origin.
+// errReadOnly is the result of an upload to a plain HTTP origin, or to a bucket that denies writes.
 var errReadOnly = errors.New("the origin is read-only")
 
 // errWrongSize means that the object of an upload exists with another size.
 var errWrongSize = errors.New("the object exists with another size")
+
+// errUploadEnded means that a multipart upload can no longer be completed, so that the
+// client must create another.
+var errUploadEnded = errors.New("the upload must be repeated")
 
 // uploadTarget is what an origin has at the destination of an upload.
 type uploadTarget struct {
@@ -37,12 +45,15 @@ func (s *Set) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest,
 	if request.Size < 0 || request.Size > MaxObjectSize {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid size %d: expected 0 to %d bytes", request.Size, MaxObjectSize)
 	}
+	if slices.ContainsFunc(request.PartMd5, func(digest []byte) bool { return len(digest) != crypto.MD5.Size() }) {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid part_md5: expected %d bytes in each element", crypto.MD5.Size())
+	}
 	for generation := request.Generation; ; generation++ {
 		key, err := getUploadKey(request.Dataset, request.Sha256, generation)
 		if err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 		}
-		response, err := s.createAtFirstWritable(ctx, key, request.Size, register)
+		response, err := s.createAtFirstWritable(ctx, key, request, register)
 		if err == nil {
 			response.Generation = generation
 		}
@@ -52,10 +63,12 @@ func (s *Set) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest,
 	}
 }
 
-func (s *Set) createAtFirstWritable(ctx context.Context, key string, size int64, register RegisterFunc) (*pb.CreateUploadResponse, error) {
-	for _, origin := range s.origins {
+func (s *Set) createAtFirstWritable(ctx context.Context, key string, request *pb.CreateUploadRequest, register RegisterFunc) (*pb.CreateUploadResponse, error) {
+	var refusals []string
+	for index, origin := range s.origins {
 		object, target, err := origin.selectTarget(ctx, origin.prefix.join(key), register)
 		if errors.Is(err, errReadOnly) {
+			refusals = append(refusals, err.Error())
 			continue
 		} else if err != nil {
 			return nil, err
@@ -63,8 +76,8 @@ func (s *Set) createAtFirstWritable(ctx context.Context, key string, size int64,
 		response := &pb.CreateUploadResponse{}
 		switch {
 		case !target.exists:
-			response, err = origin.backend.createUpload(ctx, object, size)
-		case target.size != size:
+			response, err = origin.backend.createUpload(ctx, object, request)
+		case target.size != request.Size:
 			return nil, errWrongSize
 		default:
 			response.ExistingUrl, err = origin.backend.resolve(ctx, object)
@@ -73,16 +86,30 @@ func (s *Set) createAtFirstWritable(ctx context.Context, key string, size int64,
 			return nil, convertError(object, err)
 		}
 		response.Url = object.String()
+		if response.UploadId != "" {
+			response.UploadId = s.getUploadIDPrefix(index) + response.UploadId
+		}
 		return response, nil
 	}
 	return nil, connect.Errorf(connect.CodeFailedPrecondition,
-		"none of the origins %q accepts uploads: store the object there yourself, and register it with `chunksched chunk import`", s.getPrefixes())
+		"none of the origins %q accepts uploads (%s): store the object there yourself, and register it with `chunksched chunk import`",
+		s.getPrefixes(), strings.Join(refusals, "; "))
+}
+
+// getUploadIDPrefix identifies the origin of a multipart upload. It is empty for the first S3 origin.
+func (s *Set) getUploadIDPrefix(originIndex int) string {
+	for _, earlier := range s.origins[:originIndex] {
+		if _, isS3 := earlier.backend.(*s3Backend); isS3 {
+			return fmt.Sprintf("origin-%d:", originIndex)
+		}
+	}
+	return ""
 }
 
 // selectTarget prefers an object at the content's own key. An earlier release uploaded
 // it, so no cluster ever deletes it, and a rerun of that upload must keep its URL.
 func (o configuredOrigin) selectTarget(ctx context.Context, content location, register RegisterFunc) (location, uploadTarget, error) {
-	target, err := o.inspectTarget(ctx, content)
+	target, err := o.inspectWritableTarget(ctx, content)
 	if err != nil || target.exists || !target.acceptsTokens {
 		return content, target, err
 	}
@@ -95,6 +122,18 @@ func (o configuredOrigin) selectTarget(ctx context.Context, content location, re
 		target, err = o.inspectTarget(ctx, object)
 	}
 	return object, target, err
+}
+
+// inspectWritableTarget is inspectTarget after a check of the permission to write.
+func (o configuredOrigin) inspectWritableTarget(ctx context.Context, object location) (uploadTarget, error) {
+	if s3, isS3 := o.backend.(*s3Backend); isS3 {
+		if err := s3.probeWrites(ctx, object); errors.Is(err, errReadOnly) {
+			return uploadTarget{}, err
+		} else if err != nil {
+			return uploadTarget{}, convertError(object, err)
+		}
+	}
+	return o.inspectTarget(ctx, object)
 }
 
 func (o configuredOrigin) inspectTarget(ctx context.Context, object location) (uploadTarget, error) {
@@ -116,13 +155,13 @@ func (s *Set) CompleteUpload(ctx context.Context, request *pb.CompleteUploadRequ
 	if request.UploadId == "" || len(request.Etags) == 0 || len(request.Etags) > maxPartCount {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "expected an upload_id and 1 to %d etags, got %d etags", maxPartCount, len(request.Etags))
 	}
-	// Only S3 has multipart uploads, and it is never read-only, so the first one has this upload.
-	for _, origin := range s.origins {
-		if s3, ok := origin.backend.(*s3Backend); ok {
+	for index, origin := range slices.Backward(s.origins) {
+		uploadID, hasPrefix := strings.CutPrefix(request.UploadId, s.getUploadIDPrefix(index))
+		if s3, isS3 := origin.backend.(*s3Backend); isS3 && hasPrefix {
 			contentURL := origin.prefix.join(key).String()
 			object, err := parseLocation(cmp.Or(findUpload(contentURL), contentURL))
 			if err == nil {
-				err = s3.completeUpload(ctx, object, request.UploadId, request.Etags)
+				err = s3.completeUpload(ctx, object, uploadID, request.Etags)
 			}
 			if err != nil {
 				return nil, convertError(object, err)
@@ -147,10 +186,10 @@ func (s *Set) DeleteObject(ctx context.Context, objectURL string) error {
 	return nil
 }
 
-// ProbeUploads makes the first request of an upload, and changes nothing.
+// ProbeUploads makes the first requests of an upload, and changes nothing.
 func (s *Set) ProbeUploads(ctx context.Context) (err error) {
 	for _, origin := range s.origins {
-		if _, err = origin.inspectTarget(ctx, origin.prefix.join("probe")); !errors.Is(err, errReadOnly) {
+		if _, err = origin.inspectWritableTarget(ctx, origin.prefix.join("probe")); !errors.Is(err, errReadOnly) {
 			break
 		}
 	}

@@ -27,9 +27,9 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 		return s.registerUpload(ctx, contentURL, request.GetSize())
 	})
 	if err != nil {
-		s.observeOriginFailure(&pb.ProbeOriginRequest{})
+		return nil, s.handleUploadFailure(err)
 	}
-	return response, err
+	return response, nil
 }
 
 // registerUpload implements origin.RegisterFunc.

@@ -2,6 +2,9 @@ package scheduler
 
 import (
 	"context"
+	"errors"
+
+	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/origin"
@@ -30,6 +33,18 @@ func (s *server) observeOriginFailure(probe *pb.ProbeOriginRequest) {
 		}
 		ctxtime.Sleep(s.ctx, s.getSettings().HeartbeatInterval)
 	})
+}
+
+// handleUploadFailure returns the error for the client, which is transient if the origin
+// refuses only this scheduler.
+func (s *server) handleUploadFailure(err error) error {
+	probe := &pb.ProbeOriginRequest{}
+	s.observeOriginFailure(probe)
+	if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Code() == connect.CodeFailedPrecondition &&
+		s.probeOrigin(s.ctx, probe) != nil && s.findPeerWithOriginAccess(probe) != "" {
+		return connect.Errorf(connect.CodeUnavailable, "the origin refuses scheduler %s, which transfers leadership: %s", s.name, refusal.Message())
+	}
+	return err
 }
 
 // findPeerWithOriginAccess returns the name of another scheduler whose probe succeeds, or "".

@@ -25,6 +25,9 @@ import (
 // optionalLookupTimeout limits the delay that silent schedulers add while a URL is known.
 const optionalLookupTimeout = time.Second
 
+// otherSignerCount is the number of schedulers besides the one whose signature was refused.
+const otherSignerCount = 2
+
 var errNoPeer = errors.New("no other worker holds the version")
 
 // fetcher opens ranges at the origin and at peers.
@@ -128,11 +131,13 @@ func (f *fetcher) openOriginRange(ctx context.Context, cache *sourceCache, reque
 	if request.Source == sourcePatch {
 		selected.ObjectSize = request.Order.Chunk.Patch.Size
 	}
+	isPresigned := false
 	sendRequest := func() (io.ReadCloser, error) {
 		objectURL, err := f.resolveURL(ctx, cache, request)
 		if err != nil {
 			return nil, err
 		}
+		isPresigned = strings.Contains(objectURL, "X-Amz-Signature=")
 		return f.origin.OpenRange(ctx, objectURL, selected)
 	}
 	body, err := sendRequest()
@@ -140,8 +145,14 @@ func (f *fetcher) openOriginRange(ctx context.Context, cache *sourceCache, reque
 		cache.isCurrent.Store(false)
 		body, err = sendRequest()
 	}
-	if origin.GetKind(err) == origin.KindExpired {
+	// A presigned URL has the credentials, the clock and the permissions of its signer.
+	for range otherSignerCount {
+		if kind := origin.GetKind(err); !isPresigned || kind != origin.KindExpired && kind != origin.KindAccess {
+			break
+		}
 		cache.isSignerSuspect.Store(true)
+		cache.isCurrent.Store(false)
+		body, err = sendRequest()
 	}
 	return body, err
 }
