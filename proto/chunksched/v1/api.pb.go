@@ -2307,6 +2307,8 @@ type GetStatusResponse struct {
 	// The last error, while so many workers' downloads from the origin fail that the
 	// fault is not theirs.
 	OriginProblem string `protobuf:"bytes,39,opt,name=origin_problem,json=originProblem,proto3" json:"origin_problem,omitempty"`
+	// Set, with the remedy, while publication is stopped because the schedulers have lost commits.
+	LostCommits   string `protobuf:"bytes,45,opt,name=lost_commits,json=lostCommits,proto3" json:"lost_commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2610,6 +2612,13 @@ func (x *GetStatusResponse) GetRestoreWaitingReason() string {
 func (x *GetStatusResponse) GetOriginProblem() string {
 	if x != nil {
 		return x.OriginProblem
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetLostCommits() string {
+	if x != nil {
+		return x.LostCommits
 	}
 	return ""
 }
@@ -4276,7 +4285,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xdf\f\n" +
+	"\x10GetStatusRequest\"\x82\r\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4321,7 +4330,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x13next_repair_seconds\x18$ \x01(\x01R\x11nextRepairSeconds\x12,\n" +
 	"\x12awaited_cluster_id\x18% \x01(\tR\x10awaitedClusterId\x124\n" +
 	"\x16restore_waiting_reason\x18& \x01(\tR\x14restoreWaitingReason\x12%\n" +
-	"\x0eorigin_problem\x18' \x01(\tR\roriginProblem\";\n" +
+	"\x0eorigin_problem\x18' \x01(\tR\roriginProblem\x12!\n" +
+	"\flost_commits\x18- \x01(\tR\vlostCommits\";\n" +
 	"\rWorkerProblem\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc3\x01\n" +

@@ -326,6 +326,8 @@ type CheckpointHeader struct {
 	CommitTimes        []*CommitTime `protobuf:"bytes,19,rep,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
 	// For each of datasets, the last change before its latest deletion, or zero.
 	DatasetDeletions []uint64 `protobuf:"varint,20,rep,packed,name=dataset_deletions,json=datasetDeletions,proto3" json:"dataset_deletions,omitempty"`
+	// The Barrier.gateway_number that showed a loss of commits, or zero.
+	LostNumber uint64 `protobuf:"varint,29,opt,name=lost_number,json=lostNumber,proto3" json:"lost_number,omitempty"`
 	// For each of datasets, its dataset_deletions when command version 3 was committed.
 	DatasetKeyGenerations []uint64 `protobuf:"varint,30,rep,packed,name=dataset_key_generations,json=datasetKeyGenerations,proto3" json:"dataset_key_generations,omitempty"`
 	// For each of datasets, whether an administrator set its format.
@@ -502,6 +504,13 @@ func (x *CheckpointHeader) GetDatasetDeletions() []uint64 {
 		return x.DatasetDeletions
 	}
 	return nil
+}
+
+func (x *CheckpointHeader) GetLostNumber() uint64 {
+	if x != nil {
+		return x.LostNumber
+	}
+	return 0
 }
 
 func (x *CheckpointHeader) GetDatasetKeyGenerations() []uint64 {
@@ -1618,7 +1627,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0echange_details\x18\f \x01(\fH\x00R\rchangeDetails\x125\n" +
 	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06upload\x12K\n" +
 	"\fcall_receipt\x18\x0f \x01(\v2 .chunksched.v1.CallReceiptRecordB\x04\x88\xb5\x18\x03H\x00R\vcallReceiptB\b\n" +
-	"\x06record\"\x96\a\n" +
+	"\x06record\"\xbd\a\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1644,7 +1653,9 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0fproofs_required\x18\x11 \x01(\bR\x0eproofsRequired\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x12 \x01(\x03R\x12elapsedNanoseconds\x12<\n" +
 	"\fcommit_times\x18\x13 \x03(\v2\x19.chunksched.v1.CommitTimeR\vcommitTimes\x12+\n" +
-	"\x11dataset_deletions\x18\x14 \x03(\x04R\x10datasetDeletions\x12<\n" +
+	"\x11dataset_deletions\x18\x14 \x03(\x04R\x10datasetDeletions\x12%\n" +
+	"\vlost_number\x18\x1d \x01(\x04B\x04\x88\xb5\x18\x03R\n" +
+	"lostNumber\x12<\n" +
 	"\x17dataset_key_generations\x18\x1e \x03(\x04B\x04\x88\xb5\x18\x03R\x15datasetKeyGenerations\x12>\n" +
 	"\x18dataset_explicit_formats\x18\x1f \x03(\bB\x04\x88\xb5\x18\x03R\x16datasetExplicitFormats\"U\n" +
 	"\n" +

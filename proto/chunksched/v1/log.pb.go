@@ -752,9 +752,14 @@ type Barrier struct {
 	ElapsedNanoseconds int64  `protobuf:"varint,6,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
 	ElapsedSince       uint64 `protobuf:"varint,7,opt,name=elapsed_since,json=elapsedSince,proto3" json:"elapsed_since,omitempty"`
 	// The leader's running timers, set in a periodic barrier. Only the cores read them.
-	Timers        *LeaderTimers `protobuf:"bytes,8,opt,name=timers,proto3" json:"timers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timers *LeaderTimers `protobuf:"bytes,8,opt,name=timers,proto3" json:"timers,omitempty"`
+	// A number that a gateway had reported before this barrier was proposed. If the
+	// state has not reached it, the schedulers have lost commits.
+	GatewayNumber uint64 `protobuf:"varint,20,opt,name=gateway_number,json=gatewayNumber,proto3" json:"gateway_number,omitempty"`
+	// The barrier acknowledges no gateway's report. Only the cores read it.
+	AwaitsGateways bool `protobuf:"varint,21,opt,name=awaits_gateways,json=awaitsGateways,proto3" json:"awaits_gateways,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Barrier) Reset() {
@@ -841,6 +846,20 @@ func (x *Barrier) GetTimers() *LeaderTimers {
 		return x.Timers
 	}
 	return nil
+}
+
+func (x *Barrier) GetGatewayNumber() uint64 {
+	if x != nil {
+		return x.GatewayNumber
+	}
+	return 0
+}
+
+func (x *Barrier) GetAwaitsGateways() bool {
+	if x != nil {
+		return x.AwaitsGateways
+	}
+	return false
 }
 
 type NameList struct {
@@ -1904,7 +1923,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"Initialize\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
-	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xe5\x02\n" +
+	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xbb\x03\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
@@ -1913,7 +1932,9 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\bgateways\x18\x05 \x01(\v2\x17.chunksched.v1.NameListR\bgateways\x125\n" +
 	"\x13elapsed_nanoseconds\x18\x06 \x01(\x03B\x04\x88\xb5\x18\x02R\x12elapsedNanoseconds\x12)\n" +
 	"\relapsed_since\x18\a \x01(\x04B\x04\x88\xb5\x18\x02R\felapsedSince\x123\n" +
-	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\" \n" +
+	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\x12+\n" +
+	"\x0egateway_number\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\rgatewayNumber\x12'\n" +
+	"\x0fawaits_gateways\x18\x15 \x01(\bR\x0eawaitsGateways\" \n" +
 	"\bNameList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\xdb\x01\n" +
 	"\rSubmitChanges\x128\n" +
