@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -73,6 +74,10 @@ func (m stateMachine) Restore(source io.Reader) (err error) {
 		restored, err = state.DecodeBackup(reader, m.machine.State())
 	} else {
 		restored, err = state.Decode(reader)
+	}
+	// The leader has decoded the backup, so only a conflict with the replicated state is the same on every replica.
+	if refusal, isRefusal := errors.AsType[*state.Error](err); isRefusal && refusal.Code == state.Conflict {
+		return fmt.Errorf("%w: %w", consensus.ErrRestoreRefused, err)
 	}
 	if err != nil {
 		return err

@@ -20,6 +20,8 @@ type applier struct {
 	historyID atomic.Pointer[string]
 	// restoreParts is the input of a Node.Restore that is in progress.
 	restoreParts net.Buffers
+	// hasFailed means that the state lacks a committed entry. Raft delivers further ones until it has shut down.
+	hasFailed atomic.Bool
 }
 
 func (a *applier) getHistoryID() string { return *a.historyID.Load() }
@@ -36,12 +38,20 @@ func (a *applier) adoptHistoryID(historyID string) {
 
 func (a *applier) Apply(entry *raft.Log) any {
 	node := a.node
+	if a.hasFailed.Load() {
+		return nil
+	}
 	for _, peer := range node.peers {
 		peer.progress.recordCommit(getPosition(entry))
 	}
 	// An entry that was queued in one term and appended in another could overtake a lost one.
 	if header := decodeEntryHeader(entry); header.term == entry.Term {
 		result, err := a.execute(header.kind, entry)
+		if err != nil && !errors.Is(err, ErrRestoreRefused) {
+			a.hasFailed.Store(true)
+			node.fail(fmt.Errorf("load the backup that log entry %d restores: %w; if a newer release wrote it, upgrade this scheduler", entry.Index, err))
+			return nil
+		}
 		node.recordApplied(getPosition(entry))
 		node.proposals.resolve(header, result, err)
 	}
@@ -74,7 +84,7 @@ func (a *applier) execute(kind entryKind, entry *raft.Log) (any, error) {
 }
 
 func (a *applier) Snapshot() (raft.FSMSnapshot, error) {
-	if len(a.restoreParts) > 0 {
+	if len(a.restoreParts) > 0 || a.hasFailed.Load() {
 		return nil, errRestoreInProgress
 	}
 	snapshot, err := a.node.config.StateMachine.Snapshot()
@@ -97,16 +107,24 @@ func (a *applier) Restore(source io.ReadCloser) error {
 }
 
 func (a *applier) readSnapshot(reader *bufio.Reader) error {
-	line, err := reader.ReadString('\n')
+	historyID, err := readSnapshotHeader(reader)
 	if err != nil {
 		return err
 	}
-	historyID, isKnownFormat := strings.CutPrefix(strings.TrimSuffix(line, "\n"), snapshotHeaderPrefix)
-	if !isKnownFormat {
-		return fmt.Errorf("header is %.40q, expected the prefix %q", line, snapshotHeaderPrefix)
-	}
 	a.adoptHistoryID(historyID)
 	return a.node.config.StateMachine.Restore(reader)
+}
+
+func readSnapshotHeader(reader *bufio.Reader) (historyID string, err error) {
+	line, err := reader.ReadString('\n')
+	if err != nil {
+		return "", err
+	}
+	historyID, isKnownFormat := strings.CutPrefix(strings.TrimSuffix(line, "\n"), snapshotHeaderPrefix)
+	if !isKnownFormat {
+		return "", fmt.Errorf("header is %.40q, expected the prefix %q", line, snapshotHeaderPrefix)
+	}
+	return historyID, nil
 }
 
 var snapshotHeaderPrefix = fmt.Sprintf("chunksched-consensus %d ", formatVersion)

@@ -51,7 +51,7 @@ func (c *compactor) recordEntry(size int) {
 func (n *Node) compactLog(instance *raft.Raft) error {
 	c := n.compactor
 	entryCount, byteCount := c.entryCount.Load(), c.byteCount.Load()
-	meanEntrySize := byteCount/entryCount + 1
+	meanEntrySize := byteCount/max(entryCount, 1) + 1
 	trailingCount := uint64(min(c.maxEntryCount, c.getMaxByteCount()/meanEntrySize) / trailingDivisor)
 	err := n.updateRaftConfig(instance, func(config *raft.ReloadableConfig) { config.TrailingLogs = trailingCount })
 	if err != nil {
@@ -71,10 +71,15 @@ func (n *Node) runCompaction(instance *raft.Raft) {
 		case <-n.ctx.Done():
 			return
 		case <-n.compactor.isDue:
+		case <-n.store.snapshotDamaged:
 		}
 		// Raft logs the cause of a failure.
-		for n.compactor.exceedsThreshold() {
+		for n.compactor.exceedsThreshold() || n.store.needsNewSnapshot() {
 			err := n.compactLog(instance)
+			if err != nil && n.store.needsNewSnapshot() {
+				// A follower waits for a checkpoint, which another leader may have. A failure is repeated.
+				_ = n.TransferLeadership(n.ctx, "")
+			}
 			if err != nil && !ctxtime.Sleep(n.ctx, n.timeouts.query) {
 				return
 			}

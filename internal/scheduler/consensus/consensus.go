@@ -43,6 +43,8 @@ var (
 	ErrLeadershipLost = errors.New("leadership was lost before the entry was applied; it may still commit")
 	// ErrTransferTimeout means that a transfer of leadership may succeed if it is repeated.
 	ErrTransferTimeout = errors.New("the transfer of leadership timed out")
+	// ErrRestoreRefused marks an error of StateMachine.Restore that every replica returns for the same input.
+	ErrRestoreRefused = errors.New("the restore was refused")
 )
 
 // StateMachine is the replicated state. Its methods are never called concurrently.
@@ -53,7 +55,8 @@ type StateMachine interface {
 	// Snapshot captures the state. It delays Apply, so it must be cheap.
 	Snapshot() (Snapshot, error)
 	// Restore replaces the state with what Snapshot.Persist wrote, or with the
-	// input of Node.Restore. After an error the state must be unchanged.
+	// input of Node.Restore. After an error the state must be unchanged. An error
+	// stops the node, unless it wraps ErrRestoreRefused and the input is that of Node.Restore.
 	Restore(reader io.Reader) error
 }
 

@@ -25,11 +25,12 @@ func (n *Node) DescribeProblem() string {
 // describeRemedy returns the step on this node's machine that ends its problem, if there is one.
 func (n *Node) describeRemedy() string {
 	latency, _ := n.store.disk.getLatency()
+	needsProof := !isClosed(n.recovery.answered) || !n.recovery.allowsCandidate(n.store.getLastPosition())
 	switch {
 	case latency > n.timeouts.minDisk:
 		return fmt.Sprintf("repair the disk of %s, or move its data directory to another disk", n.config.Name)
-	case !isClosed(n.recovery.answered) && !n.recovery.getEvidence().showsLostData():
-		return fmt.Sprintf("if %s last ran on this very disk, and not on a copy, run 'chunksched scheduler vouch --data-dir %s' on its machine", n.config.Name, n.config.Directory)
+	case needsProof && !n.recovery.getEvidence().showsLostData():
+		return fmt.Sprintf("if %s last served from this very disk, and not on a copy, run 'chunksched scheduler vouch --data-dir %s' on its machine", n.config.Name, n.config.Directory)
 	}
 	return ""
 }

@@ -22,6 +22,8 @@ const (
 	lockFileName     = "consensus.lock"
 	logFileName      = "raft.db"
 	probeFileName    = "probe"
+	// incompleteFileName exists from a start on a disk that has lost data until the node has caught up.
+	incompleteFileName = "incomplete"
 )
 
 // manifest says which node a directory belongs to.
@@ -66,12 +68,30 @@ func checkManifest(path string, expected manifest) error {
 		return describeCorruption(fmt.Errorf("%s: %w", manifestFileName, err))
 	}
 	if stored.FormatVersion != expected.FormatVersion {
-		return fmt.Errorf("it has format version %d, expected %d", stored.FormatVersion, expected.FormatVersion)
+		return describeCorruption(fmt.Errorf("it has format version %d, expected %d", stored.FormatVersion, expected.FormatVersion))
 	}
 	if stored.Name != expected.Name || !slices.Equal(stored.Members, expected.Members) {
-		return fmt.Errorf("it belongs to scheduler %q of %v, expected %q of %v", stored.Name, stored.Members, expected.Name, expected.Members)
+		return describeCorruption(fmt.Errorf("it belongs to scheduler %q of %v, expected %q of %v", stored.Name, stored.Members, expected.Name, expected.Members))
 	}
 	return nil
+}
+
+func (s *store) recordDataLoss() error {
+	return fsync.WriteFile(filepath.Join(s.directory, incompleteFileName), nil, 0o600)
+}
+
+func (s *store) hasLostData() (bool, error) {
+	_, err := os.Stat(filepath.Join(s.directory, incompleteFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return true, err
+}
+
+func (s *store) clearDataLoss() error {
+	return s.disk.runWrite("removing "+incompleteFileName, func() error {
+		return errors.Join(os.RemoveAll(filepath.Join(s.directory, incompleteFileName)), fsync.SyncPath(s.directory))
+	})
 }
 
 func describeCorruption(err error) error {

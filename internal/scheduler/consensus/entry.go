@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math"
+	"time"
 
 	"github.com/hashicorp/raft"
 )
@@ -75,13 +77,28 @@ func decodeEntryHeader(entry *raft.Log) entryHeader {
 	}
 }
 
+// computeStoredChecksum returns a CRC-32C of all other fields as a value of AppendedAt, which Raft
+// needs only for metrics. Older releases accept a checksum in no other field of a replicated entry.
+func computeStoredChecksum(entry *raft.Log) time.Time {
+	fields := binary.BigEndian.AppendUint64([]byte{byte(entry.Type)}, entry.Index)
+	fields = binary.BigEndian.AppendUint64(fields, entry.Term)
+	return time.Unix(0, int64(computeChecksum(append(fields, entry.Extensions...), entry.Data)))
+}
+
+// hasStoredChecksum is false for an entry that an older release stored, with a real time.
+func hasStoredChecksum(entry *raft.Log) bool {
+	return !entry.AppendedAt.Before(time.Unix(0, 0)) && !entry.AppendedAt.After(time.Unix(0, math.MaxUint32))
+}
+
 // verifyEntry detects corruption, for which Bolt's data pages have no checksum.
 func verifyEntry(entry *raft.Log) error {
-	if entry.Type == raft.LogNoop || entry.Type == raft.LogConfiguration {
+	switch {
+	case hasStoredChecksum(entry) && !entry.AppendedAt.Equal(computeStoredChecksum(entry)):
+		return fmt.Errorf("log entry %d has a wrong checksum", entry.Index)
+	case entry.Type == raft.LogNoop && len(entry.Data)+len(entry.Extensions) == 0, entry.Type == raft.LogConfiguration && entry.Index == 1:
 		return nil
-	}
-	if entry.Type != raft.LogCommand {
-		return fmt.Errorf("log entry %d has the unknown type %d", entry.Index, entry.Type)
+	case entry.Type != raft.LogCommand:
+		return fmt.Errorf("log entry %d has the unexpected type %d", entry.Index, entry.Type)
 	}
 	if len(entry.Extensions) != entryHeaderSize+crc32.Size ||
 		binary.BigEndian.Uint32(entry.Extensions[entryHeaderSize:]) != computeChecksum(entry.Extensions[:entryHeaderSize], entry.Data) {

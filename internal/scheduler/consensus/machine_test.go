@@ -31,6 +31,8 @@ type testMachine struct {
 	// history is nil in tests that replace the state.
 	history    *testHistory
 	applyDelay time.Duration
+	// restoreError makes Restore fail on this node alone.
+	restoreError error
 
 	mutex        sync.Mutex
 	commands     []string
@@ -54,9 +56,12 @@ func (m *testMachine) Apply(_ uint64, data []byte) any {
 func (m *testMachine) Snapshot() (Snapshot, error) { return testSnapshot(m.getCommands()), nil }
 
 func (m *testMachine) Restore(reader io.Reader) error {
+	if m.restoreError != nil {
+		return m.restoreError
+	}
 	var commands []string
 	if err := json.NewDecoder(reader).Decode(&commands); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrRestoreRefused, err)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

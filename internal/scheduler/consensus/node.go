@@ -80,6 +80,7 @@ func Open(config Config) (*Node, error) {
 		n.goroutines.Go(func() { n.pollPeer(peer) })
 	}
 	n.goroutines.Go(n.run)
+	n.goroutines.Go(n.acceptVouch)
 	n.goroutines.Go(n.watchDisk)
 	n.goroutines.Go(n.probeDisk)
 	return n, nil
@@ -113,8 +114,10 @@ func (n *Node) load() (err error) {
 
 func (n *Node) run() {
 	n.logger.Info("asking the other schedulers for their term and log position", "peers", n.config.Peers, "reason", n.recovery.getEvidence())
-	if !n.waitForAnswers() {
+	select {
+	case <-n.ctx.Done():
 		return
+	case <-n.recovery.answered:
 	}
 	if err := n.store.abstainThrough(n.recovery.highestTerm); err != nil {
 		n.fail(fmt.Errorf("save term %d: %w", n.recovery.highestTerm, err))
@@ -130,7 +133,7 @@ func (n *Node) run() {
 		return
 	}
 	n.raft.Store(instance)
-	n.logger.Info("started Raft", "term", n.recovery.highestTerm, "is_disk_proven", n.recovery.hasProof)
+	n.logger.Info("started Raft", "term", n.recovery.highestTerm, "is_disk_proven", n.recovery.isDiskProven())
 
 	n.goroutines.Go(n.transport.forwardRequests)
 	n.goroutines.Go(n.replaceSlowLeader)
@@ -186,7 +189,9 @@ func (n *Node) fail(err error) {
 func (n *Node) Failed() <-chan error { return n.failed }
 
 // IsReady reports whether this node has applied an entry that was committed after Open, and its disk works.
-func (n *Node) IsReady() bool { return isClosed(n.recovery.ready) && !n.hasDiskFailed.Load() }
+func (n *Node) IsReady() bool {
+	return isClosed(n.recovery.ready) && !n.hasDiskFailed.Load() && !n.applier.hasFailed.Load()
+}
 
 // GetLeader returns the name of the leader and the address at which this node
 // reaches it. Both are empty while no leader is known. The answer may be stale.

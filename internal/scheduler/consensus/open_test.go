@@ -78,9 +78,8 @@ func TestCorruptSnapshotStopsTheNode(t *testing.T) {
 		require.NoError(t, err)
 		corruptFile(t, paths[0], "payload")
 
-		c.start(leader.name)
-		require.ErrorContains(t, <-c.processes[leader.name].Failed(), "empty the data directory")
-		require.False(t, c.processes[leader.name].IsReady())
+		_, err = Open(c.buildConfig(leader.name))
+		require.ErrorContains(t, err, "empty the data directory")
 	})
 }
 

@@ -13,7 +13,7 @@ const preloadHistoryID = "preload"
 // is in the format of Snapshot.Persist. Every member needs the same content. A benchmark
 // uses it for a state that is too large to send through the log.
 func PreloadDirectory(directory string, members []string, content []byte) error {
-	snapshots, err := raft.NewFileSnapshotStore(directory, retainedSnapshotCount, io.Discard)
+	snapshots, err := raft.NewFileSnapshotStore(directory, 1, io.Discard)
 	if err != nil {
 		return err
 	}

@@ -13,25 +13,30 @@ type diskEvidence string
 const (
 	evidenceEmpty      diskEvidence = "its disk is empty"
 	evidenceOld        diskEvidence = "its disk is an old copy"
+	evidenceIncomplete diskEvidence = "its disk has not caught up since it lost data"
 	evidenceNoMark     diskEvidence = "nothing proves that its disk is current, as after a reboot"
 	evidenceMark       diskEvidence = "no other scheduler has confirmed that it last ran on this disk"
 	evidenceSuperseded diskEvidence = "it may have run on another disk"
 )
 
-func judgeDisk(historyID string, stored *mark, term uint64, last position) diskEvidence {
+func judgeDisk(historyID string, stored *mark, term uint64, last position, isIncomplete bool) diskEvidence {
 	switch {
 	case historyID == "":
 		return evidenceEmpty
+	case stored != nil && (term < stored.Term || last.isBefore(stored.Last)):
+		return evidenceOld
+	case isIncomplete:
+		return evidenceIncomplete
 	case stored == nil:
 		return evidenceNoMark
-	case term < stored.Term || last.isBefore(stored.Last):
-		return evidenceOld
 	default:
 		return evidenceMark
 	}
 }
 
-func (e diskEvidence) showsLostData() bool { return e == evidenceEmpty || e == evidenceOld }
+func (e diskEvidence) showsLostData() bool {
+	return e == evidenceEmpty || e == evidenceOld || e == evidenceIncomplete
+}
 
 // incarnation identifies one recovery of a name. Later processes inherit it through
 // the mark. Both peers record it during that recovery, so either can tell that a mark
@@ -61,23 +66,30 @@ type recovery struct {
 	// answer is sufficient for safety, and a higher one may name entries that the
 	// peer has since lost, which no candidate could ever match.
 	positions map[string]position
-	// highestTerm is constant once answered is closed, like hasProof.
+	// highestTerm is constant once answered is closed.
 	highestTerm uint64
 	readyAfter  position
 }
 
 func newRecovery(name, historyID string, s *store) (*recovery, error) {
 	term, last, stored := s.getTerm(), s.getLastPosition(), s.mark.load(historyID)
+	isIncomplete, err := s.hasLostData()
+	if err != nil {
+		return nil, err
+	}
 	r := &recovery{
 		name:        name,
 		mark:        s.mark,
 		answered:    make(chan struct{}),
 		ready:       make(chan struct{}),
-		evidence:    judgeDisk(historyID, stored, term, last),
+		evidence:    judgeDisk(historyID, stored, term, last, isIncomplete),
 		incarnation: incarnation{ID: rand.Text()},
 		positions:   map[string]position{},
 		highestTerm: max(term, last.Term),
 		readyAfter:  last,
+	}
+	if r.evidence.showsLostData() && !isIncomplete {
+		return r, s.recordDataLoss()
 	}
 	if r.evidence != evidenceMark {
 		return r, nil
@@ -99,6 +111,12 @@ func (r *recovery) getEvidence() diskEvidence {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.evidence
+}
+
+func (r *recovery) isDiskProven() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.hasProof
 }
 
 // recordAnswer handles the answer to a query that announced the incarnation sent.
@@ -139,14 +157,14 @@ func (r *recovery) beginIncarnation() {
 	clear(r.positions)
 }
 
-// recordVouch lets Raft start after the next answer.
+// recordVouch lets Raft start after the next answer, and lifts the restriction on candidates.
 func (r *recovery) recordVouch() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !isClosed(r.answered) {
 		r.beginIncarnation()
-		r.hasProof = true
 	}
+	r.hasProof = true
 }
 
 // allowsCandidate reports whether this node may help elect a log that ends at last, its own included.
@@ -180,6 +198,12 @@ func (n *Node) recordApplied(applied position) {
 	awaited := n.recovery.getAwaitedPosition()
 	if awaited == nil || !awaited.isBefore(applied) {
 		return
+	}
+	if n.recovery.getEvidence().showsLostData() {
+		if err := n.store.clearDataLoss(); err != nil {
+			n.fail(fmt.Errorf("record the end of the recovery: %w", err))
+			return
+		}
 	}
 	if err := n.store.mark.activate(n.applier.getHistoryID(), n.recovery.getIncarnation().ID); err != nil {
 		n.fail(fmt.Errorf("create the recovery mark: %w", err))

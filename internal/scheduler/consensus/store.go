@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -10,39 +9,34 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
-	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
-	"go.etcd.io/bbolt"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
-)
-
-// The first three keys are part of hashicorp/raft's stored format.
-const (
-	keyCurrentTerm       = "CurrentTerm"
-	keyLastVoteTerm      = "LastVoteTerm"
-	keyLastVoteCandidate = "LastVoteCand"
-	keyHistoryID         = "chunksched/history"
-	keyPeerAddressPrefix = "chunksched/peer/"
 )
 
 // store is a node's durable state. It implements raft.LogStore, raft.StableStore
 // and raft.SnapshotStore, and knows its last position whether or not Raft runs.
 type store struct {
-	*raftboltdb.BoltStore
+	*database
 	*raft.FileSnapshotStore
+	directory  string
+	members    []string
 	lock       *flock.Flock
 	entrySizes entrySizes
 	disk       *diskMonitor
 	mark       *markFile
+	// snapshotDamaged wakes the compactor.
+	snapshotDamaged signal
 
 	// writeMutex serializes changes to the log and the set of snapshots.
 	writeMutex sync.Mutex
 	// mutex guards the fields below, and is never held during I/O.
-	mutex        sync.Mutex
-	term         uint64
-	lastEntry    position
-	snapshot     position
-	snapshotSize int64
+	mutex     sync.Mutex
+	term      uint64
+	lastEntry position
+	vote      vote
+	// snapshot is the zero value if there is none.
+	snapshot          raft.SnapshotMeta
+	isSnapshotDamaged bool
 }
 
 func openStore(config *Config, disk *diskMonitor, mark *markFile, logger hclog.Logger) (*store, error) {
@@ -51,12 +45,12 @@ func openStore(config *Config, disk *diskMonitor, mark *markFile, logger hclog.L
 	if err != nil {
 		return nil, err
 	}
-	s := &store{lock: lock, disk: disk, mark: mark}
+	s := &store{directory: config.Directory, members: members, lock: lock, disk: disk, mark: mark, snapshotDamaged: newSignal()}
 	err = convertPanic(func() error { return s.openDatabase(filepath.Join(config.Directory, logFileName)) })
 	if err != nil {
 		return nil, errors.Join(describeCorruption(err), lock.Unlock())
 	}
-	err = convertPanic(func() error { return s.load(config.Directory, members, logger) })
+	err = convertPanic(func() error { return s.load(logger) })
 	if err != nil {
 		return nil, errors.Join(describeCorruption(err), s.Close())
 	}
@@ -64,22 +58,23 @@ func openStore(config *Config, disk *diskMonitor, mark *markFile, logger hclog.L
 }
 
 func (s *store) openDatabase(path string) (err error) {
-	if err := verifyDatabase(path); err != nil {
+	err = verifyDatabase(path)
+	if errors.Is(err, errMetaPageDamaged) {
+		// A power loss can tear that page, so it must not prevent the start.
+		err = s.recordDataLoss()
+	}
+	if err != nil {
 		return fmt.Errorf("verify %s: %w", logFileName, err)
 	}
-	// The freelist is large after a compaction; writing it would slow every commit.
-	options := &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType}
-	s.BoltStore, err = raftboltdb.New(raftboltdb.Options{Path: path, BoltOptions: options, MsgpackUseNewTimeFormat: true})
+	s.database, err = openDatabase(path)
 	return err
 }
 
-func (s *store) load(directory string, members []string, logger hclog.Logger) error {
-	term, err := s.GetUint64([]byte(keyCurrentTerm))
-	if err != nil && !errors.Is(err, raftboltdb.ErrKeyNotFound) {
+func (s *store) load(logger hclog.Logger) error {
+	if err := s.loadTerm(); err != nil {
 		return err
 	}
-	s.term = term
-	if err := s.openSnapshots(directory, logger); err != nil {
+	if err := s.openSnapshots(logger); err != nil {
 		return err
 	}
 	if err := s.verifyLog(); err != nil {
@@ -89,50 +84,36 @@ func (s *store) load(directory string, members []string, logger hclog.Logger) er
 		return err
 	}
 	if s.getLastPosition() == (position{}) {
-		if err := s.StoreLog(buildMembershipEntry(members)); err != nil {
+		if err := s.StoreLog(buildMembershipEntry(s.members)); err != nil {
 			return err
 		}
 	}
-	return errors.Join(fsync.SyncPath(directory), fsync.SyncPath(filepath.Dir(directory)))
+	return errors.Join(fsync.SyncPath(s.directory), fsync.SyncPath(filepath.Dir(s.directory)))
 }
 
 // buildMembershipEntry returns entry 1, which is the same in every log. Writing
 // it decides nothing: the recovery rule lets such a log win an election only if
 // both peers are empty too, so bootstrap needs no protocol of its own.
 func buildMembershipEntry(members []string) *raft.Log {
-	var configuration raft.Configuration
+	return &raft.Log{Index: 1, Term: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(buildConfiguration(members))}
+}
+
+func buildConfiguration(members []string) (configuration raft.Configuration) {
 	for _, name := range members {
 		configuration.Servers = append(configuration.Servers, raft.Server{Suffrage: raft.Voter, ID: raft.ServerID(name), Address: raft.ServerAddress(name)})
 	}
-	return &raft.Log{Index: 1, Term: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configuration)}
+	return configuration
 }
 
-// verifyLog reads every entry, so that damage stops the node before it reports a position.
-func (s *store) verifyLog() error {
-	first, firstErr := s.FirstIndex()
-	last, lastErr := s.LastIndex()
-	if err := errors.Join(firstErr, lastErr); err != nil || last == 0 {
-		return err
-	}
-	for index := min(first, s.snapshot.Index+1); index <= last; index++ {
-		var entry raft.Log
-		if err := s.GetLog(index, &entry); err != nil {
-			return fmt.Errorf("read log entry %d: %w", index, err)
-		}
-		s.entrySizes.addEntries(&entry)
-	}
-	return nil
-}
-
-func (s *store) Close() error { return errors.Join(s.BoltStore.Close(), s.lock.Unlock()) }
+func (s *store) Close() error { return errors.Join(s.database.Close(), s.lock.Unlock()) }
 
 func (s *store) GetLog(index uint64, entry *raft.Log) error {
 	isMissing := false
 	err := s.disk.runOperation("reading the log", func() error {
-		err := s.BoltStore.GetLog(index, entry)
+		err := s.readEntry(index, entry)
 		isMissing = errors.Is(err, raft.ErrLogNotFound)
 		switch {
-		case isMissing:
+		case isMissing && !s.entrySizes.hasEntry(index):
 			return nil
 		case err != nil:
 			return err
@@ -145,21 +126,6 @@ func (s *store) GetLog(index uint64, entry *raft.Log) error {
 		return raft.ErrLogNotFound
 	}
 	return err
-}
-
-func (s *store) Set(key, value []byte) error {
-	return s.disk.runWrite("writing "+string(key), func() error { return s.BoltStore.Set(key, value) })
-}
-
-func (s *store) SetUint64(key []byte, value uint64) error {
-	err := s.disk.runWrite("writing "+string(key), func() error { return s.BoltStore.SetUint64(key, value) })
-	if err != nil || string(key) != keyCurrentTerm {
-		return err
-	}
-	s.mutex.Lock()
-	s.term = value
-	s.mutex.Unlock()
-	return s.updateMark()
 }
 
 // updateMark follows each durable change of the term or the last position, and
@@ -175,7 +141,7 @@ func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log
 func (s *store) StoreLogs(entries []*raft.Log) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	err := s.disk.runWrite("appending to the log", func() error { return s.BoltStore.StoreLogs(entries) })
+	err := s.disk.runWrite("appending to the log", func() error { return s.writeEntries(entries) })
 	if err != nil {
 		return err
 	}
@@ -191,11 +157,12 @@ func (s *store) DeleteRange(first, last uint64) error {
 
 // deleteEntries requires writeMutex, once the store is shared.
 func (s *store) deleteEntries(first, last uint64) error {
-	err := s.disk.runWrite("deleting log entries", func() error { return s.BoltStore.DeleteRange(first, last) })
+	// This comes first, so that GetLog does not take a deleted entry for a lost one.
+	s.entrySizes.deleteRange(first, last)
+	err := s.disk.runWrite("deleting log entries", func() error { return s.removeEntries(first, last) })
 	if err != nil {
 		return err
 	}
-	s.entrySizes.deleteRange(first, last)
 	return s.reloadLastEntry()
 }
 
@@ -221,44 +188,5 @@ func (s *store) setLastEntry(last position) error {
 func (s *store) getLastPosition() position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return maxPosition(s.lastEntry, s.snapshot)
-}
-
-func (s *store) getTerm() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.term
-}
-
-// abstainThrough makes Raft reject leaders below term and grant no vote in it.
-// A crash between the writes is harmless, because every start repeats them.
-func (s *store) abstainThrough(term uint64) error {
-	const noCandidate = "\x00"
-	if err := s.Set([]byte(keyLastVoteCandidate), []byte(noCandidate)); err != nil {
-		return err
-	}
-	if err := s.SetUint64([]byte(keyLastVoteTerm), term); err != nil {
-		return err
-	}
-	return s.SetUint64([]byte(keyCurrentTerm), term)
-}
-
-// loadJSON leaves value unchanged if key is absent.
-func (s *store) loadJSON(key string, value any) error {
-	content, err := s.Get([]byte(key))
-	if errors.Is(err, raftboltdb.ErrKeyNotFound) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(content, value)
-}
-
-func (s *store) saveJSON(key string, value any) error {
-	content, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return s.Set([]byte(key), content)
+	return maxPosition(s.lastEntry, getSnapshotPosition(&s.snapshot))
 }

@@ -13,13 +13,13 @@ func TestReadsOfATruncatedDatabaseReturnErrors(t *testing.T) {
 	truncatedSize := 2 * int64(os.Getpagesize())
 	s, path := &store{}, filepath.Join(t.TempDir(), logFileName)
 	require.NoError(t, s.openDatabase(path))
-	defer s.BoltStore.Close()
+	defer s.database.Close()
 	require.NoError(t, os.Truncate(path, truncatedSize))
 
 	_, firstIndexError := s.FirstIndex()
 	_, lastIndexError := s.LastIndex()
-	_, valueError := s.Get([]byte(keyLastVoteCandidate))
-	_, numberError := s.GetUint64([]byte(keyCurrentTerm))
+	_, valueError := s.readValue(keyHistoryID)
+	numberError := s.loadTerm()
 	for _, err := range []error{firstIndexError, lastIndexError, valueError, numberError} {
 		require.ErrorContains(t, err, "raft.db is damaged")
 	}

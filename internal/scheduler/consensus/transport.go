@@ -165,6 +165,13 @@ func (t *transport) filterRequest(rpc raft.RPC) bool {
 			return false
 		}
 	case *raft.AppendEntriesRequest:
+		// An older leader sends entries whose term or type its disk has damaged.
+		for _, entry := range request.Entries {
+			if err := verifyEntry(entry); err != nil {
+				rpc.Respond(nil, err)
+				return false
+			}
+		}
 		t.correctAppendRequest(request)
 	case *raft.InstallSnapshotRequest:
 		// Raft would install a delayed snapshot over newer state.

@@ -44,6 +44,13 @@ func (s *entrySizes) addEntries(entries ...*raft.Log) {
 	}
 }
 
+func (s *entrySizes) hasEntry(index uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isStored := s.byIndex[index]
+	return isStored
+}
+
 func (s *entrySizes) deleteRange(first, last uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

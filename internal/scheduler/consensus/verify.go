@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"os"
 	"slices"
 
@@ -32,7 +33,14 @@ const (
 	branchPageFlag = 1
 	leafPageFlag   = 2
 	bucketLeafFlag = 1
+
+	elementSize = 16
+	// A meta page has an FNV-1a hash of this many bytes after them.
+	metaFieldsSize = 56
 )
+
+// errMetaPageDamaged means that the file is valid, but may lack its latest transaction.
+var errMetaPageDamaged = errors.New("one of the two meta pages has a wrong checksum")
 
 // verifyDatabase checks the structure of a Bolt file, under convertPanic. Bolt's own
 // check, which runs when a file opens for writing, can panic in a goroutine of its own
@@ -55,8 +63,21 @@ func verifyDatabase(path string) error {
 			return fmt.Errorf("it has %d bytes, expected at least %d", len(content), transaction.Size())
 		}
 		verifier := treeVerifier{content: slices.Clip(content[:transaction.Size()]), pageSize: uint64(database.Info().PageSize), isReached: map[uint64]bool{}}
-		return verifier.verifySubtree(uint64(transaction.Cursor().Bucket().Root()))
+		if err := verifier.verifySubtree(uint64(transaction.Cursor().Bucket().Root())); err != nil {
+			return err
+		}
+		return errors.Join(verifyMetaPage(content), verifyMetaPage(content[verifier.pageSize:]))
 	})
+}
+
+func verifyMetaPage(page []byte) error {
+	_, fields := decodeStruct[pageHeader](page)
+	hash := fnv.New64a()
+	hash.Write(fields[:metaFieldsSize])
+	if hash.Sum64() != binary.NativeEndian.Uint64(fields[metaFieldsSize:]) {
+		return errMetaPageDamaged
+	}
+	return nil
 }
 
 // treeVerifier walks the pages of one bucket in key order.
@@ -91,6 +112,10 @@ func (v *treeVerifier) verifyPage(page []byte) (err error) {
 	} else if header.Flags != leafPageFlag {
 		return fmt.Errorf("a page has the invalid header %+v", header)
 	}
+	// The first key follows the last element. A lowered count would hide the newest entries.
+	if len(elements) >= elementSize && getFirstKeyOffset(header, elements) != uint32(header.Count)*elementSize {
+		return fmt.Errorf("page %d has the wrong element count %d", header.ID, header.Count)
+	}
 	for range header.Count {
 		elements, err = verifyElement(elements)
 		if err != nil {
@@ -98,6 +123,16 @@ func (v *treeVerifier) verifyPage(page []byte) (err error) {
 		}
 	}
 	return nil
+}
+
+// getFirstKeyOffset is zero for an empty page.
+func getFirstKeyOffset(header pageHeader, elements []byte) uint32 {
+	if header.Flags == branchPageFlag {
+		element, _ := decodeStruct[branchElement](elements)
+		return element.KeyOffset
+	}
+	element, _ := decodeStruct[leafElement](elements)
+	return element.KeyOffset
 }
 
 func (v *treeVerifier) verifyBranchElement(encoded []byte) (rest []byte, err error) {

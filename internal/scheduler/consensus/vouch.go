@@ -25,7 +25,7 @@ func VouchForDisk(ctx context.Context, directory string) error {
 	grantPath := filepath.Join(directory, vouchGrantFileName)
 	err := os.Rename(filepath.Join(directory, vouchRequestFileName), grantPath)
 	if errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("no scheduler is waiting for proof of %s: it is not running, needs no proof, or knows that the disk is empty or old", directory)
+		return fmt.Errorf("no scheduler is waiting for proof of %s: it is not running, needs no proof, or knows that the disk is empty or old, or has not caught up since", directory)
 	}
 	if err != nil {
 		return err
@@ -42,8 +42,9 @@ func VouchForDisk(ctx context.Context, directory string) error {
 	return nil
 }
 
-// waitForAnswers accepts an administrator's grant until Raft may start. It returns false at Close.
-func (n *Node) waitForAnswers() bool {
+// acceptVouch waits for an administrator's grant until the node is ready. After both
+// answers, it can still wait for a position that only a failed peer has.
+func (n *Node) acceptVouch() {
 	requestPath, grantPath := filepath.Join(n.config.Directory, vouchRequestFileName), filepath.Join(n.config.Directory, vouchGrantFileName)
 	_ = os.Remove(requestPath) // That of an earlier process is void, even if it stays.
 	defer os.Remove(requestPath)
@@ -54,9 +55,9 @@ func (n *Node) waitForAnswers() bool {
 	for {
 		select {
 		case <-n.ctx.Done():
-			return false
-		case <-n.recovery.answered:
-			return true
+			return
+		case <-n.recovery.ready:
+			return
 		case <-time.After(vouchPollInterval):
 		}
 		grant, err := os.ReadFile(grantPath)

@@ -1,0 +1,163 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/hashicorp/go-msgpack/v2/codec"
+	"github.com/hashicorp/raft"
+	"go.etcd.io/bbolt"
+)
+
+const (
+	entryBucket = "logs"
+	valueBucket = "conf"
+)
+
+// database is a Bolt file in the layout of hashicorp/raft-boltdb, which older releases used.
+// Each transaction also stores a checksum as its bucket's sequence number, which that library
+// cannot. Without it, one flipped bit of a page number can select a valid, older copy of the page.
+type database struct{ bolt *bbolt.DB }
+
+func openDatabase(path string) (*database, error) {
+	// The freelist is large after a compaction; writing it would slow every commit.
+	bolt, err := bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
+	if err != nil {
+		return nil, err
+	}
+	err = bolt.Update(func(transaction *bbolt.Tx) error {
+		firstName, _ := transaction.Cursor().First()
+		isNew := firstName == nil
+		return errors.Join(openBucket(transaction, entryBucket, isNew), openBucket(transaction, valueBucket, isNew))
+	})
+	if err != nil {
+		return nil, errors.Join(err, bolt.Close())
+	}
+	return &database{bolt: bolt}, nil
+}
+
+func openBucket(transaction *bbolt.Tx, name string, isNew bool) error {
+	if isNew {
+		if _, err := transaction.CreateBucket([]byte(name)); err != nil {
+			return err
+		}
+	}
+	bucket := transaction.Bucket([]byte(name))
+	if bucket == nil {
+		return fmt.Errorf("%s lacks the bucket %q", logFileName, name)
+	}
+	// Older releases left the sequence number at 0.
+	checksum := computeBucketChecksum(name, bucket)
+	if bucket.Sequence() != 0 && bucket.Sequence() != checksum {
+		return fmt.Errorf("the bucket %q of %s has a wrong checksum", name, logFileName)
+	}
+	return bucket.SetSequence(checksum)
+}
+
+// computeBucketChecksum covers all values, but only the last entry: verifyLog checks those before it.
+func computeBucketChecksum(name string, bucket *bbolt.Bucket) uint64 {
+	hash, cursor := crc32.New(checksumTable), bucket.Cursor()
+	key, value := cursor.First()
+	// Last does not return if the transaction has emptied a bucket of several pages.
+	if name == entryBucket && key != nil {
+		key, value = cursor.Last()
+	}
+	for ; key != nil; key, value = cursor.Next() {
+		hash.Write(key)
+		hash.Write(value)
+	}
+	return uint64(hash.Sum32())
+}
+
+func (d *database) Close() error { return d.bolt.Close() }
+
+// readBucket returns a fault in Bolt's memory map as an error. In one of Raft's
+// goroutines, it would end the process without the cause.
+func (d *database) readBucket(name string, read func(*bbolt.Bucket) error) error {
+	return convertPanic(func() error {
+		return d.bolt.View(func(transaction *bbolt.Tx) error { return read(transaction.Bucket([]byte(name))) })
+	})
+}
+
+func (d *database) updateBucket(name string, update func(*bbolt.Bucket) error) error {
+	return d.bolt.Update(func(transaction *bbolt.Tx) error {
+		bucket := transaction.Bucket([]byte(name))
+		if err := update(bucket); err != nil {
+			return err
+		}
+		return bucket.SetSequence(computeBucketChecksum(name, bucket))
+	})
+}
+
+func encodeUint64(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }
+
+func (d *database) FirstIndex() (uint64, error) { return d.findIndex((*bbolt.Cursor).First) }
+
+func (d *database) LastIndex() (uint64, error) { return d.findIndex((*bbolt.Cursor).Last) }
+
+// findIndex returns 0 for an empty log.
+func (d *database) findIndex(seek func(*bbolt.Cursor) (key, value []byte)) (index uint64, err error) {
+	err = d.readBucket(entryBucket, func(bucket *bbolt.Bucket) error {
+		if key, _ := seek(bucket.Cursor()); key != nil {
+			index = binary.BigEndian.Uint64(key)
+		}
+		return nil
+	})
+	return index, err
+}
+
+func (d *database) readEntry(index uint64, entry *raft.Log) error {
+	return d.readBucket(entryBucket, func(bucket *bbolt.Bucket) error {
+		encoded := bucket.Get(encodeUint64(index))
+		if encoded == nil {
+			return raft.ErrLogNotFound
+		}
+		// A reader makes the decoder copy the bytes, which are valid only in the transaction.
+		return codec.NewDecoder(bytes.NewReader(encoded), &codec.MsgpackHandle{}).Decode(entry)
+	})
+}
+
+func (d *database) writeEntries(entries []*raft.Log) error {
+	return d.updateBucket(entryBucket, func(bucket *bbolt.Bucket) error {
+		for _, entry := range entries {
+			stored := *entry // Raft shares the entry among its goroutines.
+			stored.AppendedAt = computeStoredChecksum(entry)
+			var encoded []byte
+			if err := codec.NewEncoderBytes(&encoded, &codec.MsgpackHandle{}).Encode(&stored); err != nil {
+				return err
+			}
+			if err := bucket.Put(encodeUint64(entry.Index), encoded); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (d *database) removeEntries(first, last uint64) error {
+	return d.updateBucket(entryBucket, func(bucket *bbolt.Bucket) error {
+		cursor := bucket.Cursor()
+		for key, _ := cursor.Seek(encodeUint64(first)); key != nil && binary.BigEndian.Uint64(key) <= last; key, _ = cursor.Next() {
+			if err := cursor.Delete(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// readValue returns nil if key is absent.
+func (d *database) readValue(key string) (value []byte, err error) {
+	err = d.readBucket(valueBucket, func(bucket *bbolt.Bucket) error {
+		value = bytes.Clone(bucket.Get([]byte(key)))
+		return nil
+	})
+	return value, err
+}
+
+func (d *database) writeValue(key string, value []byte) error {
+	return d.updateBucket(valueBucket, func(bucket *bbolt.Bucket) error { return bucket.Put([]byte(key), value) })
+}
