@@ -8,6 +8,7 @@ import (
 	"time"
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 )
@@ -34,7 +35,7 @@ type pin struct {
 // a silent scheduler. It fails with ErrNotReady, ErrSnapshotBehind or the error of ctx.
 func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
 	view := r.published.Load()
-	if minSnapshot > 0 && (view.Snapshot == nil || view.Snapshot.Number() < minSnapshot) {
+	if minSnapshot > 0 && (view.Snapshot == nil || !nodeprotocol.HasReached(view.Snapshot.Number(), minSnapshot)) {
 		settings := r.selector.Snapshot().Settings()
 		waitCtx, cancel := context.WithTimeout(ctx, settings.Cycle+max(settings.HeartbeatInterval, controlstream.MinPingInterval))
 		defer cancel()
@@ -47,7 +48,7 @@ func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
 	if view.Snapshot == nil {
 		return nil, errNoSnapshot
 	}
-	if number := view.Snapshot.Number(); number < minSnapshot {
+	if number := view.Snapshot.Number(); !nodeprotocol.HasReached(number, minSnapshot) {
 		return nil, fmt.Errorf("%w: it has snapshot %d, expected at least %d", ErrSnapshotBehind, number, minSnapshot)
 	}
 	now := r.getTime()

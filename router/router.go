@@ -22,6 +22,7 @@ import (
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -49,7 +50,7 @@ const DefaultMaxIdleConnections = 4096
 type Config struct {
 	// JoinToken is a token of the role gateway. It may be empty if DataDirectory holds credentials.
 	JoinToken string
-	// DataDirectory stores the credentials and nothing else. Empty keeps them in memory.
+	// DataDirectory stores the credentials and the cluster ID. Empty keeps them in memory.
 	DataDirectory string
 	// Schedulers, if not empty, replaces the token's host:port addresses.
 	Schedulers []string
@@ -84,6 +85,8 @@ type Router struct {
 	core   *gatewaycore.Core
 	stream *controlstream.GatewayStream
 	timer  *time.Timer
+	// storedClusterID is the content of clusterIDFile, once its write has finished.
+	storedClusterID string
 	// credentials and runCtx are set before the first view that has a snapshot.
 	credentials *pki.Credentials
 	runCtx      context.Context
@@ -102,11 +105,14 @@ func New(config Config) (*Router, error) {
 		return nil, fmt.Errorf("invalid limit of %d idle connections: expected a positive number", config.MaxIdleConnections)
 	}
 	r := &Router{config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(), invalidProofLog: rate.Sometimes{Interval: time.Second}}
-	r.core = gatewaycore.New(gatewaycore.Config{Seed: rand.Uint64(), Site: config.Site}, (*subscription)(r), 0)
+	var err error
+	if r.storedClusterID, err = loadClusterID(config.DataDirectory); err != nil {
+		return nil, err
+	}
+	r.core = gatewaycore.New(gatewaycore.Config{Seed: rand.Uint64(), ClusterID: r.storedClusterID, Site: config.Site}, (*subscription)(r), 0)
 	r.selector = r.core.Selector()
 	r.published.Store(&publishedView{r.core.View(), make(chan struct{})})
 	r.pool = workerclient.NewPool(cmp.Or(config.MaxIdleConnections, DefaultMaxIdleConnections), r.dialWorker)
-	var err error
 	if r.metrics, err = r.newMetrics(); err != nil {
 		return nil, err
 	}
@@ -183,7 +189,7 @@ func (r *Router) ClusterID() string { return r.published.Load().ClusterID }
 func (r *Router) WaitForSnapshot(ctx context.Context, minNumber uint64) (*Snapshot, error) {
 	for {
 		view := r.published.Load()
-		if view.Snapshot != nil && view.Snapshot.Number() >= minNumber {
+		if view.Snapshot != nil && nodeprotocol.HasReached(view.Snapshot.Number(), minNumber) {
 			return view.Snapshot, nil
 		}
 		select {

@@ -40,6 +40,7 @@ func (s *subscription) publishView() {
 	}
 	s.published.Store(&publishedView{view, make(chan struct{})})
 	close(previous.replaced)
+	s.storeClusterID(view)
 	if previous.Snapshot == nil {
 		s.logger.Info("ready to serve", "snapshot", view.Snapshot.Number())
 	}

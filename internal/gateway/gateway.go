@@ -36,7 +36,7 @@ const workerQueryBodyLimit = 4 << 20
 type Config struct {
 	// JoinToken may be empty if DataDirectory holds credentials.
 	JoinToken string
-	// DataDirectory stores the credentials and nothing else. Empty keeps them in memory.
+	// DataDirectory stores the credentials and the cluster ID. Empty keeps them in memory.
 	DataDirectory string
 	// Schedulers, if not empty, replaces the token's addresses.
 	Schedulers []string

@@ -126,9 +126,6 @@ func TestStreamProtocolErrors(t *testing.T) {
 	m := c.members[0]
 	silent := c.openGatewayStream(m, "silent", nil)
 
-	foreign := newHello()
-	foreign.ClusterId = "other"
-	assertCode(t, connect.CodeFailedPrecondition, drainStream(c.openGatewayStream(m, "foreign", foreign).Receive), `"other"`)
 	assertCode(t, connect.CodeFailedPrecondition, drainStream(c.openGatewayStream(m, "old", &pb.Hello{}).Receive), "protocol version 0")
 
 	withoutHello := c.openGatewayStream(m, "without-hello", nil)
@@ -141,6 +138,11 @@ func TestStreamProtocolErrors(t *testing.T) {
 	current := c.openGatewayStream(m, "duplicate", newHello())
 	assertCode(t, connect.CodeUnavailable, drainStream(replaced.Receive), "another stream")
 	assertCode(t, connect.CodeDeadlineExceeded, drainStream(silent.Receive), "no Hello")
+
+	// This is last, because the empty cluster then starts no gateway.
+	foreign := newHello()
+	foreign.ClusterId = "other"
+	assertCode(t, connect.CodeFailedPrecondition, drainStream(c.openGatewayStream(m, "foreign", foreign).Receive), `"other"`)
 
 	m.stop()
 	assertCode(t, connect.CodeUnavailable, drainStream(current.Receive), "shutting down")

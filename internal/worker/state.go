@@ -22,8 +22,10 @@ const (
 
 // storedState is what a worker remembers besides its chunks and its identity.
 type storedState struct {
-	Format       int      `json:"format"`
-	Epoch        uint64   `json:"epoch"`
+	Format int    `json:"format"`
+	Epoch  uint64 `json:"epoch"`
+	// Number is the first applied in Epoch. Earlier releases did not store it.
+	Number       uint64   `json:"number,omitempty"`
 	Leaving      bool     `json:"leaving"`
 	RevokedNodes []string `json:"revoked_nodes"`
 	// Limits are in force, and Configured are those of the last Config.

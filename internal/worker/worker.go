@@ -125,7 +125,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 	config := workercore.Config{
 		Seed: rand.Uint64(), Spec: w.buildSpec(state.Limits), ConnectionWindow: connectionWindow,
-		ClusterID: w.store.ClusterID(), Epoch: state.Epoch, Leaving: state.Leaving,
+		ClusterID: w.store.ClusterID(), Number: max(state.Number, state.Epoch<<nodeprotocol.EpochShift), RevokedNodes: state.RevokedNodes, Leaving: state.Leaving,
 	}
 	for _, held := range w.store.ListCopies() {
 		config.Copies = append(config.Copies, workercore.Copy{Version: held.Version, Size: held.Size, SHA256: w.store.GetSHA256(held.Version)})
@@ -306,13 +306,13 @@ func (w *worker) Reconnect(reason error) {
 }
 
 // SaveCluster implements workercore.Output.
-func (w *worker) SaveCluster(clusterID string, epoch uint64) {
+func (w *worker) SaveCluster(clusterID string, number uint64) {
 	saved := make(chan struct{})
 	saveValues := func() error {
 		if err := w.store.SetClusterID(clusterID); err != nil {
 			return err
 		}
-		return w.state.updateState(func(state *storedState) { state.Epoch = epoch })
+		return w.state.updateState(func(state *storedState) { state.Epoch, state.Number = nodeprotocol.GetEpoch(number), number })
 	}
 	w.startFileTask(func() {
 		if w.retryFileOperation("store the cluster ID and the epoch", saveValues) {

@@ -54,6 +54,8 @@ type Config struct {
 	// Seed must differ between starts of a gateway. It selects the report
 	// sequence numbers, so that no acknowledgement of an earlier process matches.
 	Seed uint64
+	// ClusterID is that of the last snapshot with chunks that an earlier process served, if known.
+	ClusterID string
 	// Site is the region of the gateway, whose workers its reads prefer. It may be empty.
 	Site string
 	// Apply replaces Snapshot.Apply if set. A driver of many cores memoizes it.
@@ -81,8 +83,9 @@ type Core struct {
 	apply    func(*snapshot.Snapshot, *pb.SnapshotDelta) (*snapshot.Snapshot, error)
 	selector *Selector
 
-	clusterID string
-	settings  settings.Settings
+	// storedClusterID is Config.ClusterID, until a restored cluster replaces it.
+	clusterID, storedClusterID string
+	settings                   settings.Settings
 	// current is the highest complete snapshot accepted.
 	current *snapshot.Snapshot
 	// head is the base of the next delta. It is behind current only after a
@@ -95,6 +98,7 @@ type Core struct {
 
 	connected      bool
 	welcomed       bool
+	hasHeartbeat   bool
 	contactAt      time.Duration
 	acknowledgedAt time.Duration
 	contactBackoff int
@@ -118,7 +122,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 	empty := snapshot.Empty()
 	return &Core{
 		output: output, apply: config.Apply, selector: NewSelector(empty, config.Site),
-		settings: empty.Settings(), current: empty, head: empty,
+		storedClusterID: config.ClusterID, settings: empty.Settings(), current: empty, head: empty,
 		freshness: newFreshness(config.Seed), reportedAt: now, earlyReportAt: timeline.Never, readsStartedAt: now,
 		isolation: isolation{random: rand.New(rand.NewPCG(config.Seed, 0)), roundEndsAt: timeline.Never, isInContact: map[uint32]bool{}},
 	}
@@ -147,18 +151,19 @@ func (c *Core) StreamOpened(now time.Duration) {
 	if !c.freshness.started && len(slices.Collect(c.current.Datasets())) == 0 {
 		// The last scheduler may not yet have applied a restore into empty schedulers, which changes the cluster's ID.
 		empty := snapshot.Empty()
-		c.clusterID, c.current, c.head, c.freshness.pending = "", empty, empty, false
+		c.clusterID, c.current, c.head, c.freshness.pending = c.storedClusterID, empty, empty, false
 	}
 	c.connected, c.contactAt, c.acknowledgedAt = true, now, now
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: c.clusterID, Applied: c.head.Number(), FeatureLevel: nodeprotocol.FeatureLevel,
+		HasNoChunks: c.current.VersionCount() == 0,
 	}}})
 	c.sendReport(now)
 }
 
 // StreamClosed records that the stream has ended. The gateway keeps serving.
 func (c *Core) StreamClosed() {
-	c.connected, c.welcomed, c.transfer = false, false, nil
+	c.connected, c.welcomed, c.hasHeartbeat, c.transfer = false, false, false, nil
 }
 
 // IsConnected reports whether the core has a stream that it has not abandoned.
@@ -206,7 +211,11 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome) error {
 		return fmt.Errorf("scheduler has protocol version %d, expected at least %d", version, nodeprotocol.MinProtocolVersion)
 	}
 	if c.clusterID != "" && welcome.ClusterId != c.clusterID {
-		return fmt.Errorf("scheduler belongs to cluster %q, expected %q", welcome.ClusterId, c.clusterID)
+		if c.current.VersionCount() > 0 {
+			return fmt.Errorf("scheduler belongs to cluster %q, expected %q", welcome.ClusterId, c.clusterID)
+		}
+		c.changeCluster(welcome.ClusterId)
+		return fmt.Errorf("a restore has replaced the cluster by cluster %q", welcome.ClusterId)
 	}
 	if c.current.Number() == 0 {
 		announced, err := settings.FromProto(welcome.Settings)
@@ -217,6 +226,14 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome) error {
 	}
 	c.clusterID, c.welcomed = welcome.ClusterId, true
 	return nil
+}
+
+// changeCluster discards the snapshot of an empty cluster. The start rule then applies again.
+func (c *Core) changeCluster(clusterID string) {
+	empty := snapshot.Empty()
+	c.clusterID, c.storedClusterID, c.current, c.head = clusterID, clusterID, empty, empty
+	c.freshness.started, c.freshness.pending, c.freshness.newestAt = false, false, unknownTime
+	c.selector.SetSnapshot(empty)
 }
 
 // checkSource refuses state from an unidentified cluster or an earlier epoch.
@@ -276,6 +293,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	if err := c.checkSource(heartbeat.GetNumber()); err != nil {
 		return err
 	}
+	c.hasHeartbeat = true
 	c.recordContact(heartbeat.GetNumber() <= c.current.Number(), now)
 	isAcknowledged := c.freshness.recordAcknowledgement(heartbeat.GetAcknowledgedSequence(), heartbeat.GetNumber(), c.current.Number())
 	if isAcknowledged {

@@ -68,6 +68,10 @@ func (c *Core) sendReport(now time.Duration) {
 		UnansweredReads:    c.selector.takeUnansweredReads(),
 		Site:               c.selector.site,
 	}
+	if !c.hasHeartbeat && c.freshness.started {
+		// The scheduler may be restoring a backup that lacks some.
+		report.FormerRevocations = &pb.RevokedNames{Names: c.current.RevokedNodes()}
+	}
 	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {
 		c.leadingVersions = [2]uint64{c.reads.findHottest(), c.leadingVersions[0]}
 		report.HotVersions, report.HotWindow = c.reads.takeHottest(hotVersionCount, report.Sequence), durationpb.New(window)

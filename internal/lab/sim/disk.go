@@ -35,7 +35,7 @@ type disk struct {
 	scratch   map[uint64]scratchFile
 	usedBytes int64
 	clusterID string
-	epoch     uint64
+	number    uint64
 	// undoLog holds the former content of each file that changed recently, oldest first.
 	undoLog []undoRecord
 }
@@ -146,7 +146,7 @@ func (h *workerHost) replaceDisk(files map[uint64]file) {
 
 func (h *workerHost) emptyDisk() {
 	h.replaceDisk(map[uint64]file{})
-	h.disk.clusterID, h.disk.epoch = "", 0
+	h.disk.clusterID, h.disk.number = "", 0
 }
 
 // rollBackDisk restores the files that the disk had age ago, or when it was last replaced.

@@ -88,7 +88,7 @@ func (h *workerHost) getReadFaultEnd() time.Duration {
 func (h *workerHost) start() {
 	s := h.s
 	config := workercore.Config{
-		Seed: s.random.Uint64(), Spec: h.getSpec(), ClusterID: h.disk.clusterID, Epoch: h.disk.epoch, Leaving: h.isDraining,
+		Seed: s.random.Uint64(), Spec: h.getSpec(), ClusterID: h.disk.clusterID, Number: h.disk.number, Leaving: h.isDraining,
 		Copies: make([]workercore.Copy, 0, len(h.disk.files)),
 	}
 	var deleted, corrupt []uint64
@@ -168,6 +168,6 @@ func (p *workerProcess) SendReport(report *pb.WorkerReport) { p.send(report) }
 
 func (p *workerProcess) Reconnect(error) { p.reconnect() }
 
-func (p *workerProcess) SaveCluster(clusterID string, epoch uint64) {
-	p.host.disk.clusterID, p.host.disk.epoch = clusterID, epoch
+func (p *workerProcess) SaveCluster(clusterID string, number uint64) {
+	p.host.disk.clusterID, p.host.disk.number = clusterID, number
 }

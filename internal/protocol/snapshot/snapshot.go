@@ -191,6 +191,9 @@ func (s *Snapshot) IsPartial() bool { return s.partial }
 // Settings returns the cluster settings.
 func (s *Snapshot) Settings() settings.Settings { return s.config.settings }
 
+// RevokedNodes returns the revoked names, sorted.
+func (s *Snapshot) RevokedNodes() []string { return s.config.revokedNodes }
+
 // IsRevoked reports whether the node name is revoked.
 func (s *Snapshot) IsRevoked(name string) bool {
 	_, found := slices.BinarySearch(s.config.revokedNodes, name)

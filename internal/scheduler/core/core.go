@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
@@ -101,9 +100,10 @@ type Core struct {
 	runningChecks     runningChecks
 	runningAuditCount int
 
-	workers   streamSet[*workerStream]
-	gateways  streamSet[*gatewayStream]
-	forwarder forwarder
+	workers     streamSet[*workerStream]
+	gateways    streamSet[*gatewayStream]
+	forwarder   forwarder
+	foreignNode foreignNode
 	// sharedSnapshot, if not nil, is the recent snapshot that gateways get in full,
 	// followed by deltas, so that the driver encodes it once for a mass restart.
 	sharedSnapshot *snapshot.Snapshot
@@ -241,22 +241,4 @@ func (c *Core) checkRevocation(name string) error {
 		return state.Errorf(state.Conflict, "node %q is revoked", name)
 	}
 	return nil
-}
-
-// acceptHello returns the answer to a node's Hello, or why it is refused.
-func (c *Core) acceptHello(name string, hello *pb.Hello) (*pb.Welcome, error) {
-	clusterID := c.state.ClusterID()
-	switch {
-	case clusterID == "":
-		return nil, state.Errorf(state.Unavailable, "the cluster is not yet initialized")
-	case hello.GetProtocolVersion() < nodeprotocol.MinProtocolVersion:
-		return nil, state.Errorf(state.Conflict, "node %q is too old: it speaks protocol version %d, and the scheduler needs at least %d",
-			name, hello.GetProtocolVersion(), nodeprotocol.MinProtocolVersion)
-	case hello.GetClusterId() != "" && hello.GetClusterId() != clusterID:
-		return nil, state.Errorf(state.Conflict, "node %q belongs to cluster %.100q, and this is cluster %q", name, hello.GetClusterId(), clusterID)
-	}
-	if err := c.checkRevocation(name); err != nil {
-		return nil, err
-	}
-	return &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID, Settings: c.state.Settings().ToProto()}, nil
 }

@@ -28,14 +28,20 @@ type gatewayStream struct {
 type forwardedReport struct{ batch, sequence uint64 }
 
 // OpenGatewayStream accepts the stream of an authenticated gateway, or returns a *state.Error.
-func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, _ time.Duration) error {
-	welcome, err := c.acceptHello(name, hello)
+func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now time.Duration) error {
+	welcome, err := c.acceptHello(name, hello, now)
 	if err != nil {
 		return err
 	}
+	if err := c.CheckNotAwaitingRestore(now); err != nil && hello.GetClusterId() == "" {
+		return err
+	}
+	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
+	if c.namesOtherCluster(hello) {
+		return nil
+	}
 	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, featureLevel: hello.GetFeatureLevel()}
 	c.gateways.add(stream, c.output)
-	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
 	c.synchronizeGateway(stream)
 	return nil
 }

@@ -126,5 +126,10 @@ func countRemainingReplicas(worker *state.Worker) uint32 {
 	if worker.IsQuarantined() {
 		count -= worker.Usage.Count[state.Dropping] + worker.Usage.Count[state.Cancelling]
 	}
+	// A backup has no replica records, so after a restore only the inventory shows that a drain has ended.
+	isInventoryUnknown := worker.Session == 0 || !worker.Reconciled && worker.Liveness != state.Dead && !worker.IsQuarantined()
+	if worker.Draining && isInventoryUnknown {
+		count = max(count, 1)
+	}
 	return uint32(count)
 }

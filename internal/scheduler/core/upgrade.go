@@ -39,6 +39,8 @@ func (l *leader) observeQuarantine(worker *state.Worker) {
 	switch {
 	case worker.IsQuarantined():
 		l.faults.getRecord(worker)
+	case worker.Session == 0:
+		// The spec is from a backup, and the worker may have been upgraded since.
 	case l.state.AreProofsRequired() && isOutdated(worker) && worker.Liveness != state.Dead:
 		l.quarantineWorker(worker, outdatedReason)
 	}

@@ -28,12 +28,14 @@ type workerStream struct {
 }
 
 // OpenWorkerStream accepts the stream of an authenticated worker, or returns a *state.Error.
-func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.Hello, _ time.Duration) error {
-	welcome, err := c.acceptHello(name, hello)
+func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.Hello, now time.Duration) error {
+	welcome, err := c.acceptHello(name, hello, now)
 	if err != nil {
 		return err
 	}
-	c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator}, c.output)
+	if !c.namesOtherCluster(hello) {
+		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator}, c.output)
+	}
 	c.output.SendToWorker(id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}})
 	return nil
 }
@@ -102,6 +104,7 @@ func (c *Core) synchronizeWorker(stream *workerStream) {
 }
 
 func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
+	message.Restoring = c.state.IsRestoring()
 	c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Assignment{Assignment: message}})
 }
 

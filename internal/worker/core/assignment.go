@@ -58,6 +58,7 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	c.session.commandVersion = max(c.session.commandVersion, message.CommandVersion)
 	c.session.incarnation, c.session.checksum = message.Incarnation, message.Checksum
 	c.session.status = cmp.Or(message.Status, first.Status, c.session.status)
+	c.setRestoring(message.Restoring)
 	c.setApplied(message.Number, now)
 	if message.Full {
 		c.removeOtherEntries(entries, hadAssignment)
@@ -142,7 +143,8 @@ func (c *Core) applySettings(message *pb.Assignment, now time.Duration) error {
 			c.cancelFetches(f.download)
 		}
 	}
-	c.settings, c.hasCommittedSettings, c.revokedNodes = parsed, true, message.RevokedNodes
+	c.settings, c.hasCommittedSettings = parsed, true
+	c.revocations.setCommitted(message.RevokedNodes, message.Restoring)
 	c.schedulePeriodicReport(now)
 	c.extendContact(now)
 	return nil

@@ -27,12 +27,14 @@ type Config struct {
 	// Seed determines the sessions and all jitter. It must differ at every start.
 	Seed uint64
 	Spec *pb.WorkerSpec
-	// ClusterID and Epoch are the values of the last SaveCluster, if any.
+	// ClusterID and Number are the values of the last SaveCluster, if any.
 	ClusterID string
-	Epoch     uint64
-	Copies    []Copy
-	Partials  []Partial
-	Leaving   bool
+	Number    uint64
+	// RevokedNodes is the last result of GetRevokedNodes.
+	RevokedNodes []string
+	Copies       []Copy
+	Partials     []Partial
+	Leaving      bool
 	// HasLocalFile, if set, reports whether the adopt directory has a file with the
 	// chunk's size and SHA-256.
 	HasLocalFile func(chunk *pb.ChunkSpec) bool
@@ -68,7 +70,9 @@ type Core struct {
 	settings settings.Settings
 	// hasCommittedSettings is false while settings are defaults or from a Welcome.
 	hasCommittedSettings bool
-	revokedNodes         []string
+	revocations          revocationState
+	// isRestoring is that of the newest assignment or heartbeat.
+	isRestoring bool
 
 	clusterID string
 	// highestNumber never decreases, even across sessions.
@@ -139,7 +143,8 @@ func New(config Config, output Output, now time.Duration) *Core {
 		leaving:          config.Leaving,
 		settings:         settings.Default(),
 		clusterID:        config.ClusterID,
-		highestNumber:    config.Epoch << nodeprotocol.EpochShift,
+		highestNumber:    config.Number,
+		revocations:      revocationState{committed: config.RevokedNodes, isComplete: config.ClusterID != ""},
 		replicas:         make(map[uint64]replica, len(config.Copies)),
 		downloads:        map[uint64]*download{},
 		budget:           budget{startedAt: now},

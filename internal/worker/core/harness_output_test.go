@@ -42,8 +42,8 @@ func (h *harness) checkCapacity() {
 func (h *harness) SendHello(hello *pb.Hello) { h.hello = hello }
 func (h *harness) Reconnect(reason error)    { h.reconnects = append(h.reconnects, reason) }
 
-func (h *harness) SaveCluster(clusterID string, epoch uint64) {
-	h.config.ClusterID, h.config.Epoch = clusterID, epoch
+func (h *harness) SaveCluster(clusterID string, number uint64) {
+	h.config.ClusterID, h.config.Number = clusterID, number
 }
 
 func (h *harness) SendReport(report *pb.WorkerReport) {

@@ -17,7 +17,8 @@ type Output interface {
 	Reconnect(reason error)
 	// SaveCluster stores the values for the next Config. They must be durable
 	// before any later Fetch, Verify or Delete takes effect.
-	SaveCluster(clusterID string, epoch uint64)
+	// number is the first that the worker has applied in its highest epoch.
+	SaveCluster(clusterID string, number uint64)
 	// Fetch stores a range in the version's partial file or, for a patch, in a scratch file
 	// that Verify and Delete remove. It is answered by RangeFinished. While bytes arrive, the
 	// driver calls RangeProgressed at least once per heartbeat interval.

@@ -56,7 +56,7 @@ func TestLowerEpochIsRefusedAfterRestart(t *testing.T) {
 	h.sendHeartbeat(&pb.Heartbeat{Number: 1<<nodeprotocol.EpochShift + 5})
 	h.entries[1] = &pb.AssignmentEntry{Version: 1, State: stateDropping}
 	h.startWorker()
-	assert.EqualValues(t, 1<<nodeprotocol.EpochShift, h.hello.Applied)
+	assert.EqualValues(t, 1<<nodeprotocol.EpochShift+5, h.hello.Applied)
 	require.Len(t, h.reconnects, 1)
 	assert.ErrorIs(t, h.reconnects[0], ErrLowerEpoch)
 	assert.Empty(t, h.deletes)

@@ -118,6 +118,7 @@ func (c *Core) sendReport(now time.Duration) {
 		report.Spec = c.spec
 	} else {
 		c.addDifferences(report)
+		report.FormerRevocations = c.listFormerRevocations()
 	}
 	if c.reporter.changed {
 		c.reporter.changed, c.reporter.allowedAt = false, now+c.settings.Cycle/reportsPerCycle

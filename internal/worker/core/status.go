@@ -61,7 +61,7 @@ func (c *Core) IsRefused(version uint64, query workerapi.StaleQuery, now time.Du
 // GetRevokedNodes returns the revoked names of the last assignment that had them.
 // known is false before the first.
 func (c *Core) GetRevokedNodes() (names []string, known bool) {
-	return c.revokedNodes, c.hasCommittedSettings
+	return c.revocations.listNames(), c.hasCommittedSettings
 }
 
 // ReplicaStatus describes one version that has an entry or a file.

@@ -43,7 +43,7 @@ func (c *Core) StreamOpened(now time.Duration) {
 	c.extendContact(now)
 	c.output.SendHello(&pb.Hello{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, FeatureLevel: nodeprotocol.FeatureLevel,
-		ClusterId: c.clusterID, Applied: c.highestNumber,
+		ClusterId: c.clusterID, Applied: c.highestNumber, HasNoChunks: len(c.replicas) == 0,
 	})
 	c.sendReport(now)
 }
@@ -84,7 +84,10 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 		return fmt.Errorf("%w: the Welcome has no cluster_id", ErrInvalidUpdate)
 	case c.clusterID == "":
 		c.clusterID = welcome.ClusterId
-		c.output.SaveCluster(c.clusterID, nodeprotocol.GetEpoch(c.highestNumber))
+		c.output.SaveCluster(c.clusterID, c.highestNumber)
+	case c.clusterID != welcome.ClusterId && len(c.replicas) == 0:
+		c.changeCluster(welcome.ClusterId, now)
+		return nil
 	case c.clusterID != welcome.ClusterId:
 		return fmt.Errorf("%w: its cluster ID is %s, and the data directory has %s", ErrOtherCluster, welcome.ClusterId, c.clusterID)
 	}
@@ -101,6 +104,14 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 	return nil
 }
 
+// changeCluster follows a restore into the empty schedulers that this worker had joined.
+func (c *Core) changeCluster(clusterID string, now time.Duration) {
+	c.clusterID, c.highestNumber, c.sampledNumber, c.appliedTimes = clusterID, 0, 0, timeline.Timeline{}
+	c.hasCommittedSettings, c.revocations = false, revocationState{}
+	c.output.SaveCluster(clusterID, 0)
+	c.renewSession(now)
+}
+
 func parseSettings(message *pb.Settings) (settings.Settings, error) {
 	parsed, err := settings.FromProto(message)
 	if err != nil {
@@ -114,6 +125,9 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 		return err
 	}
 	c.stream.inContact, c.stream.timeoutCount = true, 0
+	if heartbeat.Number >= c.highestNumber {
+		c.setRestoring(heartbeat.Restoring)
+	}
 	c.extendContact(now)
 	if c.stream.synchronized && c.stream.firstPage == nil && heartbeat.Number > c.session.applied {
 		c.setApplied(heartbeat.Number, now)
@@ -135,14 +149,17 @@ func (c *Core) checkEpoch(number uint64) error {
 
 func (c *Core) setApplied(number uint64, now time.Duration) {
 	if nodeprotocol.GetEpoch(number) > nodeprotocol.GetEpoch(c.highestNumber) {
-		c.output.SaveCluster(c.clusterID, nodeprotocol.GetEpoch(number))
+		c.output.SaveCluster(c.clusterID, number)
+		// A restore ended the last session, and not another process with this name.
+		c.evictionCount = 0
 	}
 	c.session.applied, c.highestNumber = number, number
 	c.sampleApplied(now)
 }
 
+// sampleApplied skips the numbers of an unfinished restore, which supersede no gateway's snapshot.
 func (c *Core) sampleApplied(now time.Duration) {
-	if now >= c.sampleAt && c.highestNumber > c.sampledNumber {
+	if !c.isRestoring && now >= c.sampleAt && c.highestNumber > c.sampledNumber {
 		const samplesPerGraceWindow = 32
 		c.sampleAt, c.sampledNumber = now+c.settings.GraceWindow/samplesPerGraceWindow, c.highestNumber
 		c.appliedTimes.Record(c.highestNumber, now)

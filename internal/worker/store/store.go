@@ -176,14 +176,14 @@ func (s *Store) ClusterID() string {
 }
 
 // SetClusterID durably binds the directory to a cluster. Version IDs have a
-// meaning in one cluster only, so a second ID gives ErrOtherCluster.
+// meaning in one cluster only, so a second ID gives ErrOtherCluster if the directory has a copy.
 func (s *Store) SetClusterID(clusterID string) error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	if s.clusterID == clusterID {
 		return nil
 	}
-	if s.clusterID != "" {
+	if s.clusterID != "" && len(s.ListCopies()) > 0 {
 		return fmt.Errorf("%w: %s has cluster ID %s, not %s", ErrOtherCluster, s.directory, s.clusterID, clusterID)
 	}
 	if err := s.writeManifest(clusterID); err != nil {

@@ -1,0 +1,39 @@
+package core_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestGatewayOfAnEmptyClusterJoinsTheRestoredOne(t *testing.T) {
+	initial, _ := advanceSnapshot(t, snapshot.Empty(), &pb.SnapshotDelta{Datasets: []*pb.Dataset{{Name: "created-by-a-job", Replicas: 3}}})
+	h := newServingHarness(initial)
+	require.NotNil(t, h.View().Snapshot)
+	h.connect("restored")
+	assert.True(t, h.hello.HasNoChunks)
+	assert.Nil(t, h.View().Snapshot, "the empty catalog would deny the restored datasets")
+	h.connect("restored")
+	assert.Zero(t, h.hello.Applied)
+	restored, _ := advanceSnapshot(t, buildFleet(t, 3, 1), &pb.SnapshotDelta{Number: 1 << 40})
+	h.AdoptSnapshot(restored, 0)
+	h.acknowledge(h.getLastReport().Sequence, restored.Number())
+	assert.Equal(t, "restored", h.View().ClusterID)
+}
+
+func TestGatewayReportsItsRevocationsUntilAHeartbeat(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	served, _ := advanceSnapshot(t, fleet, &pb.SnapshotDelta{Settings: fleet.Settings().ToProto(), RevokedNodes: []string{"leaked"}})
+	h := newServingHarness(served)
+	assert.Nil(t, h.reports[0].GetFormerRevocations(), "a starting gateway has no list")
+	h.connect("cluster")
+	h.advanceTime(heartbeatInterval)
+	assert.Equal(t, []string{"leaked"}, h.getLastReport().GetFormerRevocations().GetNames())
+	h.acknowledge(h.getLastReport().Sequence, served.Number())
+	h.advanceTime(heartbeatInterval)
+	assert.Nil(t, h.getLastReport().GetFormerRevocations())
+}

@@ -1,0 +1,60 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func newForeignHello(hasNoChunks bool) *pb.Hello {
+	return &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion, FeatureLevel: nodeprotocol.FeatureLevel, ClusterId: "other", HasNoChunks: hasNoChunks}
+}
+
+func TestEmptyClusterStartsNoGatewayWhileNodesAwaitARestore(t *testing.T) {
+	h := newHarness(t, 0)
+	h.commitNumber()
+	require.ErrorContains(t, h.core.OpenWorkerStream(0, "worker", "worker", newForeignHello(true), h.now), `belongs to cluster "other"`)
+	assert.Equal(t, "other", h.getStatus().GetAwaitedClusterId())
+	require.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now), "restore that cluster's backup")
+	h.runFor(time.Minute)
+	assert.Empty(t, h.getStatus().GetAwaitedClusterId())
+	assert.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
+}
+
+func TestRestoredClusterWelcomesOnlyForeignNodesWithoutChunks(t *testing.T) {
+	h := newHarness(t, 0)
+	h.restoreOnEmptySchedulers()
+	require.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newForeignHello(false), h.now), `belongs to cluster "other"`)
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newForeignHello(true), h.now))
+	h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, Applied: 5 << nodeprotocol.EpochShift}, h.now)
+	h.runFor(time.Minute)
+	assert.Len(t, h.gatewayUpdates, 1)
+	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(h.machine.State().Number()), "the report has another cluster's number")
+}
+
+func TestWorkerIsNotDrainedBeforeItsInventory(t *testing.T) {
+	h := newHarness(t, 4)
+	h.apply(&pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: "worker-0", Draining: true}}})
+	isDrained := func() bool {
+		nodes, err := h.core.ListNodes(h.now)
+		require.NoError(t, err)
+		return nodes.Workers[0].ReplicaCount == 0
+	}
+	require.True(t, isDrained())
+	h.restoreOnEmptySchedulers()
+	assert.False(t, isDrained())
+	h.runFor(30 * time.Minute)
+	assert.False(t, isDrained(), "it is dead, and has never reported")
+	h.restartInEpoch(0, 0)
+	h.workers[0].findings.Truncated = true
+	h.runFor(10 * time.Second)
+	assert.False(t, isDrained())
+	h.workers[0].findings.Truncated = false
+	h.runFor(10 * time.Second)
+	assert.True(t, isDrained())
+}

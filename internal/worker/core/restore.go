@@ -1,0 +1,48 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// revocationState keeps the revocations that a restored backup lacks until the restore
+// ends, so that the leader can commit them again.
+type revocationState struct {
+	// committed holds the names of the last assignment, and former those that it lacks.
+	committed, former []string
+	// isComplete means that the worker has had a list from outside a restore.
+	isComplete bool
+}
+
+func (c *Core) setRestoring(isRestoring bool) {
+	c.isRestoring = isRestoring
+	if !isRestoring {
+		c.revocations.former = nil
+	}
+}
+
+// setCommitted takes a sorted list.
+func (r *revocationState) setCommitted(names []string, isRestoring bool) {
+	r.former = slices.DeleteFunc(slices.Concat(r.committed, r.former), func(name string) bool {
+		_, found := slices.BinarySearch(names, name)
+		return found
+	})
+	r.committed, r.isComplete = names, r.isComplete || !isRestoring
+}
+
+func (r *revocationState) listNames() []string {
+	if len(r.former) == 0 {
+		return r.committed
+	}
+	return slices.Concat(r.committed, r.former)
+}
+
+func (c *Core) listFormerRevocations() *pb.RevokedNames {
+	if !c.isRestoring || !c.revocations.isComplete {
+		return nil
+	}
+	names := c.revocations.former
+	return &pb.RevokedNames{Names: names[:min(len(names), nodeprotocol.MaxReportEntries)]}
+}

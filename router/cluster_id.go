@@ -1,0 +1,39 @@
+package router
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/fathom-archive/chunksched/internal/base/fsync"
+	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+)
+
+// clusterIDFile keeps a restarted gateway from serving the empty catalog of schedulers that have lost their disks.
+const clusterIDFile = "cluster-id"
+
+// loadClusterID returns "" if directory is empty or stores no ID.
+func loadClusterID(directory string) (string, error) {
+	if directory == "" {
+		return "", nil
+	}
+	data, err := os.ReadFile(filepath.Join(directory, clusterIDFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return string(data), err
+}
+
+// storeClusterID requires the mutex, and does not wait for the disk.
+func (s *subscription) storeClusterID(view gatewaycore.View) {
+	if s.config.DataDirectory == "" || view.ClusterID == s.storedClusterID || view.Snapshot == nil || view.Snapshot.VersionCount() == 0 {
+		return
+	}
+	s.storedClusterID = view.ClusterID
+	s.probes.Go(func() {
+		if err := fsync.WriteFile(filepath.Join(s.config.DataDirectory, clusterIDFile), []byte(view.ClusterID), 0o644); err != nil {
+			s.logger.Warn("cannot store the cluster ID", "error", err)
+		}
+	})
+}
