@@ -12,6 +12,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,6 +22,8 @@ const (
 	minRecheckInterval = 5 * time.Millisecond
 	// dryRunBatchSize is the number of requests validated under one hold of the mutex.
 	dryRunBatchSize = 1024
+	// maxBatchChanges bounds the results of one call, which take more memory than its requests.
+	maxBatchChanges = 250_000
 )
 
 func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
@@ -57,6 +60,9 @@ func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChanges
 
 // submitChanges answers each request, in order.
 func (s apiService) submitChanges(ctx context.Context, requests []*pb.ChangeRequest, isDryRun bool) ([]state.Submission, error) {
+	if len(requests) > maxBatchChanges {
+		return nil, connect.Errorf(connect.CodeResourceExhausted, "the request has %d changes, above the limit of %d", len(requests), maxBatchChanges)
+	}
 	submissions := make([]state.Submission, len(requests))
 	var admitted []*pb.ChangeRequest
 	for index, request := range requests {
@@ -86,16 +92,23 @@ func (s apiService) admitChange(ctx context.Context, request *pb.ChangeRequest) 
 	if err := authorizeDataset(ctx, request.GetDataset()); err != nil {
 		return err
 	}
+	if err := s.authorizeAdditions(getCaller(ctx), request.GetAdd()); err != nil {
+		return err
+	}
 	if request.GetRevertChange() != 0 {
 		return s.requireVersion(2, "a revert")
 	}
-	for _, chunk := range request.GetAdd() {
-		err := s.origins.CheckURL(chunk.GetUrl())
+	return nil
+}
+
+func (s apiService) authorizeAdditions(caller pki.Identity, chunks []*pb.ChunkSpec) error {
+	for _, chunk := range chunks {
+		err := s.authorizeURL(caller, chunk.GetUrl())
 		if err == nil && chunk.GetPatch() != nil {
-			err = s.origins.CheckURL(chunk.GetPatch().GetUrl())
+			err = s.authorizeURL(caller, chunk.GetPatch().GetUrl())
 		}
 		if err != nil {
-			return state.Errorf(state.Invalid, "chunk %d:%d: %v", chunk.GetStart(), chunk.GetEnd(), err)
+			return connect.Errorf(connect.CodeOf(err), "chunk %d:%d: %s", chunk.GetStart(), chunk.GetEnd(), convertError(err).Message())
 		}
 	}
 	return nil

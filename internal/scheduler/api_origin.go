@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,6 +22,11 @@ const (
 
 func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
 	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
+		return nil, err
+	}
+	// A part has at least 5 MiB, and a presigned URL of about 2 kB.
+	const objectBytesPerResponseByte = 2500
+	if err := reserveResponse(ctx, int(min(max(request.GetSize(), 0)/objectBytesPerResponseByte, httpserver.MaxMessageBytes/2))); err != nil {
 		return nil, err
 	}
 	response, err := s.origins.CreateUpload(ctx, request, func(contentURL string) (string, bool, error) {
@@ -78,6 +84,10 @@ func (s apiService) GetChunkURL(ctx context.Context, request *pb.GetChunkURLRequ
 		version := s.machine.State().Version(request.GetVersion())
 		if version == nil || version.VisibleFrom == 0 || !getCaller(ctx).CanPublish(version.Dataset.Name) {
 			return "", state.Errorf(state.NotFound, "version %d is not a published version of the caller's datasets", request.GetVersion())
+		}
+		if version.Object != state.ObjectVerified {
+			// So may one that a patch has made visible, if an earlier release admitted it.
+			return version.URL, s.authorizeURL(getCaller(ctx), version.URL)
 		}
 		return version.URL, nil
 	})

@@ -97,6 +97,18 @@ func authorizeDataset(ctx context.Context, dataset string) error {
 	return nil
 }
 
+// authorizeURL refuses a URL outside the origins. Workers read an object with the cluster's
+// rights and make it public, so a publisher may name only those in its datasets' directories.
+func (s *server) authorizeURL(caller pki.Identity, objectURL string) error {
+	if err := s.origins.CheckURL(objectURL); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	if !caller.CanPublish(pki.AllDatasets) && !caller.CanPublish(s.origins.GetDatasetDirectory(objectURL)) {
+		return connect.Errorf(connect.CodePermissionDenied, "%s has no access to url %q: expected ORIGIN/DATASET/..., with one of its datasets", caller, objectURL)
+	}
+	return nil
+}
+
 // limitCalls refuses a call if the name that getIdentity returns has limit calls in progress.
 func limitCalls(limit int, getIdentity func(context.Context) pki.Identity) connect.ServerInterceptor {
 	var mutex sync.Mutex

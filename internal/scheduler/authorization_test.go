@@ -137,7 +137,9 @@ func TestPublisherIsHeldToItsDatasets(t *testing.T) {
 		call.RequestHeader().Set("Chunksched-Caller", `{"Role":"admin","Name":"admin"}`)
 		assertDenied(publisher.SubmitChange(forged, &pb.SubmitChangeRequest{Change: change}))
 
-		batch, err := publisher.SubmitChanges(ctx, &pb.SubmitChangesRequest{Changes: []*pb.ChangeRequest{change, c.buildChange("own", int64(index), 1)}})
+		own := c.buildChange("own", int64(index), 1)
+		own.Add[0].Url = c.originURL + "/own/object"
+		batch, err := publisher.SubmitChanges(ctx, &pb.SubmitChangesRequest{Changes: []*pb.ChangeRequest{change, own}})
 		require.NoError(t, err)
 		assert.Contains(t, batch.Results[0].Error, `no access to dataset "secret"`)
 		cancelled, err := publisher.CancelChange(ctx, &pb.CancelChangeRequest{Id: batch.Results[1].Change.GetId()})

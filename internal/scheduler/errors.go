@@ -10,6 +10,9 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
+// maxErrorLength bounds a refusal that quotes its request.
+const maxErrorLength = 8192
+
 var errShuttingDown = connect.NewError(connect.CodeUnavailable, "the scheduler is shutting down")
 
 var connectCodes = map[state.ErrorCode]connect.Code{
@@ -35,7 +38,7 @@ func convertError(err error) *connect.Error {
 		return converted
 	}
 	if refusal, ok := errors.AsType[*state.Error](err); ok {
-		return connect.NewError(connectCodes[refusal.Code], refusal.Message)
+		return connect.Errorf(connectCodes[refusal.Code], "%.*s", maxErrorLength, refusal.Message)
 	}
 	switch {
 	case errors.Is(err, consensus.ErrLeadershipLost):

@@ -1,7 +1,7 @@
 package scheduler
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"io"
 	"math"
@@ -25,43 +25,35 @@ const (
 	maxSubmitBytes = 64 << 20
 	// stallTimeout is how long an API client may stop sending or reading.
 	stallTimeout = 30 * time.Second
+	// maxIdentityCalls lets a fleet of 2,000 workers join at once from one address.
+	maxIdentityCalls = 4096
 )
 
-// controllerKey is the context key of a stream's *streamController.
+// controllerKey is the context key of a stream's *http.ResponseController.
 type controllerKey struct{}
-
-// streamController is the HTTP exchange of a node's stream.
-type streamController struct {
-	*http.ResponseController
-	body *bufio.Reader
-}
-
-// awaitMessage returns once the next message has begun to arrive. Connect takes a buffer
-// from a shared pool before it blocks, so without this each idle stream would pin
-// one, and the largest ones would never be collected (journal/control-plane.md).
-func (c *streamController) awaitMessage() error {
-	_, err := c.body.Peek(1)
-	return err
-}
 
 // newHandler returns all routes of the cluster port.
 func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	require := s.credentials.Require
 
-	apiServer := connect.NewServer(convertErrors, s.authorizeCaller, limitCalls(maxAPICalls, getCaller), s.routeToLeader)
+	budget := newMemoryBudget()
+	apiServer := connect.NewServer(convertErrors, s.authorizeCaller, limitCalls(maxAPICalls, getCaller), limitMemory(budget, getCaller), s.routeToLeader)
 	api.RegisterSchedulerServiceHandler(apiServer, apiService{s})
-	nodeServer := connect.NewServer(convertErrors, limitCalls(maxNodeCalls, func(ctx context.Context) pki.Identity {
+	getNode := func(ctx context.Context) pki.Identity {
 		identity, _ := pki.GetIdentity(ctx)
 		return identity
-	}))
+	}
+	nodeServer := connect.NewServer(convertErrors, limitCalls(maxNodeCalls, getNode), limitMemory(budget, getNode))
 	api.RegisterNodeServiceHandler(nodeServer, nodeService{s})
 	peerServer := connect.NewServer()
 	api.RegisterPeerServiceHandler(peerServer, peerService{s})
-	nodeHandler := newConnectHandler(nodeServer)
+	nodeHandler := attachMessageReader(newConnectHandler(nodeServer))
 
 	services := http.NewServeMux()
-	s.credentials.MountIdentityService(services)
-	apiHandler := require(httpserver.LimitStalls(stallTimeout, newConnectHandler(apiServer)), pki.RoleAdmin, pki.RolePublisher, pki.RoleScheduler)
+	identityMux := http.NewServeMux()
+	s.credentials.MountIdentityService(identityMux)
+	services.Handle("/"+api.IdentityServiceName+"/", limitIdentityCalls(identityMux))
+	apiHandler := require(httpserver.LimitStalls(stallTimeout, attachMessageReader(newConnectHandler(apiServer))), pki.RoleAdmin, pki.RolePublisher, pki.RoleScheduler)
 	services.Handle("/"+api.SchedulerServiceName+"/", apiHandler)
 	// The dashboard's calls pass the same authorization and routing as the client's own.
 	localAPI := api.NewSchedulerServiceClient(connect.NewClient(connectinprocess.New(apiServer)))
@@ -119,15 +111,31 @@ func getMessageLimit(procedure string) int {
 
 func exposeController(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// The buffer holds an idle node's report. Larger reads bypass it.
-		const bufferBytes = 128
-		controller := &streamController{http.NewResponseController(writer), bufio.NewReaderSize(request.Body, bufferBytes)}
-		request = request.WithContext(context.WithValue(request.Context(), controllerKey{}, controller))
-		request.Body = struct {
-			io.Reader
-			io.Closer
-		}{controller.body, request.Body}
-		next.ServeHTTP(writer, request)
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))))
+	})
+}
+
+// limitIdentityCalls bounds the memory of callers that may have no name. Like
+// messageReader, it passes only a complete body on.
+func limitIdentityCalls(next http.Handler) http.Handler {
+	slots, errorWriter := httpserver.NewClientLimit(maxIdentityCalls), connecthttp.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		client := httpserver.ParseClient(request.RemoteAddr)
+		if !slots.Acquire(client) {
+			refusal := connect.Errorf(connect.CodeUnavailable, "the address exceeds its share of %d concurrent joins and renewals", maxIdentityCalls)
+			_ = errorWriter.Write(writer, request, refusal) // The client is gone.
+			return
+		}
+		defer slots.Release(client)
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(pki.IdentityRequestTimeout))
+		body, err := io.ReadAll(io.LimitReader(request.Body, envelopeBytes+pki.MaxIdentityRequestBytes+1))
+		if err != nil {
+			_ = errorWriter.Write(writer, request, connect.Errorf(connect.CodeUnavailable, "read the request: %v", err))
+			return
+		}
+		buffered := *request
+		buffered.Body = io.NopCloser(bytes.NewReader(body))
+		next.ServeHTTP(writer, &buffered)
 	})
 }
 

@@ -40,6 +40,8 @@ type leaderRoute struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	batches chan *pb.ReportBatch
+	// queuedBytes is the encoded size of the batches that are queued or in flight.
+	queuedBytes atomic.Int64
 	// failingSince is nil, or the time of the first of the consecutive batches that were lost.
 	failingSince atomic.Pointer[time.Time]
 	// api has its own connection, so that a large request cannot delay the batches.
@@ -118,14 +120,9 @@ func (s *server) newPeerClient(ctx context.Context, name, address string) *conne
 // Forward implements schedulercore.Output. Nodes repeat their reports, so a
 // batch is dropped if there is no leader or its queue is full.
 func (s *server) Forward(batch *pb.ReportBatch) {
-	if route := s.getLeaderRoute(); route != nil {
-		select {
-		case route.batches <- batch:
-			return
-		default:
-		}
+	if route := s.getLeaderRoute(); route == nil || !route.queueBatch(batch) {
+		s.metrics.lostBatches.Inc()
 	}
-	s.metrics.lostBatches.Inc()
 }
 
 // sendBatches overlaps its calls, so that a batch does not wait for the round trip of
@@ -144,9 +141,10 @@ func (s *server) sendBatches(route *leaderRoute) {
 		case <-route.ctx.Done():
 			return
 		case first := <-route.batches:
-			batch := mergeBatches(first, route.batches)
+			batch, queuedBytes := mergeBatches(first, route.batches)
 			s.tasks.Go(func() {
 				defer slots.Release(1)
+				defer route.queuedBytes.Add(-int64(queuedBytes))
 				ctx, cancel := context.WithTimeout(route.ctx, s.getTimeout())
 				defer cancel()
 				_, err := leader.ForwardReports(ctx, batch)
@@ -175,8 +173,8 @@ func (s *server) observeForwarding(route *leaderRoute, err error) {
 }
 
 // mergeBatches appends the queued batches to first, under the newest ID, so that
-// the round-trip time does not limit the rate of batches.
-func mergeBatches(first *pb.ReportBatch, queue <-chan *pb.ReportBatch) *pb.ReportBatch {
+// the round-trip time does not limit the rate of batches. It also returns the sum of their sizes.
+func mergeBatches(first *pb.ReportBatch, queue <-chan *pb.ReportBatch) (*pb.ReportBatch, int) {
 	merged := &pb.ReportBatch{}
 	for batch, size := first, 0; ; batch = <-queue {
 		merged.Id, merged.Overloaded = batch.GetId(), merged.Overloaded || batch.GetOverloaded()
@@ -185,7 +183,7 @@ func mergeBatches(first *pb.ReportBatch, queue <-chan *pb.ReportBatch) *pb.Repor
 		merged.Objects = append(merged.Objects, batch.GetObjects()...)
 		size += proto.Size(batch)
 		if len(queue) == 0 || size >= mergedBatchBytes {
-			return merged
+			return merged, size
 		}
 	}
 }

@@ -1,11 +1,9 @@
 package scheduler
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"io"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -85,7 +83,7 @@ func TestFloodOfReportsIsCoalescedAndRefused(t *testing.T) {
 			return &pb.GatewayMessage{Message: &pb.GatewayMessage_Report{Report: &pb.GatewayReport{Sequence: sequence}}}, nil
 		}}
 		reports := make(chan *pb.GatewayMessage, 1)
-		assert.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(stream.receiveMessages(&streamController{body: bufio.NewReader(strings.NewReader("message"))}, make(chan *pb.Hello, 1), reports)))
+		assert.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(stream.receiveMessages(make(chan *pb.Hello, 1), reports)))
 		assert.EqualValues(t, maxMessageBurst, (<-reports).GetReport().GetSequence())
 	})
 }
@@ -117,7 +115,8 @@ func TestMergeBatchesKeepsOrderAndNewestID(t *testing.T) {
 		queue <- &pb.ReportBatch{Id: &pb.BatchID{Sequence: sequence}, Workers: []*pb.WorkerReport{report}}
 		expected.Workers = append(expected.Workers, report)
 	}
-	assert.True(t, proto.Equal(expected, mergeBatches(<-queue, queue)))
+	merged, _ := mergeBatches(<-queue, queue)
+	assert.True(t, proto.Equal(expected, merged))
 }
 
 func TestHandshakeSlotIsReleasedByItsEndOrByTimeout(t *testing.T) {

@@ -83,6 +83,7 @@ type server struct {
 	events          chan event
 	transfers       transferTable
 	submissions     submissionGroup
+	reportLimiters  reportLimiters
 
 	// settings and isInitialized follow the committed state.
 	settings      atomic.Pointer[settings.Settings]
@@ -180,6 +181,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		probeSlots:           semaphore.NewWeighted(maxConcurrentProbes),
 		scanSlots:            semaphore.NewWeighted(1),
 		restoreSlots:         semaphore.NewWeighted(1),
+		reportLimiters:       newReportLimiters(),
 		ctx:                  ctx,
 	}
 	s.workerGate, s.clientGate = newHandshakeGate(s.waitForWorkerEvents), newHandshakeGate(func() {})

@@ -79,6 +79,10 @@ func (s *server) attachSources(ctx context.Context, update *pb.WorkerUpdate) *pb
 // FindVersions scans the catalog for hashes: an index would take memory for every
 // version, and only a migration searches by hash.
 func (s nodeService) FindVersions(ctx context.Context, request *pb.FindVersionsRequest) (*pb.FindVersionsResponse, error) {
+	const bytesPerVersion = 512
+	if err := reserveResponse(ctx, bytesPerVersion*len(request.GetIds())); err != nil {
+		return nil, err
+	}
 	hashes, err := parseHashes(request.GetSha256())
 	if err != nil {
 		return nil, err

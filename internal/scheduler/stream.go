@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
@@ -18,9 +20,6 @@ import (
 )
 
 const (
-	// reportsPerHeartbeat is the rate, and the burst, at which one node's reports
-	// reach the core. Above it, a report replaces the one that is waiting.
-	reportsPerHeartbeat = 100
 	// Above this rate and burst of messages, the node is disconnected.
 	maxMessagesPerSecond = 2000
 	maxMessageBurst      = 10_000
@@ -32,7 +31,10 @@ const (
 )
 
 // nodeMessage is a WorkerMessage or a GatewayMessage.
-type nodeMessage interface{ GetHello() *pb.Hello }
+type nodeMessage interface {
+	proto.Message
+	GetHello() *pb.Hello
+}
 
 // nodeStream holds what differs between the streams of workers and of gateways.
 type nodeStream[Message nodeMessage, Update any] struct {
@@ -109,9 +111,9 @@ func (n nodeStream[Message, Update]) serve(ctx context.Context, s *server) error
 	defer cancel(nil)
 	defer context.AfterFunc(s.ctx, func() { cancel(errShuttingDown) })()
 	outbox, hellos, reports := newOutbox(cancel), make(chan *pb.Hello, 1), make(chan Message, 1)
-	controller := ctx.Value(controllerKey{}).(*streamController)
+	controller := ctx.Value(controllerKey{}).(*http.ResponseController)
 	var pumps sync.WaitGroup
-	pumps.Go(func() { cancel(n.receiveMessages(controller, hellos, reports)) })
+	pumps.Go(func() { cancel(n.receiveMessages(hellos, reports)) })
 	pumps.Go(func() { cancel(n.sendUpdates(ctx, s, outbox)) })
 	cancel(n.runSession(ctx, s, outbox, hellos, reports))
 
@@ -149,24 +151,26 @@ func (n nodeStream[Message, Update]) runSession(ctx context.Context, s *server, 
 	if err != nil {
 		return convertError(err)
 	}
-	limiter := rate.NewLimiter(rate.Every(s.getSettings().HeartbeatInterval/reportsPerHeartbeat), reportsPerHeartbeat)
+	caller, _ := pki.GetIdentity(ctx)
+	limiter := s.reportLimiters.getLimiter(caller, s.getSettings().HeartbeatInterval)
 	for limiter.Wait(ctx) == nil {
 		select {
 		case <-ctx.Done():
 		case report := <-reports:
+			chargeReport(limiter, report)
 			s.runQueuedEvent(n.queue, func(now time.Duration) { n.deliver(id, report, now) })
+			if len(reports) == 0 {
+				releaseMessages(ctx)
+			}
 		}
 	}
 	return ctx.Err()
 }
 
 // receiveMessages keeps only the newest report, which repeats all that is unresolved.
-func (n nodeStream[Message, Update]) receiveMessages(controller *streamController, hellos chan<- *pb.Hello, reports chan Message) error {
+func (n nodeStream[Message, Update]) receiveMessages(hellos chan<- *pb.Hello, reports chan Message) error {
 	limiter := rate.NewLimiter(maxMessagesPerSecond, maxMessageBurst)
 	for isFirst := true; ; isFirst = false {
-		if err := controller.awaitMessage(); err != nil {
-			return err
-		}
 		message, err := n.receive()
 		switch {
 		case err != nil:

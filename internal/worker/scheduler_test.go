@@ -44,6 +44,7 @@ type scriptedScheduler struct {
 	workers      map[string]*workerRecord
 	orders       map[uint64]*pb.DownloadOrder
 	presignedURL string
+	sourcesError error
 }
 
 type workerRecord struct {
@@ -155,7 +156,11 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 func (s *scriptedScheduler) GetChunkSources(_ context.Context, request *pb.GetChunkSourcesRequest) (*pb.GetChunkSourcesResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	response := &pb.GetChunkSourcesResponse{Url: s.presignedURL}
+	if s.sourcesError != nil {
+		return nil, s.sourcesError
+	}
+	chunk := s.orders[request.Version].GetChunk()
+	response := &pb.GetChunkSourcesResponse{Url: cmp.Or(s.presignedURL, chunk.GetUrl()), PatchUrl: chunk.GetPatch().GetUrl()}
 	for name, record := range s.workers {
 		if record.entries[request.Version].GetState() == stateListed {
 			response.Peers = append(response.Peers, &pb.RoutingWorker{Name: name, Address: record.spec.Address})

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/origin"
@@ -93,17 +94,13 @@ func (f *fetcher) refreshSources(ctx context.Context, cache *sourceCache, versio
 	return nil
 }
 
-// getURL returns "" if the URL has yet to be presigned.
+// getURL returns "" until a scheduler has resolved the URL. It never returns the submitted
+// one, which may lie outside the origins.
 func (c *sourceCache) getURL(request workercore.FetchRequest) string {
-	chunk := request.Order.Chunk
-	known := cmp.Or(c.known.GetUrl(), chunk.Url)
 	if request.Source == sourcePatch {
-		known = cmp.Or(c.known.GetPatchUrl(), chunk.Patch.Url)
+		return c.known.GetPatchUrl()
 	}
-	if strings.HasPrefix(strings.ToLower(known), "s3://") {
-		return ""
-	}
-	return known
+	return c.known.GetUrl()
 }
 
 // resolveURL needs no scheduler while it knows a URL.
@@ -116,11 +113,18 @@ func (f *fetcher) resolveURL(ctx context.Context, cache *sourceCache, request wo
 	}
 	if cache.getURL(request) == "" {
 		err := f.refreshSources(ctx, cache, request.Version)
+		if err == nil && cache.getURL(request) == "" {
+			err = &origin.Error{Kind: origin.KindAccess, Rejected: true, Err: errors.New("the scheduler did not resolve the URL")}
+		}
 		return cache.getURL(request), err
 	}
 	ctx, cancel := context.WithTimeout(ctx, optionalLookupTimeout)
 	defer cancel()
-	if f.refreshSources(ctx, cache, request.Version) != nil {
+	if err := f.refreshSources(ctx, cache, request.Version); connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		// The URL is no longer inside an origin.
+		cache.known = &pb.GetChunkSourcesResponse{}
+		return "", err
+	} else if err != nil {
 		cache.isCurrent.Store(true)
 	}
 	return cache.getURL(request), nil

@@ -3,18 +3,14 @@ package core
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// maxBatchEntries keeps a batch below the message limit. A report counts as
-// several entries, for its fixed fields.
-const (
-	maxBatchEntries  = 50_000
-	entriesPerReport = 16
-	entriesPerError  = 32
-	entriesPerRoot   = 2
-)
+// maxBatchBytes keeps a batch below the message limit.
+const maxBatchBytes = 1 << 20
 
 // urgentBatchesPerDelay bounds the rate of batches: 200 a second at the default settings.
 const urgentBatchesPerDelay = 20
@@ -26,7 +22,7 @@ type forwarder struct {
 	workers            []*pb.WorkerReport
 	gateways           []*pb.GatewayReport
 	objects            []*pb.ObjectReport
-	entryCount         int
+	byteCount          int
 	flushedAt, flushAt time.Duration
 	isOverloaded       bool
 }
@@ -41,28 +37,23 @@ func getFlushInterval(current settings.Settings) time.Duration { return current.
 
 func (c *Core) queueWorkerReport(report *pb.WorkerReport, now time.Duration) {
 	c.forwarder.workers = append(c.forwarder.workers, report)
-	entryCount := len(report.GetComplete()) + len(report.GetAbsent()) + len(report.GetUnknown()) + len(report.GetPeerFaults())
-	entryCount += entriesPerRoot*len(report.GetRoots()) + entriesPerError*(len(report.GetFailures())+len(report.GetProgress()))
-	if report.GetDiskError() != "" {
-		report.DiskError, entryCount = truncateMessage(report.GetDiskError()), entryCount+entriesPerError
-	}
-	c.accountReport(entryCount, len(report.GetComplete())+len(report.GetFailures()) > 0, now)
+	c.accountReport(report, len(report.GetComplete())+len(report.GetFailures()) > 0, now)
 }
 
 func (c *Core) queueGatewayReport(report *pb.GatewayReport, isUrgent bool, now time.Duration) {
 	c.forwarder.gateways = append(c.forwarder.gateways, report)
-	c.accountReport(len(report.GetHotVersions())+len(report.GetUnreachableWorkers())+len(report.GetWorkerFaults())+len(report.GetUnansweredReads()), isUrgent, now)
+	c.accountReport(report, isUrgent, now)
 }
 
 // accountReport schedules the batch of a queued report. isUrgent means that a change may be waiting for it.
-func (c *Core) accountReport(entryCount int, isUrgent bool, now time.Duration) {
+func (c *Core) accountReport(report proto.Message, isUrgent bool, now time.Duration) {
 	f, delay := &c.forwarder, getBatchDelay(c.state.Settings())
 	f.flushAt = min(f.flushAt, now+delay)
 	if isUrgent {
 		f.flushAt = min(f.flushAt, max(now, f.flushedAt+delay/urgentBatchesPerDelay))
 	}
-	f.entryCount += entriesPerReport + entryCount
-	if f.entryCount >= maxBatchEntries {
+	f.byteCount += proto.Size(report)
+	if f.byteCount >= maxBatchBytes {
 		c.flushReports(now)
 	}
 }

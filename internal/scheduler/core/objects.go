@@ -235,7 +235,7 @@ func (c *Core) ObjectChecked(report *pb.ObjectReport, now time.Duration) {
 	delete(c.runningChecks.byVersion, report.GetVersion())
 	report.Error = truncateMessage(report.GetError())
 	c.forwarder.objects = append(c.forwarder.objects, report)
-	c.accountReport(entriesPerError, true, now)
+	c.accountReport(report, true, now)
 }
 
 func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration) {

@@ -68,7 +68,11 @@ func (c *Core) ProbeFinished(name string, session uint64, err error, now time.Du
 // truncateMessage makes a text fit for the log: short, and valid UTF-8.
 func truncateMessage(message string) string {
 	const maxMessageBytes = 400
-	return strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], "")
+	if len(message) > maxMessageBytes {
+		// A substring would keep the whole message in memory.
+		message = strings.Clone(message[:maxMessageBytes])
+	}
+	return strings.ToValidUTF8(message, "")
 }
 
 // detectReturn discards what gateways found while a dead worker was silent. They probe

@@ -15,6 +15,9 @@ import (
 // maxSpecSize also bounds the unknown fields of a spec, which enter the log.
 const maxSpecSize = 4 << 10
 
+// maxReportSize is above that of a report whose lists and messages all have their greatest length.
+const maxReportSize = 5 << 19
+
 type workerStream struct {
 	streamHeader
 	operator string
@@ -46,6 +49,7 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 	if stream == nil {
 		return
 	}
+	truncateReportMessages(report)
 	if err := validateWorkerReport(report); err != nil {
 		c.closeStream(id, err)
 		return
@@ -65,6 +69,16 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 	c.queueWorkerReport(report, now)
 }
 
+func truncateReportMessages(report *pb.WorkerReport) {
+	report.DiskError = truncateMessage(report.GetDiskError())
+	for _, failure := range report.GetFailures() {
+		failure.Message = truncateMessage(failure.GetMessage())
+	}
+	for _, progress := range report.GetProgress() {
+		progress.Error = truncateMessage(progress.GetError())
+	}
+}
+
 func validateWorkerReport(report *pb.WorkerReport) error {
 	longest := max(len(report.GetComplete()), len(report.GetAbsent()), len(report.GetUnknown()), len(report.GetFailures()), len(report.GetProgress()),
 		len(report.GetRoots()), len(report.GetPeerFaults()))
@@ -75,6 +89,8 @@ func validateWorkerReport(report *pb.WorkerReport) error {
 		return state.Errorf(state.Invalid, "a root of the report does not have %d bytes", len(proof.Root{}))
 	case proto.Size(report.GetSpec()) > maxSpecSize:
 		return state.Errorf(state.Invalid, "the spec has %d bytes, expected at most %d", proto.Size(report.GetSpec()), maxSpecSize)
+	case proto.Size(report) > maxReportSize:
+		return state.Errorf(state.Invalid, "the report has %d bytes, expected at most %d", proto.Size(report), maxReportSize)
 	case report.GetSession() == 0:
 		return state.Errorf(state.Invalid, "the report has no session")
 	case report.GetIncarnation() == 0:

@@ -18,8 +18,8 @@ import (
 
 // Limits of IdentityService, which anonymous clients can reach.
 const (
-	maxIdentityRequestBytes = 32 << 10
-	identityRequestTimeout  = 10 * time.Second
+	MaxIdentityRequestBytes = 32 << 10
+	IdentityRequestTimeout  = 10 * time.Second
 )
 
 // MountIdentityService registers IdentityService on a scheduler's mux, which must
@@ -28,9 +28,9 @@ func (c *Credentials) MountIdentityService(mux *http.ServeMux) {
 	server := connect.NewServer()
 	chunkschedv1connect.RegisterIdentityServiceHandler(server, identityService{c})
 	procedures := http.NewServeMux()
-	connecthttp.Mount(procedures, server, append(httpserver.ConnectOptions(), connecthttp.WithReadMaxBytes(maxIdentityRequestBytes))...)
+	connecthttp.Mount(procedures, server, append(httpserver.ConnectOptions(), connecthttp.WithReadMaxBytes(MaxIdentityRequestBytes))...)
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(identityRequestTimeout))
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(IdentityRequestTimeout))
 		procedures.ServeHTTP(writer, request)
 	})
 	mux.Handle(chunkschedv1connect.IdentityServiceJoinProcedure, handler)

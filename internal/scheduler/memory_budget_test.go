@@ -1,0 +1,88 @@
+package scheduler
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestMemoryBudgetBoundsOperatorsAndRoles(t *testing.T) {
+	budget := newMemoryBudget()
+	var reservations []*memoryReservation
+	reserveAs := func(role pki.Role, operator string, byteCount int) error {
+		identity := pki.Identity{Role: role, Name: fmt.Sprint("node-", len(reservations)), Operator: operator}
+		reservations = append(reservations, &memoryReservation{budget: budget, scopes: listMemoryScopes(identity)})
+		return reservations[len(reservations)-1].reserveBytes(byteCount)
+	}
+	for _, operator := range []string{"first", "second"} {
+		for range maxOperatorMemory / maxNodeMemory {
+			require.NoError(t, reserveAs(pki.RoleWorker, operator, maxNodeMemory))
+		}
+		require.ErrorContains(t, reserveAs(pki.RoleWorker, operator, 1<<20), operator)
+	}
+	require.ErrorContains(t, reserveAs(pki.RoleWorker, "third", 1<<20), "all workers")
+	for range 2000 {
+		require.NoError(t, reserveAs(pki.RoleWorker, "third", unaccountedMemory))
+	}
+	require.NoError(t, reserveAs(pki.RoleGateway, "", maxNodeMemory))
+	for _, reservation := range reservations {
+		reservation.releaseBytes()
+	}
+	assert.Empty(t, budget.reservedBytes)
+}
+
+func TestLargestImportFitsInMemoryLimit(t *testing.T) {
+	change := &pb.ChangeRequest{}
+	for key := range int64(1000) {
+		change.Add = append(change.Add, &pb.ChunkSpec{Start: key, End: key + 1, Url: fmt.Sprintf("s3://archive/blocks/%d", key), Size: 5e8, Sha256: strings.Repeat("a", 64)})
+	}
+	binary, err := proto.Marshal(change)
+	require.NoError(t, err)
+	binaryElements, err := estimateBinaryElements(binary, change.ProtoReflect().Descriptor())
+	require.NoError(t, err)
+	text, err := protojson.Marshal(change)
+	require.NoError(t, err)
+	for size, elementBytes := range map[int]int{len(binary): binaryElements, len(text): estimateJSONElements(text)} {
+		byteCount := memoryPerByte*size + elementBytes
+		assert.Less(t, byteCount*maxSubmitBytes/size, maxClientMemory)
+		assert.Less(t, byteCount*200, maxClientRoleMemory-maxClientMemory, "200,000 chunks fit beside any other caller")
+	}
+}
+
+func TestLargeReportsDisplaceNoSmallOne(t *testing.T) {
+	route := &leaderRoute{batches: make(chan *pb.ReportBatch, maxQueuedBatches)}
+	large := &pb.WorkerReport{DiskError: strings.Repeat("x", 2<<20)}
+	for range 100 {
+		route.queueBatch(&pb.ReportBatch{Workers: []*pb.WorkerReport{{Name: "healthy"}, large}})
+	}
+	require.Len(t, route.batches, 100)
+	byteCount := 0
+	for range 100 {
+		batch := <-route.batches
+		byteCount += proto.Size(batch)
+		assert.Equal(t, "healthy", batch.Workers[0].Name)
+	}
+	assert.Less(t, byteCount, maxQueuedBatchBytes)
+}
+
+func TestLargeReportDelaysTheNextStreamByOneHeartbeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiters, worker, startedAt := newReportLimiters(), pki.Identity{Name: "worker"}, time.Now()
+		for range 11 {
+			limiter := limiters.getLimiter(worker, time.Second)
+			require.NoError(t, limiter.Wait(t.Context()))
+			chargeReport(limiter, &pb.WorkerReport{DiskError: strings.Repeat("x", 4<<20)})
+		}
+		assert.InDelta(t, 9, time.Since(startedAt).Seconds(), 0.1)
+	})
+}
