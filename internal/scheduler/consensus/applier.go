@@ -52,6 +52,7 @@ func (a *applier) Apply(entry *raft.Log) any {
 			node.fail(fmt.Errorf("load the backup that log entry %d restores: %w; if a newer release wrote it, upgrade this scheduler", entry.Index, err))
 			return nil
 		}
+		node.recordOwnDigest(entry.Index)
 		node.recordApplied(getPosition(entry))
 		node.proposals.resolve(header, result, err)
 	}
@@ -102,6 +103,7 @@ func (a *applier) Restore(source io.ReadCloser) error {
 		return err
 	}
 	snapshot, _ := a.node.store.getSnapshot()
+	a.node.recordOwnDigest(snapshot.Index)
 	a.node.recordApplied(snapshot)
 	return nil
 }

@@ -20,6 +20,8 @@ type compactor struct {
 	isDue         signal
 	// entryCount and byteCount measure what was applied since the last compaction.
 	entryCount, byteCount atomic.Int64
+	// discardCount is the number of calls of DiscardAppliedEntries that no compaction has followed.
+	discardCount atomic.Int64
 }
 
 func newCompactor(store *store, config *Config) *compactor {
@@ -48,11 +50,22 @@ func (c *compactor) recordEntry(size int) {
 	}
 }
 
+// DiscardAppliedEntries starts a compaction without trailing entries, so that no member
+// replays an entry that this node has applied. The StateMachine may call it.
+func (n *Node) DiscardAppliedEntries() {
+	n.compactor.discardCount.Add(1)
+	n.compactor.isDue.notify()
+}
+
 func (n *Node) compactLog(instance *raft.Raft) error {
 	c := n.compactor
 	entryCount, byteCount := c.entryCount.Load(), c.byteCount.Load()
 	meanEntrySize := byteCount/max(entryCount, 1) + 1
 	trailingCount := uint64(min(c.maxEntryCount, c.getMaxByteCount()/meanEntrySize) / trailingDivisor)
+	discardCount := c.discardCount.Load()
+	if discardCount > 0 {
+		trailingCount = 0
+	}
 	err := n.updateRaftConfig(instance, func(config *raft.ReloadableConfig) { config.TrailingLogs = trailingCount })
 	if err != nil {
 		return err
@@ -62,6 +75,7 @@ func (n *Node) compactLog(instance *raft.Raft) error {
 	}
 	c.entryCount.Add(-entryCount)
 	c.byteCount.Add(-byteCount)
+	c.discardCount.Add(-discardCount)
 	return nil
 }
 
@@ -74,7 +88,7 @@ func (n *Node) runCompaction(instance *raft.Raft) {
 		case <-n.store.snapshotDamaged:
 		}
 		// Raft logs the cause of a failure.
-		for n.compactor.exceedsThreshold() || n.store.needsNewSnapshot() {
+		for n.compactor.exceedsThreshold() || n.compactor.discardCount.Load() > 0 || n.store.needsNewSnapshot() {
 			err := n.compactLog(instance)
 			if err != nil && n.store.needsNewSnapshot() {
 				// A follower waits for a checkpoint, which another leader may have. A failure is repeated.

@@ -12,6 +12,8 @@ func (n *Node) DescribeProblem() string {
 	switch {
 	case n.hasDiskFailed.Load():
 		return "its disk has failed: " + diskDescription
+	case n.hasDiverged.Load():
+		return "its state differs from another scheduler's, and none confirms it: " + n.describeRemedy()
 	case latency > n.timeouts.minDisk:
 		return "its disk is slow or failing: " + diskDescription
 	case !isClosed(n.recovery.answered):
@@ -27,6 +29,8 @@ func (n *Node) describeRemedy() string {
 	latency, _ := n.store.disk.getLatency()
 	needsProof := !isClosed(n.recovery.answered) || !n.recovery.allowsCandidate(n.store.getLastPosition())
 	switch {
+	case n.hasDiverged.Load():
+		return fmt.Sprintf("once both other schedulers serve, stop %s, empty its data directory %s, and start it again", n.config.Name, n.config.Directory)
 	case latency > n.timeouts.minDisk:
 		return fmt.Sprintf("repair the disk of %s, or move its data directory to another disk", n.config.Name)
 	case needsProof && !n.recovery.getEvidence().showsLostData():

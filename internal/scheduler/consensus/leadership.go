@@ -46,7 +46,7 @@ func isLeaderOf(instance *raft.Raft, term uint64) bool {
 
 // canLead does not rely on Raft's role alone, which cannot change while its main goroutine waits for the disk.
 func (n *Node) canLead(instance *raft.Raft, term uint64) bool {
-	return isLeaderOf(instance, term) && !n.hasDiskFailed.Load()
+	return isLeaderOf(instance, term) && !n.hasDiskFailed.Load() && !n.hasDiverged.Load()
 }
 
 // submitProposals passes the period's entries to Raft until ctx ends. It blocks while the disk does.

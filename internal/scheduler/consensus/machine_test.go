@@ -28,6 +28,7 @@ func (h *testHistory) record(index int, command string) {
 
 // testMachine appends each command to a list and returns its index.
 type testMachine struct {
+	testDivergence
 	// history is nil in tests that replace the state.
 	history    *testHistory
 	applyDelay time.Duration

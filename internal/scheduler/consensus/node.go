@@ -32,6 +32,7 @@ type Node struct {
 	streams   *streamLayer
 	transport *transport
 	applier   *applier
+	agreement *agreement
 	compactor *compactor
 	proposals *proposalQueue
 	transfers chan transferRequest
@@ -41,6 +42,8 @@ type Node struct {
 	// While hasDiskFailed is set, the node exchanges no Raft message. diskChanged wakes runLeadership.
 	hasDiskFailed atomic.Bool
 	diskChanged   signal
+	// hasDiverged also notifies diskChanged; see agreement.go.
+	hasDiverged atomic.Bool
 
 	// ctx ends at Close or at a fatal error.
 	ctx        context.Context
@@ -62,6 +65,7 @@ func Open(config Config) (*Node, error) {
 		members:     config.listMemberNames(),
 		timeouts:    deriveTimeouts(config.HeartbeatInterval),
 		logger:      cmp.Or(config.Logger, slog.Default()).With("component", "consensus"),
+		agreement:   newAgreement(&config),
 		peers:       map[string]*peer{},
 		proposals:   &proposalQueue{hasEntries: newSignal()},
 		transfers:   make(chan transferRequest),
@@ -137,6 +141,7 @@ func (n *Node) run() {
 
 	n.goroutines.Go(n.transport.forwardRequests)
 	n.goroutines.Go(n.replaceSlowLeader)
+	n.goroutines.Go(func() { n.replaceDivergedLeader(instance) })
 	n.goroutines.Go(func() { n.runLeadership(instance) })
 	n.goroutines.Go(func() { n.runCompaction(instance) })
 	n.goroutines.Go(func() { n.adaptElectionTimeout(instance) })
@@ -188,9 +193,9 @@ func (n *Node) fail(err error) {
 // Failed delivers the error that stopped the node, such as a corrupt snapshot. The caller must still call Close.
 func (n *Node) Failed() <-chan error { return n.failed }
 
-// IsReady reports whether this node has applied an entry that was committed after Open, and its disk works.
+// IsReady reports whether this node has applied an entry that was committed after Open, its disk works, and it has not diverged.
 func (n *Node) IsReady() bool {
-	return isClosed(n.recovery.ready) && !n.hasDiskFailed.Load() && !n.applier.hasFailed.Load()
+	return isClosed(n.recovery.ready) && !n.hasDiskFailed.Load() && !n.applier.hasFailed.Load() && !n.hasDiverged.Load()
 }
 
 // GetLeader returns the name of the leader and the address at which this node

@@ -94,6 +94,7 @@ func (n *Node) handleAnswer(p *peer, address string, sent incarnation, status *n
 		n.fail(fmt.Errorf("save the incarnation of %q: %w", p.name, err))
 		return
 	}
+	n.recordPeerDigest(status)
 	n.recovery.recordAnswer(sent, status)
 	if err := p.addresses.recordSuccess(address, status.Address); err != nil {
 		n.fail(fmt.Errorf("save the address of %q: %w", p.name, err))

@@ -23,6 +23,7 @@ const (
 	StateRecovering  MemberState = "recovering"
 	StateUnreachable MemberState = "unreachable"
 	StateDiskFailed  MemberState = "disk_failed"
+	StateDiverged    MemberState = "diverged"
 )
 
 func (s MemberState) isServing() bool { return s == StateLeader || s == StateFollower }
@@ -61,6 +62,7 @@ type nodeStatus struct {
 	Problem          string            `json:"problem"`
 	Remedy           string            `json:"remedy"`
 	NeedsBothPeers   bool              `json:"needs_both_peers"`
+	Digest           stateDigest       `json:"digest"`
 }
 
 // confirmsIncarnation reports whether id is the latest incarnation of name. A node that may
@@ -78,6 +80,7 @@ func (n *Node) buildStatus() *nodeStatus {
 		NeedsBothPeers: !isClosed(n.recovery.answered) && n.recovery.getEvidence().showsLostData(),
 	}
 	status.MarkIncarnation, status.PeerIncarnations = n.store.mark.getIncarnations()
+	status.Digest = n.agreement.getNewestDigest()
 	status.DiskLatency, _ = n.store.disk.getLatency()
 	return status
 }
@@ -151,6 +154,8 @@ func (n *Node) getState() MemberState {
 	switch {
 	case n.hasDiskFailed.Load():
 		return StateDiskFailed
+	case n.hasDiverged.Load():
+		return StateDiverged
 	case instance == nil || !n.IsReady():
 		return StateRecovering
 	case instance.State() == raft.Leader:

@@ -24,6 +24,8 @@ type store struct {
 	entrySizes entrySizes
 	disk       *diskMonitor
 	mark       *markFile
+	// onCommand is Config.OnStoredCommand.
+	onCommand func(data []byte)
 	// snapshotDamaged wakes the compactor.
 	snapshotDamaged signal
 
@@ -45,7 +47,7 @@ func openStore(config *Config, disk *diskMonitor, mark *markFile, logger hclog.L
 	if err != nil {
 		return nil, err
 	}
-	s := &store{directory: config.Directory, members: members, lock: lock, disk: disk, mark: mark, snapshotDamaged: newSignal()}
+	s := &store{directory: config.Directory, members: members, lock: lock, disk: disk, mark: mark, snapshotDamaged: newSignal(), onCommand: config.OnStoredCommand}
 	err = convertPanic(func() error { return s.openDatabase(filepath.Join(config.Directory, logFileName)) })
 	if err != nil {
 		return nil, errors.Join(describeCorruption(err), lock.Unlock())

@@ -34,6 +34,9 @@ func (s *store) verifyLog() error {
 				historyID = string(entry.Data)
 			}
 		}
+		if s.onCommand != nil && entry.Type == raft.LogCommand && decodeEntryHeader(&entry).kind == kindCommand {
+			s.onCommand(entry.Data)
+		}
 		previous = getPosition(&entry)
 		s.entrySizes.addEntries(&entry)
 	}
