@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"path"
+	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -34,6 +36,9 @@ type PutOptions struct {
 //
 // If the object resembles the chunks that it replaces, Put also uploads a patch, from
 // which their holders build it. A failure to make the patch does not fail Put.
+//
+// Repeating a Put repairs a missing or wrong object. A wrong one takes a new change, even
+// with the same idempotency key.
 func (c *Client) Put(ctx context.Context, dataset string, object Object, options PutOptions) (*pb.Change, error) {
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
@@ -97,5 +102,30 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if addsVersion {
 		chunk.Patch = job.waitForPatch()
 	}
+	if preview.Id != 0 && upload.Generation > 0 {
+		version, err := findVersionWithEarlierGeneration(replaced, chunk)
+		if err != nil {
+			return nil, err
+		}
+		if version != 0 {
+			// The idempotency key would return the first change, and leave its wrong object in use.
+			options.IdempotencyKey, options.Replace, options.ExpectedVersions = "", nil, []uint64{version}
+		}
+	}
 	return c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions)
+}
+
+// findVersionWithEarlierGeneration returns the visible version that differs from chunk only
+// in the generation of its upload, or zero.
+func findVersionWithEarlierGeneration(replaced replacedChunks, chunk *pb.ChunkSpec) (uint64, error) {
+	visible, err := replaced.listChunks()
+	if err != nil || len(visible) != 1 {
+		return 0, err
+	}
+	current := visible[0].Chunk
+	directory, _ := path.Split(chunk.Url)
+	if current.Start != chunk.Start || current.End != chunk.End || current.Url == chunk.Url || !strings.HasPrefix(current.Url, directory+chunk.Sha256) {
+		return 0, nil
+	}
+	return visible[0].Version, nil
 }

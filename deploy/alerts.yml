@@ -116,6 +116,16 @@ groups:
           summary: "Worker {{ $labels.worker }} is faulty"
           runbook: docs/operations.md#chunkschedworkerfaulty
 
+      - alert: ChunkschedOriginFailing
+        expr: >-
+          (max by (job) (chunksched_origin_failing)
+          or max by (job) (last_over_time(chunksched_origin_failing[10m]))) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Downloads from the origin fail"
+          runbook: docs/operations.md#chunkschedoriginfailing
+
       - alert: ChunkschedOriginObjectWrong
         expr: >-
           (max by (job) (chunksched_wrong_objects)

@@ -47,6 +47,7 @@ tests:
       - {series: 'chunksched_certificate_expiry_timestamp_seconds{job="c"}', values: 2505600x400}
       - {series: 'chunksched_gateway_stale{job="c"}', values: 1x400}
       - {series: 'chunksched_faulty_worker{job="c",worker="w"}', values: _x5 1x395}
+      - {series: 'chunksched_origin_failing{job="c"}', values: 0x5 1x395}
       - {series: 'chunksched_wrong_objects{job="c"}', values: 0x5 1x395}
       - {series: 'chunksched_silent_gateway{job="c",gateway="g"}', values: _x5 1x395}
       - {series: 'chunksched_gateways{job="c"}', values: 1x5 0x395}
@@ -77,6 +78,7 @@ tests:
           - {labels: '{alertname="ChunkschedPaused"}', value: 1}
           - {labels: '{alertname="ChunkschedCertificateExpiring"}', value: 1}
           - {labels: '{alertname="ChunkschedWorkerFaulty"}', value: 1}
+          - {labels: '{alertname="ChunkschedOriginFailing"}', value: 1}
           - {labels: '{alertname="ChunkschedOriginObjectWrong"}', value: 1}
           - {labels: '{alertname="ChunkschedGatewaySilent"}', value: 1}
           - {labels: '{alertname="ChunkschedNoGateway"}', value: 1}

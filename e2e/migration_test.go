@@ -96,13 +96,16 @@ func (m migration) writeInputs(w workspace, originURL string) (heldBytes int) {
 // runMigration follows docs/migration.md.
 func runMigration(w workspace, m migration) {
 	t := w.t
-	var heldRequestCount, otherRequestCount atomic.Int64
+	var heldRequestCount, otherRequestCount, checkCount atomic.Int64
 	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		key, err := strconv.Atoi(strings.TrimSuffix(request.URL.Path[1:], ".jsonl"))
 		assert.NoError(t, err)
-		if key < m.heldCount {
+		switch {
+		case strings.Contains(request.UserAgent(), "scheduler"):
+			checkCount.Add(1)
+		case key < m.heldCount:
 			heldRequestCount.Add(1)
-		} else {
+		default:
 			otherRequestCount.Add(1)
 		}
 		http.ServeContent(writer, request, "", time.Time{}, strings.NewReader(buildRows(key, key+1, 0)))
@@ -159,7 +162,8 @@ func runMigration(w workspace, m migration) {
 	// A change of the import has about a thousandth of its chunks, and waits for all of them.
 	waitForCount(t, "visible chunks", m.heldCount-m.objectCount/1000, countVisible)
 	logProgress("published the adopted chunks")
-	assert.Zero(t, heldRequestCount.Load()+otherRequestCount.Load(), "origin requests during the migration")
+	assert.Zero(t, heldRequestCount.Load()+otherRequestCount.Load(), "workers' origin requests during the migration")
+	waitForCount(t, "checks of sizes and hashes", 2*(m.heldCount-m.objectCount/1000), func() int { return int(checkCount.Load()) })
 
 	w.runCommand("pause rebalance")     // A later move would count as a download of a held object.
 	w.runCommand("config set cycle=3s") // A download that is six cycles late gets a replacement, which would count too.

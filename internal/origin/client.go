@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
@@ -62,7 +63,7 @@ func (c *Client) openResponse(ctx context.Context, objectURL, rangeHeader string
 		// Closing an unread body closes the connection, which ends the transfer.
 		response.Body.Close()
 	}
-	return nil, fmt.Errorf("GET %s: %w", redactURL(objectURL), err)
+	return nil, fmt.Errorf("%s%s: %w", nodeprotocol.RefusalPrefix, redactURL(objectURL), err)
 }
 
 func (c *Client) send(ctx context.Context, method, objectURL, rangeHeader string) (*http.Response, error) {
@@ -114,7 +115,9 @@ func checkContentRange(response *http.Response, selected Range) error {
 	}
 	switch {
 	case size != selected.ObjectSize:
-		return newSizeError(size, selected)
+		err := newSizeError(size, selected)
+		err.IsConclusive = true
+		return err
 	case first != selected.Offset || last != selected.Offset+selected.Length-1,
 		response.ContentLength >= 0 && response.ContentLength != selected.Length:
 		return newAccessError("the server answered with Content-Range %.80q and Content-Length %d, expected %d bytes at offset %d",

@@ -44,7 +44,10 @@ type Error struct {
 	RetryAfter time.Duration
 	// Rejected means that certainly no byte of the object was transferred.
 	Rejected bool
-	Err      error
+	// IsConclusive means that a KindObject comes from the storage itself. A proxy without
+	// a backend also answers 404.
+	IsConclusive bool
+	Err          error
 }
 
 func (e *Error) Error() string { return e.Err.Error() }
@@ -86,9 +89,9 @@ func classifyResponse(response *http.Response) *Error {
 	case response.Request.URL.Query().Has("X-Amz-Signature") && IsSignatureError(code, detail):
 		result.Kind = KindExpired
 	case status == http.StatusNotFound, status == http.StatusGone:
-		result.Kind = KindObject
+		result.Kind, result.IsConclusive = KindObject, code == "NoSuchKey" || response.Header.Get(fileOriginHeader) != ""
 	case status == http.StatusRequestedRangeNotSatisfiable:
-		result.Kind = KindObject
+		result.Kind, result.IsConclusive = KindObject, true
 		detail = fmt.Sprintf("the object is shorter than its declared size (Content-Range %q)", response.Header.Get("Content-Range"))
 	case status/100 == 3:
 		detail = "redirects are not followed: configure the target as the origin"

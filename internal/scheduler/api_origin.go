@@ -107,6 +107,7 @@ func (s apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigin
 	}
 	response, err := readLinearizable(ctx, s.server, func(time.Duration) (*pb.CollectOriginResponse, error) {
 		objects, nextCursor := s.machine.State().ListCollectableUploads(minAge, request.GetCursor())
+		objects = s.machine.State().ExcludeRebuildSources(objects)
 		return &pb.CollectOriginResponse{Objects: objects, NextCursor: nextCursor}, s.machine.State().RequireVersion(2, "origin gc")
 	})
 	if err != nil || request.GetDryRun() || len(response.GetObjects()) == 0 {

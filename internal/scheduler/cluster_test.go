@@ -45,6 +45,8 @@ type cluster struct {
 	objectDirectory string
 	// forbiddenPaths has the paths that the origin answers with 403.
 	forbiddenPaths sync.Map
+	// interceptOrigin, if set before the start, reports whether it has answered a request to the origin.
+	interceptOrigin func(http.ResponseWriter, *http.Request) bool
 }
 
 // member is a scheduler whose port stays bound while it is stopped.
@@ -103,6 +105,9 @@ func newLogger(t testing.TB) *slog.Logger {
 func newCluster(t testing.TB, heartbeatInterval string) *cluster {
 	c := &cluster{t: t, objectDirectory: t.TempDir()}
 	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if c.interceptOrigin != nil && c.interceptOrigin(writer, request) {
+			return
+		}
 		if _, isForbidden := c.forbiddenPaths.Load(request.URL.Path); isForbidden {
 			writer.WriteHeader(http.StatusForbidden)
 			return

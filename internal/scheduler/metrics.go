@@ -124,6 +124,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"faulty_workers", "Workers that are quarantined, or whose downloads keep failing.", float64(len(status.FaultyWorkers))},
 		{"quarantined_workers", "Workers whose copies count toward no floor because of a fault.", float64(quarantinedCount)},
 		{"silent_gateways", "Gateways that have stopped reporting.", float64(len(status.SilentGateways))},
+		{"origin_failing", "1 while so many workers fail to download from the origin that the fault is not theirs.", convertBool(status.OriginProblem != "")},
 		{"wrong_objects", "Visible versions whose object in the origin is missing or wrong.", float64(len(status.WrongObjects))},
 		{"unverified_objects", "Objects in the origin that await a scheduler's check.", float64(unverifiedCount)},
 		{"repair_remaining_bytes", "Bytes to copy until every visible chunk has its floor.", float64(status.RepairRemainingBytes)},

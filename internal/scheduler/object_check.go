@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
@@ -23,10 +24,13 @@ const (
 	// enough for 900 patched chunks of 500 MB an hour.
 	backgroundBytesPerSecond = 125e6
 	objectBufferBytes        = 256 << 10
-	// wrongObjectAttempts must agree that an object is wrong, because that fails its change.
+	// wrongObjectAttempts must agree that an object is wrong.
 	wrongObjectAttempts = 3
 	// stallTimeoutFactor times getTimeout is how long the origin may send nothing.
 	stallTimeoutFactor = 2
+	// A check that stays below minCheckBytesPerSecond for rateIntervalCycles yields its slot.
+	minCheckBytesPerSecond = 1e6
+	rateIntervalCycles     = 5
 )
 
 var errOtherContents = errors.New("the object has other contents")
@@ -52,7 +56,8 @@ func (s *server) checkObject(check schedulercore.ObjectCheck) *pb.ObjectReport {
 		return report
 	}
 	report.State, report.Error = state.ObjectUnchecked, err.Error()
-	if s.isObjectAtFault(check, err) {
+	report.ContentsWrong = format.IsInvalid(err) || errors.Is(err, errOtherContents)
+	if report.GetContentsWrong() || s.isObjectAtFault(check, err) {
 		report.State = state.ObjectWrong
 	} else {
 		s.observeOriginFailure(&pb.ProbeOriginRequest{Object: check.Spec})
@@ -60,14 +65,46 @@ func (s *server) checkObject(check schedulercore.ObjectCheck) *pb.ObjectReport {
 	return report
 }
 
+// isObjectAtFault reports whether err is a refusal that concerns this object, and not the whole origin.
 func (s *server) isObjectAtFault(check schedulercore.ObjectCheck, err error) bool {
-	if origin.GetKind(err) != origin.KindAccess {
-		return origin.GetKind(err) == origin.KindObject || format.IsInvalid(err) || errors.Is(err, errOtherContents)
+	refusal, isRefusal := errors.AsType[*origin.Error](err)
+	switch {
+	case !isRefusal || refusal.Kind != origin.KindObject && refusal.Kind != origin.KindAccess:
+		return false
+	case refusal.Kind == origin.KindObject && check.IsBackground:
+		// That only raises a warning, which a later check can end.
+		return true
+	case refusal.IsConclusive && len(check.References) < 2:
+		// Only the absence of several objects suggests an outage, such as an unmounted disk.
+		return true
 	}
-	if check.Reference == nil {
-		return s.findPeerWithOriginAccess(&pb.ProbeOriginRequest{Object: check.Spec}) == ""
-	}
-	return s.probeOrigin(s.ctx, &pb.ProbeOriginRequest{Object: check.Reference}) == nil
+	return slices.ContainsFunc(slices.Concat(check.References, check.Siblings), func(reference *pb.ChunkSpec) bool {
+		return s.checkObjectSize(reference) == nil
+	}) && (refusal.Kind == origin.KindObject || s.findPeerWithOriginAccess(&pb.ProbeOriginRequest{Object: check.Spec}) == "")
+}
+
+func (s *server) checkObjectSize(object *pb.ChunkSpec) error {
+	return s.readObject(schedulercore.ObjectCheck{StoredChunk: schedulercore.StoredChunk{Spec: object}}, &pb.ObjectReport{})
+}
+
+// newRateMonitor returns a writer that demotes the version's check once it is slow for a whole interval.
+func (s *server) newRateMonitor(version uint64, interval time.Duration) io.Writer {
+	startedAt, byteCount, isDemoted := time.Now(), 0, false
+	return writerFunc(func(data []byte) (int, error) {
+		byteCount += len(data)
+		elapsed := time.Since(startedAt)
+		if isDemoted || elapsed < interval {
+			return len(data), nil
+		}
+		if float64(byteCount) < minCheckBytesPerSecond*elapsed.Seconds() {
+			s.runEvent(func(time.Duration) { isDemoted = s.core.DemoteObjectCheck(version) })
+			if !isDemoted {
+				return 0, fmt.Errorf("the origin has sent only %d bytes in %s", byteCount, elapsed.Round(time.Millisecond))
+			}
+		}
+		startedAt, byteCount = time.Now(), 0
+		return len(data), nil
+	})
 }
 
 // readObject fills in report, unless it fails.
@@ -95,7 +132,7 @@ func (s *server) readObject(check schedulercore.ObjectCheck, report *pb.ObjectRe
 		}
 		return len(data), s.backgroundReads.WaitN(ctx, len(data))
 	})
-	return verifyContents(object, check, progress, report)
+	return verifyContents(object, check, io.MultiWriter(progress, s.newRateMonitor(check.Version, rateIntervalCycles*s.getSettings().Cycle)), report)
 }
 
 // verifyContents sets the root and the format of report.

@@ -3,13 +3,17 @@ package scheduler_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"lukechampine.com/blake3"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -39,6 +43,9 @@ func TestPatchedChangeFailsWithoutItsWholeObject(t *testing.T) {
 	c := startCluster(t)
 	m := c.members[0]
 	c.createDatasets(m, "blocks")
+	c.startWorker(m.address, "worker")
+	// Its object shows that the origin works.
+	c.waitForEnd(m, c.writeRowObject(2))
 	assert.Contains(t, c.waitForEnd(m, addPatch(c.buildChange("blocks", 0, 1))).Error, "404")
 	request := addPatch(c.writeRowObject(1))
 	c.writeObject("1", "short")
@@ -78,7 +85,7 @@ func TestRefusalFailsAChangeOnlyIfItConcernsTheObject(t *testing.T) {
 	c.waitUntil("the change fails", func() bool { return strings.Contains(getChange().Error, "403") })
 }
 
-func TestObjectThatNoWorkerReadsIsHashedInTheBackground(t *testing.T) {
+func TestObjectThatNoWorkerReadsIsHashedBeforeVisibility(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	m := c.members[0]
@@ -89,16 +96,81 @@ func TestObjectThatNoWorkerReadsIsHashedInTheBackground(t *testing.T) {
 	c.waitForEnd(m, &pb.ChangeRequest{Dataset: "blocks", Replace: []*pb.KeyRange{{Start: 1, End: 2}}})
 
 	// The worker links its retired copy.
-	chunk := addPatch(request).Add[0]
-	chunk.Url, chunk.Root, request.Force = c.originURL+"/copy.jsonl", fmt.Sprintf("%x", blake3.Sum256([]byte(buildRow(1)))), true
-	c.writeObject("copy.jsonl", buildRow(2))
-	require.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, c.waitForEnd(m, request).State)
-	countWrongObjects := func() int {
-		status, err := m.admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
-		require.NoError(t, err)
-		return len(status.WrongObjects)
-	}
-	c.waitUntil("the object is reported", func() bool { return countWrongObjects() == 1 })
+	request.Add[0].Url, request.Force = c.originURL+"/copy.jsonl", true
+	c.writeObject("copy.jsonl", `{"key": 1}`)
+	require.Contains(t, c.waitForEnd(m, request).Error, "SHA-256")
+	require.Contains(t, c.waitForEnd(m, addPatch(request)).Error, "SHA-256")
 	c.writeObject("copy.jsonl", buildRow(1))
-	c.waitUntil("the report ends", func() bool { return countWrongObjects() == 0 })
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, c.waitForEnd(m, request).State)
+}
+
+func TestRefusalWithoutAReadableObjectFailsNoChange(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "20s")
+	var checkCounts [2]atomic.Int32
+	c.interceptOrigin = func(writer http.ResponseWriter, request *http.Request) bool {
+		index := request.URL.Path[1] - '0'
+		if !strings.Contains(request.UserAgent(), "worker") {
+			checkCounts[index].Add(1)
+		}
+		writer.WriteHeader([]int{http.StatusForbidden, http.StatusNotFound}[index])
+		return true
+	}
+	c.startMembers(c.members...)
+	m := c.members[0]
+	c.createDatasets(m, "blocks")
+	c.startWorker(m.address, "worker")
+	ids := []uint64{c.submitChange(m, c.writeRowObject(0)).Id, c.submitChange(m, c.writeRowObject(1)).Id}
+	// Probes count too. The delays between the checks add up to over 100 cycles.
+	c.waitUntil("the scheduler has checked repeatedly", func() bool { return checkCounts[0].Load() >= 8 && checkCounts[1].Load() >= 12 })
+	for _, id := range ids {
+		response, err := m.admin.GetChange(t.Context(), &pb.GetChangeRequest{Id: id})
+		require.NoError(t, err)
+		assert.Equal(t, pb.ChangeState_CHANGE_STATE_PENDING, response.Change.State, response.Change.Error)
+	}
+}
+
+func TestRefusedObjectFailsItsChangeAlthoughTheReplacedOneIsRefusedToo(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	m := c.members[0]
+	c.createDatasets(m, "blocks")
+	c.startWorker(m.address, "worker")
+	c.waitForEnd(m, c.writeRowObject(1))
+	request := c.writeRowObject(2)
+	c.waitForEnd(m, request)
+	request.Add[0].Url, request.Add[0].Sha256 = c.originURL+"/missing", strings.Repeat("a", 64)
+	c.forbiddenPaths.Store("/2", true)
+	c.forbiddenPaths.Store("/missing", true)
+	assert.Contains(t, c.waitForEnd(m, request).Error, "403")
+}
+
+func TestTricklingObjectsDoNotBlockOtherChecks(t *testing.T) {
+	t.Parallel()
+	const tricklingCount, size = 20, 1 << 20
+	c := newCluster(t, "20s")
+	var startedCount atomic.Int32
+	c.interceptOrigin = func(writer http.ResponseWriter, request *http.Request) bool {
+		if !strings.HasSuffix(request.URL.Path, ".slow") {
+			return false
+		}
+		startedCount.Add(1)
+		for ctxtime.Sleep(request.Context(), 50*time.Millisecond) {
+			_, _ = writer.Write([]byte{0})
+			_ = http.NewResponseController(writer).Flush()
+		}
+		return true
+	}
+	c.startMembers(c.members...)
+	m := c.members[0]
+	c.createDatasets(m, "blocks")
+	for key := range int64(tricklingCount) {
+		request := addPatch(c.buildChange("blocks", key, 1))
+		request.Add[0].Url, request.Add[0].Size = request.Add[0].Url+".slow", size
+		c.submitChange(m, request)
+	}
+	c.waitUntil("every slow check runs", func() bool { return startedCount.Load() >= tricklingCount })
+	request := addPatch(c.writeRowObject(50))
+	c.writeObject("50", `{"key": 50}`)
+	assert.Contains(t, c.waitForEnd(m, request).Error, "SHA-256")
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/origin"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -61,7 +60,7 @@ func (s *server) probeOrigin(ctx context.Context, probe *pb.ProbeOriginRequest) 
 		defer cancel()
 		return s.origins.ProbeUploads(ctx)
 	}
-	err := s.readObject(schedulercore.ObjectCheck{StoredChunk: schedulercore.StoredChunk{Spec: probe.GetObject()}}, &pb.ObjectReport{})
+	err := s.checkObjectSize(probe.GetObject())
 	if origin.GetKind(err) == origin.KindObject {
 		// An answer about the object shows that the origin admits this scheduler.
 		return nil

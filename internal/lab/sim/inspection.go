@@ -75,7 +75,7 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 	case !check.ReadsContents:
 		result.State = state.ObjectPresent
 	case formatDigest(object) != check.Spec.Sha256:
-		result.State, result.Error = state.ObjectWrong, errWrongHash.Error()
+		result.State, result.Error, result.ContentsWrong = state.ObjectWrong, errWrongHash.Error(), true
 	default:
 		result.State, result.Root, result.Format = state.ObjectVerified, encodeRoot(object), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
 		rate := objectHashRate

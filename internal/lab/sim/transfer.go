@@ -90,7 +90,7 @@ func (t *transfer) receive(any) {
 	case s.now < t.process.host.originDeniesUntil:
 		t.reject(0, workercore.FaultAccess, "the origin answered 403")
 	case !exists:
-		t.reject(0, workercore.FaultObject, "the origin answered 404")
+		t.reject(0, workercore.FaultObject, "GET of the object: the origin answered 404")
 	default:
 		t.deliverBytes(t.request.Length)
 	}

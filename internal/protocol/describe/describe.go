@@ -93,6 +93,9 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 		names := strings.Join(silent[:min(len(silent), maxListedItems)], ", ")
 		warnings = append(warnings, fmt.Sprintf("silent gateways (%d): %s; 'node mark-dead NAME' forgets one that is gone for good", len(silent), names))
 	}
+	if problem := status.GetOriginProblem(); problem != "" {
+		warnings = append(warnings, "downloads from the origin fail: "+problem)
+	}
 	faulty := status.GetFaultyWorkers()
 	for _, worker := range faulty[:min(len(faulty), maxListedItems)] {
 		warnings = append(warnings, fmt.Sprintf("worker %s is faulty: %s", worker.GetName(), worker.GetReason()))

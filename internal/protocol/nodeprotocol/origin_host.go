@@ -8,3 +8,7 @@ func GetOriginHost(objectURL string) string {
 	host, _, _ := strings.Cut(location, "/")
 	return host
 }
+
+// RefusalPrefix starts the message of a download that failed on a response's status or
+// headers, and not on the object's bytes. Workers of every release send it.
+const RefusalPrefix = "GET "

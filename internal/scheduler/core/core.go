@@ -61,6 +61,7 @@ type Explainer interface {
 	GetRemainingBytes(version *state.Version) int64
 	SumRemainingBytes() int64
 	ExplainWorker(worker *state.Worker) string
+	ExplainOrigin() string
 	GetDownloadRate(worker *state.Worker) (rate float64, isMeasured bool)
 	ExplainChange(change *state.Change) (readyCount int, reason string)
 	ExplainVersion(version *state.Version) string

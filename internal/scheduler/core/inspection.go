@@ -8,7 +8,8 @@ import (
 // Inspector is the part of Output that reads chunks. The driver answers every
 // request exactly once, in bounded time, even after StepDown.
 type Inspector interface {
-	// CheckObject reads from the origin. The driver answers with ObjectChecked.
+	// CheckObject reads from the origin. The driver answers with ObjectChecked, and
+	// calls DemoteObjectCheck before that if the origin is slow.
 	CheckObject(check ObjectCheck)
 	// AuditWorker makes proven reads from a worker. The driver answers with AuditFinished.
 	AuditWorker(audit Audit)
@@ -32,9 +33,9 @@ type ObjectCheck struct {
 	ReadsContents bool
 	// IsBackground means that the version is visible, so that no change waits for the check.
 	IsBackground bool
-	// Reference is another object on the same host that has been readable, or nil. If the
-	// origin refuses that too, its refusal says nothing about this object.
-	Reference *pb.ChunkSpec
+	// References are objects of visible versions on the same host, and Siblings those of
+	// the same change. If the origin refuses them all, its refusal says nothing about this object.
+	References, Siblings []*pb.ChunkSpec
 }
 
 // Audit requests a proven read of each of a worker's Copies. All have a root.

@@ -1,20 +1,19 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file schedules the leader's own reads of the origin: for an object that no worker
-// may ever read because they patch or link its version, for one that workers are refused or
+// may ever read because they patch, link or adopt its version, for one that workers are refused or
 // find wrong, and for a root on which the holders do not agree. A new leader finds the unchecked
 // objects in the state. A check outlives the term that started it, and its result goes to the
 // current leader, so that frequent failovers cannot starve a long one.
@@ -25,17 +24,24 @@ type checkKind int
 const (
 	checkSize checkKind = iota
 	checkPendingContents
+	checkBulkContents
 	checkVisibleContents
+	// checkSlowContents has no queue; see DemoteObjectCheck.
+	checkSlowContents
 	checkNothing
 )
 
 // maxRunningChecks limits each kind. A check of the size costs one round trip, and one of
 // the contents up to a core. The driver also limits the bandwidth of background checks.
-var maxRunningChecks = [checkNothing]int{checkSize: 64, checkPendingContents: 8, checkVisibleContents: 4}
+var maxRunningChecks = [checkNothing]int{checkSize: 64, checkPendingContents: 8, checkBulkContents: 8, checkVisibleContents: 4, checkSlowContents: 64}
 
 // maxRecheckDelays is the longest time between two checks of a visible version's wrong
 // object, in multiples of repair_delay.
 const maxRecheckDelays = 30
+
+// minRefusalCycles is the time for which the origin must refuse an object at every check,
+// before that fails its change.
+const minRefusalCycles = 30
 
 // runningChecks holds the checks that the driver has not answered.
 type runningChecks struct {
@@ -48,6 +54,8 @@ type objectTable struct {
 	queues [checkNothing][]*objectTask
 	// dirty holds the tasks to review in the next cycle.
 	dirty []*objectTask
+	// takesNewest selects the end of each queue from which the next check starts.
+	takesNewest [checkNothing]bool
 }
 
 type objectTask struct {
@@ -60,11 +68,13 @@ type objectTask struct {
 	isReportedWrong bool
 	// refusedOperators have had a worker that the origin refused, since the last successful check.
 	refusedOperators []string
-	// report is the last result, until a cycle has taken it.
+	// report is the last result, until it has taken effect.
 	report       *pb.ObjectReport
 	lastError    string
 	failureCount int
 	retryAt      time.Duration
+	// refusalDeadline is when an unbroken series of refusals becomes final, or zero.
+	refusalDeadline time.Duration
 }
 
 func (t *objectTable) getTask(version *state.Version) *objectTask {
@@ -81,6 +91,19 @@ func (t *objectTable) markDirty(task *objectTask) {
 	if !task.isDirty {
 		task.isDirty, t.dirty = true, append(t.dirty, task)
 	}
+}
+
+// popTask alternates between the ends of a queue, so that a large import neither
+// delays a later correction nor starves.
+func (t *objectTable) popTask(kind checkKind) (task *objectTask) {
+	queue := t.queues[kind]
+	if last := len(queue) - 1; t.takesNewest[kind] {
+		task, queue[last], t.queues[kind] = queue[last], nil, queue[:last]
+	} else {
+		task, queue[0], t.queues[kind] = queue[0], nil, queue[1:]
+	}
+	task.isQueued, t.takesNewest[kind] = false, !t.takesNewest[kind]
+	return task
 }
 
 // observeObject follows every change of a version.
@@ -107,14 +130,28 @@ func (l *leader) receiveDownloadFailures(worker *state.Worker, failures []*pb.Do
 		}
 		version := l.state.Version(failure.GetVersion())
 		switch {
-		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS:
-			l.objects.recordRefusal(version, worker.Operator)
 		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT && version.Phase == state.Visible:
-			task := l.objects.getTask(version)
-			task.isReportedWrong = true
-			l.objects.markDirty(task)
+			l.objects.recordSuspicion(version)
+		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT, failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS:
+			l.objects.recordRefusal(version, worker.Operator)
 		}
 	}
+}
+
+// receiveSuspectObjects heeds only a worker that is downloading the version, or has just done so.
+func (l *leader) receiveSuspectObjects(worker *state.Worker, versionIDs []uint64) {
+	for _, id := range versionIDs {
+		replica := l.findReplica(worker, id)
+		if replica != nil && (replica.State == state.Assigned || l.state.GetCommitAge(replica.Since) < l.settings.SilenceTimeout()) {
+			l.objects.recordSuspicion(l.state.Version(id))
+		}
+	}
+}
+
+func (t *objectTable) recordSuspicion(version *state.Version) {
+	task := t.getTask(version)
+	task.isReportedWrong = true
+	t.markDirty(task)
 }
 
 func (t *objectTable) recordRefusal(version *state.Version, operator string) {
@@ -134,10 +171,13 @@ func (l *leader) getNeededCheck(task *objectTask) checkKind {
 	version := task.version
 	needsRoot := task.isRootRequested && l.state.NeedsRoot(version)
 	isUnverified := task.isReportedWrong || version.Object != state.ObjectVerified
+	needsContents := version.Phase == state.Pending && (needsRoot || l.state.NeedsObjectHash(version))
 	switch {
-	case version.Phase == state.Pending && needsRoot:
+	case needsContents && version.Change.IsBulk():
+		return checkBulkContents
+	case needsContents:
 		return checkPendingContents
-	case version.Phase == state.Pending && (version.Object == state.ObjectUnchecked || task.isWidelyRefused()):
+	case version.Phase == state.Pending && (version.AwaitsObjectCheck() || task.isWidelyRefused()):
 		return checkSize
 	case version.Phase == state.Visible && (needsRoot || isUnverified):
 		return checkVisibleContents
@@ -155,8 +195,9 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 		switch {
 		case t.tasks[task.version] != task:
 		case task.report != nil && !step.IsFull():
-			l.addObjectResult(step, task.version, task.report)
-			task.report = nil
+			if !l.addObjectResult(step, task.version, task.report) {
+				task.report = nil
+			}
 			t.markDirty(task)
 		case task.report == nil && kind == checkNothing:
 			if task.version.Phase != state.Pending {
@@ -171,29 +212,31 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 	l.startObjectChecks()
 }
 
-func (l *leader) addObjectResult(step *planner.Step, version *state.Version, report *pb.ObjectReport) {
+// addObjectResult reports whether the report is still needed, because the step may be fenced.
+func (l *leader) addObjectResult(step *planner.Step, version *state.Version, report *pb.ObjectReport) bool {
 	result := report.GetState()
 	if result == state.ObjectVerified && l.state.NeedsRoot(version) {
 		l.addRoot(step, version, proof.Root(report.GetRoot()), report.GetFormat())
 	}
 	switch {
 	case !version.IsLive() || result == version.Object || result == state.ObjectUnchecked:
-	case result == state.ObjectPresent && version.Object != state.ObjectUnchecked:
-		// Another scheduler has already checked the contents.
+	case result == state.ObjectPresent && (!version.AwaitsObjectCheck() || l.state.NeedsObjectHash(version)):
+		// Another scheduler has already checked the contents, or the size is not enough.
 	case result == state.ObjectWrong && version.Phase == state.Pending:
 		message := fmt.Sprintf("chunk %d:%d: %s", version.Start, version.End, report.GetError())
 		step.Add(&pb.Operation{Kind: state.OpFailChange, Change: version.Change.ID, Message: message})
 	default:
 		step.Add(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: result})
+		return true
 	}
+	return false
 }
 
 func (l *leader) startObjectChecks() {
 	t, running := &l.objects, &l.core.runningChecks
 	for kind := range checkNothing {
 		for len(t.queues[kind]) > 0 && running.counts[kind] < maxRunningChecks[kind] {
-			task := t.queues[kind][0]
-			t.queues[kind][0], t.queues[kind], task.isQueued = nil, t.queues[kind][1:], false
+			task := t.popTask(kind)
 			_, isRunning := running.byVersion[task.version.ID]
 			if isRunning || task.isDirty || l.getNeededCheck(task) != kind {
 				t.markDirty(task)
@@ -202,31 +245,21 @@ func (l *leader) startObjectChecks() {
 			running.byVersion[task.version.ID] = kind
 			running.counts[kind]++
 			l.core.output.CheckObject(ObjectCheck{
-				StoredChunk: describeStoredChunk(task.version), Reference: l.findReference(task.version),
-				ReadsContents: kind != checkSize, IsBackground: kind == checkVisibleContents,
+				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, IsBackground: kind == checkVisibleContents,
+				References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 			})
 		}
 	}
 }
 
-// findReference tries the version that this one replaces, and the last one of each dataset.
-func (l *leader) findReference(version *state.Version) *pb.ChunkSpec {
-	routing := l.core.machine.routing
-	candidates := []*snapshot.Chunk{routing.Lookup(version.Dataset.Name, version.Start)}
-	for dataset := range routing.Datasets() {
-		_, end, _ := dataset.Bounds()
-		candidates = append(candidates, dataset.Lookup(end-1))
-	}
-	for _, chunk := range candidates {
-		if chunk == nil || chunk.Version == version.ID {
-			continue
-		}
-		reference := l.state.Version(chunk.Version)
-		if nodeprotocol.GetOriginHost(reference.URL) == nodeprotocol.GetOriginHost(version.URL) {
-			return reference.ToSpec()
-		}
-	}
-	return nil
+// DemoteObjectCheck frees the slot of a running check whose object arrives slowly. If
+// too many are slow, it reports false, and the driver must end the check.
+func (c *Core) DemoteObjectCheck(version uint64) bool {
+	running := &c.runningChecks
+	running.counts[running.byVersion[version]]--
+	running.counts[checkSlowContents]++
+	running.byVersion[version] = checkSlowContents
+	return running.counts[checkSlowContents] <= maxRunningChecks[checkSlowContents]
 }
 
 // ObjectChecked answers Inspector.CheckObject, and takes ownership of the report.
@@ -256,6 +289,15 @@ func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration)
 		task.failureCount++
 	} else {
 		task.refusedOperators = nil
+	}
+	if isWrong && isPending && !report.GetContentsWrong() {
+		task.refusalDeadline = cmp.Or(task.refusalDeadline, now+minRefusalCycles*l.settings.Cycle)
+		if now < task.refusalDeadline {
+			task.report, task.retryAt = nil, min(task.retryAt, task.refusalDeadline)
+			return
+		}
+	} else {
+		task.refusalDeadline = 0
 	}
 	if isWrong && isPending || l.isAwaitingPublication(version) {
 		l.requestCycle(now)

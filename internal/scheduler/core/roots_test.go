@@ -16,6 +16,8 @@ import (
 
 const jsonLines = pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
 
+const wrongHashMessage = "another SHA-256"
+
 var trueRoot, falseRoot = bytes.Repeat([]byte{1}, 32), bytes.Repeat([]byte{2}, 32)
 
 // submitChunk submits version 1, and runs until it is assigned.
@@ -46,7 +48,8 @@ func (h *harness) answerCheck(result pb.ObjectState, message string) schedulerco
 	require.Len(h.t, h.checks, 1)
 	check := h.checks[0]
 	h.checks = nil
-	h.core.ObjectChecked(&pb.ObjectReport{Version: check.Version, State: result, Error: message, Root: trueRoot, Format: jsonLines}, h.now)
+	h.core.ObjectChecked(&pb.ObjectReport{Version: check.Version, State: result, Error: message, Root: trueRoot, Format: jsonLines,
+		ContentsWrong: message == wrongHashMessage}, h.now)
 	h.runFor(200 * time.Millisecond)
 	return check
 }
@@ -112,41 +115,4 @@ func (h *harness) getChange() *pb.Change {
 	change, err := h.core.GetChange(1, h.now)
 	require.NoError(h.t, err)
 	return change
-}
-
-func TestPatchedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
-	h := newPatchedHarness(t)
-	h.answerCheck(state.ObjectUnchecked, "connection refused")
-	h.runFor(2 * time.Second)
-	assert.Contains(t, h.getChange().GetWaitingReason(), "connection refused")
-	assert.False(t, h.answerCheck(state.ObjectPresent, "").ReadsContents)
-	require.Equal(t, state.Visible, h.getVersion().Phase)
-
-	h.restartFromCheckpoint()
-	h.runFor(time.Second)
-	assert.True(t, h.answerCheck(state.ObjectWrong, "another SHA-256").IsBackground)
-	h.runFor(3 * time.Second)
-	assert.Equal(t, []uint64{1}, h.getStatus().GetWrongObjects())
-
-	h.answerCheck(state.ObjectVerified, "")
-	h.runFor(time.Minute)
-	assert.Empty(t, h.getStatus().GetWrongObjects(), "the object has been restored")
-	assert.Empty(t, h.checks)
-}
-
-func TestMissingObjectFailsAPatchedChange(t *testing.T) {
-	h := newPatchedHarness(t)
-	h.answerCheck(state.ObjectWrong, "status 404")
-	assert.Equal(t, pb.ChangeState_CHANGE_STATE_FAILED, h.getChange().GetState())
-	assert.Contains(t, h.getChange().GetError(), "status 404")
-}
-
-func TestRootIsHashedAfterTheSizeCheckHasFinished(t *testing.T) {
-	h := newHarness(t, 1)
-	h.submitChunk(1, testPatch)
-	h.answerCheck(state.ObjectPresent, "")
-	h.runFor(3 * time.Second)
-	h.completeChunk(trueRoot)
-	h.answerCheck(state.ObjectVerified, "")
-	assert.Equal(t, state.Visible, h.getVersion().Phase)
 }

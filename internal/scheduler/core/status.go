@@ -31,6 +31,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 	}
 	status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
 	l.countNodes(status, now)
+	status.OriginProblem = l.planner.ExplainOrigin()
 	if status.GetAliveWorkers()+status.GetSuspectWorkers() > 0 {
 		status.WatermarkAgeSeconds = c.commitTimes.GetAgeAbove(c.state.Watermark(), now).Seconds()
 	}

@@ -60,6 +60,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	}
 	l.receiveRoots(worker, report.GetRoots())
 	l.receiveDownloadFailures(worker, report.GetFailures())
+	l.receiveSuspectObjects(worker, report.GetSuspectObjects())
 	l.receiveWorkerFaults(tracker, report)
 	if l.extraCycleAt == timeline.Never && l.isUrgentReport(worker, report) {
 		l.requestCycle(now)

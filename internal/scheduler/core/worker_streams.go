@@ -81,7 +81,7 @@ func truncateReportMessages(report *pb.WorkerReport) {
 
 func validateWorkerReport(report *pb.WorkerReport) error {
 	longest := max(len(report.GetComplete()), len(report.GetAbsent()), len(report.GetUnknown()), len(report.GetFailures()), len(report.GetProgress()),
-		len(report.GetRoots()), len(report.GetPeerFaults()))
+		len(report.GetRoots()), len(report.GetPeerFaults()), len(report.GetSuspectObjects()))
 	switch {
 	case longest > nodeprotocol.MaxReportEntries:
 		return state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, nodeprotocol.MaxReportEntries)

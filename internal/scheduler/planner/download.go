@@ -18,6 +18,8 @@ type download struct {
 	destination *node
 	// source is the peer that uploads it, or nil.
 	source *node
+	// readsPeer is the worker's own report. Without a source, the origin has failed it.
+	readsPeer bool
 	// reason can rise above firstReason, which is that of its assignment.
 	reason, firstReason pb.Reason
 	assignedAt          time.Duration
@@ -225,8 +227,8 @@ func (p *Planner) pruneDownloads(current *node) {
 func (p *Planner) recordCompletion(entry *download) {
 	current := entry.destination
 	current.health.recordSuccess(entry, p.now)
-	if entry.isFromOrigin() {
-		p.originSuccessAt = p.now
+	if entry.isFromOrigin() && (!entry.readsPeer || entry.lastError != "") {
+		p.recordOriginSuccess()
 	}
 	for _, reason := range servingOrder {
 		if nodeprotocol.Precedes(reason, entry.reason) {

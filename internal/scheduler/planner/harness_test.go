@@ -183,6 +183,13 @@ func (h *harness) planCycle() *planner.Step {
 			h.runWorker(worker, step)
 		}
 	}
+	for change := range h.PendingChanges() {
+		for _, version := range change.Adds {
+			if version.Object == state.ObjectAdopted {
+				step.Add(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectPresent})
+			}
+		}
+	}
 	h.planner.Plan(step)
 	h.collector.Plan(step)
 	return step

@@ -24,6 +24,8 @@ type health struct {
 	failedAt     time.Duration
 	// failedAtOrigin means that only a download from the origin shows a recovery.
 	failedAtOrigin bool
+	// isLastFailureAmbiguous means that the worker is among the originFailures.
+	isLastFailureAmbiguous bool
 	// penalty adds to its expected finish times until penaltyUntil, and has doubled
 	// penaltyCount times. It excludes no worker, because an outage of the origin hits all.
 	penalty, penaltyUntil time.Duration
@@ -52,6 +54,9 @@ func (p *Planner) recordFailure(current *node, message string, isAtOrigin bool) 
 	h.lastFailure, h.failedAtOrigin, h.failedAt = message, isAtOrigin, p.now
 	if isNew {
 		h.failureCount++
+	}
+	if isAtOrigin {
+		p.originFailures.add(current, isNew, p.now)
 	}
 	if h.penalty > 0 {
 		return
@@ -92,10 +97,14 @@ func (p *Planner) updateHealth(current *node, diskError string) {
 
 // describeFailures returns "" for a single failure whose penalty has ended.
 func (h *health) describeFailures() string {
+	count := h.failureCount
+	if h.isLastFailureAmbiguous && h.failedAtOrigin {
+		count--
+	}
 	switch {
-	case h.failureCount > 1:
-		return fmt.Sprintf("its last %d downloads failed: %s", h.failureCount, h.lastFailure)
-	case h.penalty > 0:
+	case count > 1:
+		return fmt.Sprintf("its last %d downloads failed: %s", count, h.lastFailure)
+	case count == 1 && h.penalty > 0:
 		return "its last download failed: " + h.lastFailure
 	}
 	return ""

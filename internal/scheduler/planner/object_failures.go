@@ -3,12 +3,15 @@ package planner
 import (
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
-// A change fails only if workers of several operators find its object at fault, and none
-// has the bytes. Workers that lie fail at once and stay empty, so they would be every
+// The planner fails a change only if workers of several operators find its object's bytes
+// wrong, and none has the right ones. It leaves the origin's refusals to the leader's own
+// checks, because an outage causes them too. Workers that lie fail at once and stay empty, so they would be every
 // version's cheapest destinations. Further attempts therefore go to random workers.
 
 const (
@@ -22,6 +25,7 @@ const (
 // recordObjectFailure keeps repeated attempts of one worker only as far as they count.
 func (t *task) recordObjectFailure(worker *state.Worker, message string) {
 	t.failureMessage = message
+	t.hasRefusal = strings.HasPrefix(message, nodeprotocol.RefusalPrefix) || t.hasRefusal && len(t.objectFailures) > 0
 	if len(t.objectFailures) < minObjectFailures || !slices.Contains(t.objectFailures, worker) {
 		t.objectFailures = append(t.objectFailures, worker)
 	}
@@ -63,7 +67,7 @@ func (p *Planner) handleObjectFailures(task *task, c *replicaSummary) (isSuspend
 	if task.change != nil && p.hasCompleteCopy(version) {
 		// The object is right, so the fault is those workers'.
 		for _, worker := range task.objectFailures {
-			if current := p.fleet.nodes[worker]; current != nil {
+			if current := p.fleet.nodes[worker]; current != nil && !task.wasWidelyRefused {
 				p.recordFailure(current, task.failureMessage+", although another worker got the object", true)
 			}
 		}
@@ -77,6 +81,11 @@ func (p *Planner) handleObjectFailures(task *task, c *replicaSummary) (isSuspend
 	switch {
 	case len(c.incoming) > 0:
 		// That download may yet prove the others wrong.
+	case task.hasRefusal || p.hasCompleteCopy(version):
+		task.objectFailures, task.failedOn, task.wasWidelyRefused = nil, nil, task.hasRefusal
+		task.retryCount = task.failedRoundCount
+		task.failedRoundCount++
+		p.backOff(task, message)
 	case task.change != nil:
 		p.failChange(task, message)
 	default:

@@ -39,7 +39,7 @@ const maxShareReleases = 3
 // canReleaseOriginShare reports whether the download, as a straggler, would be cancelled
 // before it has a replacement.
 func (p *Planner) canReleaseOriginShare(task *task, entry *download) bool {
-	if p.settings.OriginBudget == 0 || !entry.isFromOrigin() {
+	if p.settings.OriginBudget == 0 || !entry.isFromOrigin() || entry.readsPeer && entry.written > 0 && entry.lastError == "" {
 		return false
 	}
 	current := entry.destination

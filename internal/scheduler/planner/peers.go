@@ -44,7 +44,8 @@ func (p *Planner) getBusySeconds(current *node, from, to float64) (busySeconds f
 // one, isWorthWaiting means that a holder is only busy; otherwise the source is the origin.
 func (p *Planner) selectSource(version *state.Version, reason pb.Reason, accepted *offer) (source *node, isWorthWaiting bool) {
 	destination, model := accepted.node, &p.fleet.model
-	if p.settings.PreferOrigin || accepted.isLocal || !hasCurrentFeatures(destination.worker) {
+	needsPeer := p.isObjectSuspect(version)
+	if p.settings.PreferOrigin && !needsPeer || accepted.isLocal || !hasCurrentFeatures(destination.worker) {
 		return nil, false
 	}
 	tolerance, timeout := p.fleet.getTolerance(), policies[reason].peerTimeout
@@ -57,7 +58,7 @@ func (p *Planner) selectSource(version *state.Version, reason pb.Reason, accepte
 		holder := p.fleet.getNode(version.Replicas[i].Worker)
 		uploadSeconds := model.getDuration(float64(version.Size), holder.getUploadRate())
 		isTooSlow := uploadSeconds-accepted.duration > maxSlowdown || uploadSeconds > max(maxPeerSlowdown*accepted.duration, model.slackSeconds)
-		if isTooSlow || holder.health.diskError != "" {
+		if isTooSlow && !needsPeer || holder.health.diskError != "" {
 			continue
 		}
 		duration := max(uploadSeconds, accepted.duration)
@@ -77,9 +78,15 @@ func (p *Planner) selectSource(version *state.Version, reason pb.Reason, accepte
 	return source, isWorthWaiting && source == nil
 }
 
+// isObjectSuspect reports whether the slowest holder is a better source than the origin.
+func (p *Planner) isObjectSuspect(version *state.Version) bool {
+	task := p.tasks[version]
+	return version.Object == state.ObjectWrong || task != nil && len(task.objectFailures) > 0
+}
+
 // findSource returns the peer for a demand, or nil for the origin, unless the demand must wait.
 func (p *Planner) findSource(task *task, reason pb.Reason, accepted *offer) (source *node, mustWait bool) {
-	if p.arePeersSaturated(reason) && p.canUseSource(accepted, nil) {
+	if p.arePeersSaturated(reason) && !p.isObjectSuspect(task.version) && p.canUseSource(accepted, nil) {
 		return nil, false
 	}
 	source, isWorthWaiting := p.selectSource(task.version, reason, accepted)

@@ -65,6 +65,7 @@ type Planner struct {
 	spareCredit float64
 	// originSuccessAt is when a download from the origin was last completed.
 	originSuccessAt time.Duration
+	originFailures  originFailures
 	// drawCount seeds the pseudorandom choice of workers.
 	drawCount uint32
 
@@ -99,6 +100,9 @@ type task struct {
 	// failedOn holds the workers whose download failed. objectFailures holds those that
 	// found the object at fault, one for each attempt.
 	failedOn, objectFailures []*state.Worker
+	// hasRefusal means that one of objectFailures got no bytes, and wasWidelyRefused
+	// that such failures have reached their quorum.
+	hasRefusal, wasWidelyRefused bool
 	// drawsAtRandom means that the cheapest workers may be failing without a penalty:
 	// they blame the object, or only an earlier leader saw them fail.
 	drawsAtRandom bool

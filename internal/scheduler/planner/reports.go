@@ -115,7 +115,8 @@ func (p *Planner) observeProgress(entry *download, progress *pb.DownloadProgress
 		if entry.isLocal {
 			entry.transferSize, written = min(max(progress.GetTransferSize(), 0), size), progress.GetWritten()
 		}
-		if source != pb.TransferSource_TRANSFER_SOURCE_PEER {
+		entry.readsPeer = source == pb.TransferSource_TRANSFER_SOURCE_PEER
+		if !entry.readsPeer {
 			p.setSource(entry, nil)
 		}
 		if entry.isLocal != wasLocal {

@@ -45,7 +45,7 @@ func (s *State) ExplainUnverified(version *Version) string {
 	switch {
 	case s.proofsRequired && s.NeedsRoot(version):
 		return "the root of its Merkle tree is not yet agreed"
-	case version.Object == ObjectUnchecked:
+	case version.AwaitsObjectCheck():
 		return "its object in the origin is not yet checked"
 	}
 	return ""
@@ -92,6 +92,9 @@ func (s *State) requireObjectCheck(version *Version) {
 
 // wasObjectVerified reports whether a former version has shown that the URL has these bytes.
 func (s *State) wasObjectVerified(version *Version) bool {
+	if s.HasVersion3() && s.wasObjectFoundWrong(version) {
+		return false
+	}
 	return slices.ContainsFunc(s.listFormerVersions(version.SHA256), func(former *Version) bool {
 		return former.URL == version.URL && former.VisibleFrom != 0 && former.Object == ObjectVerified
 	})

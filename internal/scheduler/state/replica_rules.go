@@ -20,6 +20,9 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 	switch kind, current := operation.GetKind(), replica.State; {
 	case kind == OpRecordComplete && isCurrentReport && current == Assigned:
 		next = Confirmed
+		if worker.Spec.GetAdopts() {
+			s.recordAdoption(version)
+		}
 	case kind == OpRecordComplete && isCurrentReport && current == Cancelling:
 		next = Retired
 	case kind == OpRecordAbsent && isCurrentReport && current != Assigned:
@@ -117,6 +120,7 @@ func (s *State) recordUnknownCopy(operation *pb.Operation, worker *Worker) bool 
 	} else if version.FindReplica(worker) != nil {
 		return false
 	}
+	s.recordAdoption(version)
 	s.setReplica(version, worker, Retired)
 	return true
 }

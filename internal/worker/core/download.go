@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -42,6 +43,8 @@ type download struct {
 	untrusted bool
 	// hasFailedVerification means that untrusted bytes have been discarded once.
 	hasFailedVerification bool
+	// objectError is why the origin's own bytes have failed verification. Only peers are tried then.
+	objectError string
 
 	source    source
 	retries   retryState
@@ -148,7 +151,7 @@ func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
 	// A new number means that the entry has left ASSIGNED in between.
 	isNewOrder := previous == nil || previous.Number != order.Number
 	if isNewOrder {
-		d.failure, d.hasFailedVerification, d.failedMethods = nil, false, [methodCount]bool{}
+		d.failure, d.hasFailedVerification, d.objectError, d.failedMethods = nil, false, "", [methodCount]bool{}
 	}
 	if isNewOrder || previous.GetSource().GetId() != order.Source.GetId() {
 		d.selectPlannedSource()
@@ -192,8 +195,13 @@ func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now t
 		d.abandonMethod()
 	case fault == FaultDisk:
 		d.fail(pb.FailureKind_FAILURE_KIND_DISK, message)
+	case d.objectError != "":
+		d.fail(pb.FailureKind_FAILURE_KIND_OBJECT, d.objectError)
 	case !d.untrusted:
-		d.fail(pb.FailureKind_FAILURE_KIND_OBJECT, message)
+		d.objectError = cmp.Or(message, "the object fails verification")
+		d.retries.originResult = FetchResult{Fault: FaultObject, Message: d.objectError}
+		c.recordSuspectObject(d, now)
+		d.selectNextPeer()
 	case d.hasFailedVerification:
 		d.fail(pb.FailureKind_FAILURE_KIND_ACCESS, "the origin is unavailable, and the bytes of peers fail verification: "+message)
 	default:

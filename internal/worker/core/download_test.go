@@ -157,7 +157,9 @@ func TestWrongHashIsRetriedOnceAfterResume(t *testing.T) {
 		h.startWorker().advanceTime(time.Minute)
 		var offsets []int64
 		for _, request := range h.requests {
-			offsets = append(offsets, request.Offset)
+			if request.Source == sourceOrigin {
+				offsets = append(offsets, request.Offset)
+			}
 		}
 		assert.Equal(t, expectedOffsets, offsets)
 		require.Len(t, h.report.Failures, 1)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -43,4 +44,27 @@ func (c *Core) listPeerFaults(now time.Duration) []*pb.WorkerFault {
 		faults = append(faults, known.fault)
 	}
 	return faults
+}
+
+// suspectObject is repeated like a peerFault.
+type suspectObject struct {
+	version   uint64
+	expiresAt time.Duration
+}
+
+// recordSuspectObject keeps a repair from peers from hiding the loss of the durable copy.
+func (c *Core) recordSuspectObject(d *download, now time.Duration) {
+	isKnown := slices.ContainsFunc(c.reporter.suspectObjects, func(known suspectObject) bool { return known.version == d.version })
+	if d.order.Published && !isKnown && len(c.reporter.suspectObjects) < nodeprotocol.MaxReportEntries {
+		c.reporter.suspectObjects = append(c.reporter.suspectObjects, suspectObject{d.version, now + c.settings.SilenceTimeout()})
+		c.reporter.changed = true
+	}
+}
+
+func (r *reporter) listSuspectObjects(now time.Duration) (versions []uint64) {
+	r.suspectObjects = slices.DeleteFunc(r.suspectObjects, func(known suspectObject) bool { return now >= known.expiresAt })
+	for _, known := range r.suspectObjects {
+		versions = append(versions, known.version)
+	}
+	return versions
 }

@@ -29,6 +29,8 @@ const (
 type reporter struct {
 	versions [differenceCount]btree.Set[uint64]
 	failed   btree.Set[uint64]
+	// suspectObjects belong to published versions.
+	suspectObjects []suspectObject
 	// changed means that a list has gained a version since the last report.
 	changed bool
 	// phase is the offset of periodic reports, as a fraction of the heartbeat interval.
@@ -113,6 +115,7 @@ func (c *Core) sendReport(now time.Duration) {
 		Leaving:         c.leaving,
 		DiskError:       c.diskError,
 		PeerFaults:      c.listPeerFaults(now),
+		SuspectObjects:  c.reporter.listSuspectObjects(now),
 	}
 	if c.session.incarnation == 0 {
 		report.Spec = c.spec

@@ -9,13 +9,15 @@ import (
 
 // This file selects where a download's ranges come from. The order's peer, if it has one,
 // is tried once. Then each round tries the origin and a few other holders without delay,
-// and ends with a backoff.
+// and ends with a backoff. An origin that has sent wrong bytes is left out.
 
 const (
 	// peersPerRound is the number of peers tried before the origin is tried again.
 	peersPerRound = 3
 	// maxPatchAttempts keeps one transient error from costing a whole download.
 	maxPatchAttempts = 3
+	// maxPeerOnlyRounds without any byte end a download whose object is wrong.
+	maxPeerOnlyRounds = 8
 )
 
 // source is one attempt to read from the origin or a peer.
@@ -49,8 +51,9 @@ func (d *download) selectPlannedSource() {
 	d.source = source{attempt: d.source.attempt + 1, isPeer: peer != nil, plannedPeer: peer, needsProbe: peer != nil}
 }
 
+// selectOrigin selects the next peer if the origin has sent wrong bytes.
 func (d *download) selectOrigin() {
-	d.source = source{attempt: d.source.attempt + 1, needsProbe: true}
+	d.source = source{attempt: d.source.attempt + 1, isPeer: d.objectError != "", needsProbe: true}
 }
 
 func (d *download) selectNextPeer() {
@@ -93,6 +96,9 @@ func (c *Core) switchSource(d *download, result FetchResult, now time.Duration) 
 		c.handlePeerFailure(d, result, now)
 	default:
 		d.retries.originResult = result
+		if result.Fault == FaultObject {
+			c.recordSuspectObject(d, now)
+		}
 		d.selectNextPeer()
 	}
 }
@@ -121,7 +127,7 @@ func (c *Core) handlePeerFailure(d *download, result FetchResult, now time.Durat
 	switch {
 	case origin.Fault == FaultAccess:
 		d.fail(pb.FailureKind_FAILURE_KIND_ACCESS, origin.Message)
-	case origin.Fault == FaultObject && !hasPeer:
+	case origin.Fault == FaultObject && !hasPeer, d.objectError != "" && d.received == 0 && d.retries.backoffCount >= maxPeerOnlyRounds:
 		d.fail(pb.FailureKind_FAILURE_KIND_OBJECT, origin.Message)
 	default:
 		c.backOff(d, origin.RetryAfter, now)

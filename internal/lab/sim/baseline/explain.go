@@ -29,6 +29,9 @@ func (p *Planner) GetRemainingBytes(*state.Version) int64 { return 0 }
 // SumRemainingBytes returns zero, as GetRemainingBytes does.
 func (p *Planner) SumRemainingBytes() int64 { return 0 }
 
+// ExplainOrigin returns "", like ExplainWorker.
+func (p *Planner) ExplainOrigin() string { return "" }
+
 // ExplainWorker returns "": a baseline counts no failures by worker.
 func (p *Planner) ExplainWorker(*state.Worker) string { return "" }
 

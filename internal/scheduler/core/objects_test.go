@@ -1,0 +1,107 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestPatchedObjectIsHashedBeforeVisibility(t *testing.T) {
+	h := newPatchedHarness(t)
+	h.answerCheck(state.ObjectUnchecked, "connection refused")
+	h.runFor(2 * time.Second)
+	assert.Contains(t, h.getChange().GetWaitingReason(), "connection refused")
+	// A scheduler of an earlier release checks only the size.
+	h.answerCheck(state.ObjectPresent, "")
+	h.runFor(2 * time.Second)
+	require.Equal(t, state.Pending, h.getVersion().Phase)
+	assert.True(t, h.answerCheck(state.ObjectVerified, "").ReadsContents)
+	assert.Equal(t, state.Visible, h.getVersion().Phase)
+}
+
+func TestWrongHashFailsAPatchedChangeAtOnce(t *testing.T) {
+	h := newPatchedHarness(t)
+	h.answerCheck(state.ObjectWrong, wrongHashMessage)
+	assert.Contains(t, h.getChange().GetError(), wrongHashMessage)
+}
+
+func TestAdoptedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
+	for _, isOffered := range []bool{true, false} {
+		h := newHarness(t, 3)
+		h.submitChunk(2, nil)
+		if isOffered {
+			// Its worker has been restarted without --adopt.
+			h.workers[2].unknown = []*pb.UnknownCopy{{Version: 1, Size: 10, Fingerprint: nodeprotocol.ComputeFingerprint(h.getVersion().ToSpec().GetSha256())}}
+		} else {
+			for _, worker := range h.workers {
+				worker.session, worker.incarnation, worker.findings.Spec = 2, 0, &pb.WorkerSpec{Adopts: true}
+			}
+		}
+		h.runFor(5 * time.Second)
+		h.completeChunk(trueRoot, trueRoot, trueRoot)
+		h.runFor(time.Second)
+		require.Equal(t, state.Pending, h.getVersion().Phase, "isOffered=%t", isOffered)
+		assert.False(t, h.answerCheck(state.ObjectPresent, "").ReadsContents)
+		require.Equal(t, state.Visible, h.getVersion().Phase)
+
+		h.restartFromCheckpoint()
+		h.runFor(time.Second)
+		assert.True(t, h.answerCheck(state.ObjectWrong, wrongHashMessage).IsBackground)
+		h.runFor(3 * time.Second)
+		assert.Equal(t, []uint64{1}, h.getStatus().GetWrongObjects())
+
+		h.answerCheck(state.ObjectVerified, "")
+		h.runFor(time.Minute)
+		assert.Empty(t, h.getStatus().GetWrongObjects(), "the object has been restored")
+		assert.Empty(t, h.checks)
+	}
+}
+
+// answerChecksFor gives every check the same answer for duration.
+func (h *harness) answerChecksFor(duration time.Duration, result pb.ObjectState, message string) {
+	for end := h.now + duration; h.now < end; h.runFor(100 * time.Millisecond) {
+		if len(h.checks) > 0 {
+			h.answerCheck(result, message)
+		}
+	}
+}
+
+func TestOnlyAnUnbrokenSeriesOfRefusalsFailsAChange(t *testing.T) {
+	h := newPatchedHarness(t)
+	for range 3 {
+		h.answerChecksFor(25*time.Second, state.ObjectWrong, "status 404")
+		h.answerChecksFor(10*time.Second, state.ObjectUnchecked, "status 404")
+		require.Contains(t, h.getChange().GetWaitingReason(), "status 404")
+	}
+	h.answerChecksFor(40*time.Second, state.ObjectWrong, "status 404")
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_FAILED, h.getChange().GetState())
+	assert.Contains(t, h.getChange().GetError(), "status 404")
+}
+
+func TestCheckOfAPatchedObjectSuppliesItsRoot(t *testing.T) {
+	h := newHarness(t, 1)
+	h.submitChunk(1, testPatch)
+	h.answerCheck(state.ObjectVerified, "")
+	h.runFor(3 * time.Second)
+	h.completeChunk(trueRoot)
+	assert.Equal(t, state.Visible, h.getVersion().Phase)
+	assert.Empty(t, h.checks)
+}
+
+func TestObjectThatARepairHasAvoidedIsChecked(t *testing.T) {
+	h := newHarness(t, 2)
+	h.submitChunk(2, nil)
+	h.completeChunk(trueRoot, trueRoot)
+	h.workers[0].findings.SuspectObjects = []uint64{1, 99}
+	h.runFor(3 * time.Second)
+	require.Len(t, h.checks, 1)
+	h.answerChecksFor(time.Minute, state.ObjectVerified, "")
+	h.runFor(10 * time.Second)
+	assert.Empty(t, h.checks, "a holder cannot request checks indefinitely")
+}

@@ -1,0 +1,60 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestOutageOfTheOriginFailsNoChangeAndBlamesNoWorker(t *testing.T) {
+	for name, failure := range map[string]*pb.DownloadFailure{
+		"404":     {Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: "GET http://origin.test/1: status 404"},
+		"403":     {Kind: pb.FailureKind_FAILURE_KIND_ACCESS, Message: "GET http://origin.test/1: status 403"},
+		"silence": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, workerCount := range []int{4, 30} {
+				h := newHarness(t)
+				workers := h.AddWorkers(workerCount, 10*chunkSize)
+				requireNoBlame := func() {
+					for _, worker := range workers {
+						require.Empty(t, h.planner.ExplainWorker(worker), "%d workers", workerCount)
+					}
+				}
+				for _, worker := range workers {
+					h.failures[worker], h.stalled[worker] = failure, true
+				}
+				change := h.Put(h.NewChunk(0, 10, chunkSize))
+				wasOriginNamed := false
+				for range 200 {
+					h.runCycles(1)
+					requireNoBlame()
+					wasOriginNamed = wasOriginNamed || h.planner.ExplainOrigin() != ""
+				}
+				assert.Equal(t, name != "404", wasOriginNamed, "a 404 may concern only the object")
+				clear(h.failures)
+				clear(h.stalled)
+				h.runUntilVisible(40, change)
+				requireNoBlame()
+				assert.Empty(t, h.planner.ExplainOrigin())
+			}
+		})
+	}
+}
+
+func TestRepairOfAWrongObjectUsesTheSlowestHolder(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("prefer_origin", "true")
+	holders := h.addCurrentWorkers(3, "", 10*chunkSize, 10)
+	version := h.addChunks(1, holders)[0]
+	h.addCurrentWorkers(1, "", 10*chunkSize, 1000)
+	h.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectWrong})
+	h.SetLiveness(holders[0], state.Dead)
+	h.SetLiveness(holders[1], state.Dead)
+	h.runCycles(1)
+	assert.Equal(t, map[uint32]int{holders[2].ID: 1}, countSources([]*state.Version{version}))
+}
