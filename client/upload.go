@@ -199,7 +199,7 @@ func (c *Client) uploadObject(ctx context.Context, request *pb.CreateUploadReque
 	}
 	_, err := callSchedulerWithTimeoutFactor(ctx, c, completionTimeoutFactor, schedulerService.CompleteUpload,
 		&pb.CompleteUploadRequest{Dataset: request.Dataset, Sha256: request.Sha256, UploadId: upload.UploadId, Etags: etags, Generation: upload.Generation})
-	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal && refusal.Code == connect.CodeAborted {
+	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal && refusal.Code == connect.CodeDataLoss {
 		return obsoleteUploadError{err}
 	}
 	return err

@@ -71,6 +71,6 @@ func TestPutRepeatsAnUploadWhoseCompletionWasAborted(t *testing.T) {
 			return &pb.CreateUploadResponse{Url: id, UploadId: id}
 		},
 		completeUpload:   func(*pb.CompleteUploadRequest) {},
-		completionErrors: map[string]error{"1": connect.NewError(connect.CodeAborted, "the upload must be repeated")},
+		completionErrors: map[string]error{"1": connect.NewError(connect.CodeDataLoss, "the upload must be repeated")},
 	}))
 }

@@ -60,7 +60,7 @@ func TestUploadSkipsABucketThatDeniesWrites(t *testing.T) {
 }
 
 func TestConflictAtCompletionRequestsANewUpload(t *testing.T) {
-	assert.Equal(t, connect.CodeAborted, connect.CodeOf(completeTwoPartUpload(t, newEmptyBuckets(t, "s3://conflicting"))))
+	assert.Equal(t, connect.CodeDataLoss, connect.CodeOf(completeTwoPartUpload(t, newEmptyBuckets(t, "s3://conflicting"))))
 }
 
 func TestPartChecksumsAreSigned(t *testing.T) {

@@ -153,7 +153,7 @@ func (s *Set) SynchronizeClocks(ctx context.Context) {
 func convertError(object location, err error) error {
 	code := connect.CodeUnavailable
 	if errors.Is(err, errUploadEnded) {
-		code = connect.CodeAborted
+		code = connect.CodeDataLoss
 	} else if GetKind(err) != KindTransient {
 		code = connect.CodeFailedPrecondition
 	}
