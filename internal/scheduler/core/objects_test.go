@@ -35,11 +35,12 @@ func TestAdoptedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
 	for _, isOffered := range []bool{true, false} {
 		h := newHarness(t, 3)
 		h.submitChunk(2, nil)
-		if isOffered {
-			// Its worker has been restarted without --adopt.
-			h.workers[2].unknown = []*pb.UnknownCopy{{Version: 1, Size: 10, Fingerprint: nodeprotocol.ComputeFingerprint(h.getVersion().ToSpec().GetSha256())}}
-		} else {
-			for _, worker := range h.workers {
+		fingerprint := nodeprotocol.ComputeFingerprint(h.getVersion().ToSpec().GetSha256())
+		for _, worker := range h.workers {
+			if isOffered {
+				// It has since been restarted without --adopt.
+				worker.unknown = []*pb.UnknownCopy{{Version: 1, Size: 10, Fingerprint: fingerprint}}
+			} else {
 				worker.session, worker.incarnation, worker.findings.Spec = 2, 0, &pb.WorkerSpec{Adopts: true}
 			}
 		}

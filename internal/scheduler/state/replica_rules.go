@@ -20,9 +20,6 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 	switch kind, current := operation.GetKind(), replica.State; {
 	case kind == OpRecordComplete && isCurrentReport && current == Assigned:
 		next = Confirmed
-		if worker.Spec.GetAdopts() {
-			s.recordAdoption(version)
-		}
 	case kind == OpRecordComplete && isCurrentReport && current == Cancelling:
 		next = Retired
 	case kind == OpRecordAbsent && isCurrentReport && current != Assigned:
@@ -41,6 +38,9 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 		next = Gone
 	default:
 		return false
+	}
+	if operation.GetKind() == OpRecordComplete && worker.Spec.GetAdopts() {
+		s.recordAdoption(version)
 	}
 	s.setReplica(version, worker, next)
 	return true

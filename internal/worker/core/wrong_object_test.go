@@ -23,18 +23,19 @@ func (h *harness) corruptOrigin() {
 }
 
 func TestSlowPeerReplacesWrongObject(t *testing.T) {
-	for _, order := range []*pb.DownloadOrder{newOrder(1, 3*testRate, reasonBalance), newPeerOrder(1, 3*testRate)} {
+	for version, order := range map[uint64]*pb.DownloadOrder{1: newOrder(1, 3*testRate, reasonBalance), 2: newPeerOrder(2, 3*testRate)} {
 		h := startIdleWorker(t)
 		h.linkRate, order.Published = testRate/10, true
 		h.corruptOrigin()
-		h.assignOrder(1, order)
+		h.assignOrder(version, order)
 		wasReported := false
 		h.advanceUntil(func() bool {
 			require.Empty(t, h.report.Failures)
 			wasReported = wasReported || len(h.report.SuspectObjects) == 1
-			return h.completedAt[1] != 0
+			return h.completedAt[version] != 0
 		})
 		assert.True(t, wasReported)
+		assert.GreaterOrEqual(t, h.countRequestedBytes(sourcePeer), order.Chunk.Size)
 	}
 }
 
