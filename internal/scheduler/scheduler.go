@@ -219,6 +219,7 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 			return identity.Name, err
 		},
 		OnLeadership:      s.handleLeadership,
+		ProbeProposer:     func() { s.runEvent(func(time.Duration) {}) },
 		HeartbeatInterval: s.getSettings().HeartbeatInterval,
 		Logger:            s.logger,
 	})

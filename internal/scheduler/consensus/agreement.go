@@ -144,11 +144,11 @@ func (n *Node) updateDivergence() {
 // role, because the peers need its log to compare their states.
 func (n *Node) replaceDivergedLeader(instance *raft.Raft) {
 	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
-		for name, p := range n.peers {
+		for _, p := range n.peers {
 			status := p.getStatus()
 			if n.hasDiverged.Load() && instance.State() == raft.Leader && status != nil && status.State == StateFollower {
 				// A failure is repeated.
-				_ = n.awaitTransfer(instance, name)
+				_ = n.awaitTransfer(instance, instance.CurrentTerm(), p)
 			}
 		}
 	}

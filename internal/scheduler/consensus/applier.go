@@ -21,7 +21,8 @@ type applier struct {
 	// restoreParts is the input of a Node.Restore that is in progress.
 	restoreParts net.Buffers
 	// hasFailed means that the state lacks a committed entry. Raft delivers further ones until it has shut down.
-	hasFailed atomic.Bool
+	hasFailed    atomic.Bool
+	appliedIndex atomic.Uint64
 }
 
 func (a *applier) getHistoryID() string { return *a.historyID.Load() }
@@ -41,6 +42,8 @@ func (a *applier) Apply(entry *raft.Log) any {
 	if a.hasFailed.Load() {
 		return nil
 	}
+	defer node.calls.beginCall()()
+	defer a.appliedIndex.Store(entry.Index)
 	for _, peer := range node.peers {
 		peer.progress.recordCommit(getPosition(entry))
 	}
@@ -97,6 +100,7 @@ func (a *applier) Snapshot() (raft.FSMSnapshot, error) {
 
 // Restore stops the node on failure, because the stored snapshot has already replaced the log.
 func (a *applier) Restore(source io.ReadCloser) error {
+	defer a.node.calls.beginCall()()
 	a.restoreParts = nil
 	if err := a.readSnapshot(bufio.NewReader(source)); err != nil {
 		a.node.fail(describeCorruption(fmt.Errorf("load snapshot: %w", err)))

@@ -117,6 +117,7 @@ func (c *testCluster) start(names ...string) {
 func (c *testCluster) startProcess(config Config) *testProcess {
 	process := &testProcess{name: config.Name, machine: config.StateMachine.(*testMachine)}
 	config.OnLeadership = func(leadership Leadership) { c.recordLeadership(process, leadership) }
+	config.ProbeProposer = func() { waitForGate(&process.machine.probeGate) }
 	var err error
 	process.Node, err = Open(config)
 	require.NoError(c.t, err)

@@ -9,6 +9,13 @@ import (
 	"time"
 )
 
+const (
+	// minBytesPerSecond is the slowest link on which a request of any size meets its deadline.
+	minBytesPerSecond = 16 << 10
+	// A request of largeRequestBytes can delay the status queries on a slow link beyond their timeout.
+	largeRequestBytes = 32 << 10
+)
+
 // connectionSet holds the Raft connections to and from one peer.
 type connectionSet struct {
 	mutex    sync.Mutex
@@ -16,6 +23,10 @@ type connectionSet struct {
 	members  map[*peerConnection]struct{}
 	// spares are the outbound members that Raft has not taken yet.
 	spares []*peerConnection
+	// isLinkSlow means that the latest large request was idle for longer than closeIdle allows.
+	isLinkSlow atomic.Bool
+	// maxIdleTime is the limit of closeIdle.
+	maxIdleTime time.Duration
 }
 
 // add registers a connection. remoteProcessID is empty for an inbound one.
@@ -66,8 +77,11 @@ func (s *connectionSet) closeMatching(matches func(*peerConnection) bool) {
 	}
 }
 
-func (s *connectionSet) closeIdle(minIdleTime time.Duration) {
-	s.closeMatching(func(c *peerConnection) bool { return c.getIdleTime() >= minIdleTime })
+// closeIdle follows a failed status query. It ends a large request only once, and leaves its repetition to the deadline.
+func (s *connectionSet) closeIdle() {
+	s.closeMatching(func(c *peerConnection) bool {
+		return c.getIdleTime() >= s.maxIdleTime && (c.unansweredBytes.Load() < largeRequestBytes || !s.isLinkSlow.Swap(true))
+	})
 }
 
 // closeOtherProcesses closes the outbound connections that a restart of the peer has broken.
@@ -79,7 +93,7 @@ func (s *connectionSet) close() {
 	s.mutex.Lock()
 	s.isClosed = true
 	s.mutex.Unlock()
-	s.closeIdle(0)
+	s.closeMatching(func(*peerConnection) bool { return true })
 }
 
 // peerConnection is a Raft connection that records when it last made progress.
@@ -90,17 +104,40 @@ type peerConnection struct {
 	openedAt        time.Time
 	// lastActivity is a duration since openedAt.
 	lastActivity atomic.Int64
+	// unansweredBytes counts what was written since the last read, from writeStartedAt on.
+	unansweredBytes atomic.Int64
+	// Only the goroutine of the current RPC uses these.
+	writeStartedAt, deadline time.Time
 }
 
 func (c *peerConnection) isOutbound() bool { return c.remoteProcessID != "" }
 
 func (c *peerConnection) Read(buffer []byte) (int, error) {
 	defer c.recordActivity()
-	return c.Conn.Read(buffer)
+	count, err := c.Conn.Read(buffer)
+	if count > 0 && c.unansweredBytes.Swap(0) >= largeRequestBytes {
+		c.set.isLinkSlow.Store(time.Since(c.writeStartedAt) >= c.set.maxIdleTime)
+	}
+	return count, err
 }
 
+func (c *peerConnection) SetDeadline(deadline time.Time) error {
+	c.deadline = deadline
+	return c.Conn.SetDeadline(deadline)
+}
+
+// Write extends the deadline, which Raft sets without regard to the size of the entries.
 func (c *peerConnection) Write(data []byte) (int, error) {
+	c.recordActivity()
 	defer c.recordActivity()
+	if c.unansweredBytes.Add(int64(len(data))) == int64(len(data)) {
+		c.writeStartedAt = time.Now()
+	}
+	if !c.deadline.IsZero() {
+		if err := c.SetDeadline(c.deadline.Add(time.Duration(len(data)) * time.Second / minBytesPerSecond)); err != nil {
+			return 0, err
+		}
+	}
 	return c.Conn.Write(data)
 }
 

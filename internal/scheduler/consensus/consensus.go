@@ -34,6 +34,7 @@ const (
 	defaultSnapshotByteCount  = 32 << 20
 	minElectionTimeout        = 250 * time.Millisecond
 	maxElectionTimeout        = 5 * time.Second
+	minLeaseTimeout           = time.Second
 )
 
 var (
@@ -105,6 +106,8 @@ type Config struct {
 	// the same term is reported again. The function may call Propose, but must
 	// not wait for the result.
 	OnLeadership func(Leadership)
+	// ProbeProposer is optional. It is called periodically, and blocks for as long as the caller cannot propose.
+	ProbeProposer func()
 	// HeartbeatInterval is the cluster's heartbeat_interval, from which all timeouts derive.
 	HeartbeatInterval time.Duration
 	// SnapshotEntryCount is the number of entries after which the log is compacted. The default is 8192.
@@ -146,10 +149,15 @@ func (c *Config) listMemberNames() []string {
 
 // timeouts are the durations that derive from heartbeat_interval.
 type timeouts struct {
-	// election is Raft's heartbeat, election and lease timeout. Followers notice
-	// a dead leader after one to three of these. Its lower bound covers an 80 ms
-	// round trip plus scheduling delays, which do not scale with the setting.
+	// election is the silence after which followers replace a leader that a status query
+	// shows to have ended. Its lower bound covers an 80 ms round trip plus scheduling
+	// delays, which do not scale with the setting.
 	election time.Duration
+	// lease is the silence after which any leader is replaced, and steps down. Its lower
+	// bound covers the pauses of a busy process. No read relies on it.
+	lease time.Duration
+	// stall is how long a leader may commit nothing before it gives way: 8 s by default.
+	stall time.Duration
 	// retry separates attempts to reach a peer.
 	retry time.Duration
 	// query limits a dial or a status query.
@@ -166,6 +174,7 @@ func deriveTimeouts(heartbeatInterval time.Duration) timeouts {
 	election := min(max(heartbeatInterval/8, minElectionTimeout), maxElectionTimeout)
 	return timeouts{
 		election: election, retry: election / 6, query: 4 * election, rpc: 100 * election,
+		lease: max(election, minLeaseTimeout), stall: 32 * election,
 		slowDisk: 2 * election, minDisk: 12 * election, maxDisk: 120 * election,
 	}
 }

@@ -20,6 +20,8 @@ func (n *Node) DescribeProblem() string {
 		return "it is recovering, and waits for both other schedulers, because " + string(n.recovery.getEvidence())
 	case !isClosed(n.recovery.ready):
 		return "it is recovering, and waits for a commit"
+	case n.isStalled():
+		return "it is blocked or overloaded, and applies no commits"
 	}
 	return ""
 }
@@ -33,6 +35,8 @@ func (n *Node) describeRemedy() string {
 		return fmt.Sprintf("once both other schedulers serve, stop %s, empty its data directory %s, and start it again", n.config.Name, n.config.Directory)
 	case latency > n.timeouts.minDisk:
 		return fmt.Sprintf("repair the disk of %s, or move its data directory to another disk", n.config.Name)
+	case n.isStalled():
+		return "restart " + n.config.Name
 	case needsProof && !n.recovery.getEvidence().showsLostData():
 		return fmt.Sprintf("if %s last served from this very disk, and not on a copy, run 'chunksched scheduler vouch --data-dir %s' on its machine", n.config.Name, n.config.Directory)
 	}

@@ -18,7 +18,7 @@ const (
 	diskLatencyRatio = 4
 	// A leader transfers leadership if its disk is this many times slower than both followers'.
 	slowLeaderRatio = 10
-	// An election lasts at least this many writes. A vote is three transactions of two fsyncs each.
+	// An election may last this many writes. Candidate and voter store the term in turn, each behind a running write.
 	writesPerElection = 8
 )
 
@@ -114,7 +114,7 @@ func (n *Node) probeDisk() {
 // adaptElectionTimeout lets a candidate wait for votes that slow disks must store first.
 func (n *Node) adaptElectionTimeout(instance *raft.Raft) {
 	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
-		timeout := min(max(n.timeouts.election, writesPerElection*n.store.disk.getSustainedLatency()), n.timeouts.rpc)
+		timeout := min(max(n.timeouts.lease, writesPerElection*n.store.disk.getSustainedLatency()), n.timeouts.rpc)
 		err := n.updateRaftConfig(instance, func(config *raft.ReloadableConfig) { config.ElectionTimeout = timeout })
 		if err != nil {
 			n.fail(fmt.Errorf("set the election timeout to %s: %w", timeout, err))

@@ -7,12 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/hashicorp/raft"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
+
+const maxTransferAttempts = 3
 
 type transferRequest struct {
 	target string
@@ -26,7 +27,7 @@ func (n *Node) runLeadership(instance *raft.Raft) {
 		if n.canLead(instance, term) {
 			request := n.runPeriod(instance, term)
 			if request != nil {
-				request.result <- n.awaitTransfer(instance, request.target)
+				request.result <- n.awaitTransfer(instance, term, n.peers[request.target])
 			}
 			continue
 		}
@@ -46,7 +47,7 @@ func isLeaderOf(instance *raft.Raft, term uint64) bool {
 
 // canLead does not rely on Raft's role alone, which cannot change while its main goroutine waits for the disk.
 func (n *Node) canLead(instance *raft.Raft, term uint64) bool {
-	return isLeaderOf(instance, term) && !n.hasDiskFailed.Load() && !n.hasDiverged.Load()
+	return isLeaderOf(instance, term) && term != n.abandonedTerm.Load() && !n.hasDiskFailed.Load() && !n.hasDiverged.Load()
 }
 
 // submitProposals passes the period's entries to Raft until ctx ends. It blocks while the disk does.
@@ -64,8 +65,9 @@ func (n *Node) submitProposals(ctx context.Context, instance *raft.Raft, period 
 }
 
 // runPeriod hands proposals to Raft until leadership ends or a transfer is
-// requested. Raft rejects entries during a transfer, so that ends the period too.
+// requested. The target of a transfer needs the whole log, so that ends the period too.
 func (n *Node) runPeriod(instance *raft.Raft, term uint64) *transferRequest {
+	n.election.recordLeader(n.config.Name, term)
 	period := n.proposals.beginPeriod(term)
 	ctx, cancel := context.WithCancel(n.ctx)
 	var submitter sync.WaitGroup
@@ -81,56 +83,64 @@ func (n *Node) runPeriod(instance *raft.Raft, term uint64) *transferRequest {
 		}
 	}()
 
-	// Raft can still reject entries just after a failed transfer, so the first barrier is repeated.
 	barrierDone := n.proposals.enqueue(period, kindBeginPeriod, []byte(rand.Text())).Done()
-	barrierRetry := time.After(n.timeouts.election)
-	var retriedBarrierDone <-chan struct{}
-	announce := func() {
-		barrierDone, retriedBarrierDone, barrierRetry, isAnnounced = nil, nil, nil, true
-		n.proposals.openPeriod()
-		n.announceLeadership(Leadership{IsLeader: true, Term: term})
-	}
 	for n.canLead(instance, term) {
 		select {
 		case <-n.ctx.Done():
 			return nil
 		case request := <-n.transfers:
+			// The proposals in flight would otherwise end with an unknown outcome.
+			n.proposals.closePeriod()
+			n.waitUntil(n.ctx, func() bool { return !n.proposals.hasPending() || !n.canLead(instance, term) })
 			return &request
 		case <-instance.LeaderCh():
 		case <-n.diskChanged:
-		case <-barrierRetry:
-			retriedBarrierDone = n.proposals.enqueue(period, kindBeginPeriod, []byte(rand.Text())).Done()
 		case <-barrierDone:
-			announce()
-		case <-retriedBarrierDone:
-			announce()
+			barrierDone, isAnnounced = nil, true
+			n.proposals.openPeriod()
+			n.announceLeadership(Leadership{IsLeader: true, Term: term})
 		}
 	}
 	return nil
 }
 
 func (n *Node) announceLeadership(leadership Leadership) {
+	defer n.calls.beginCall()()
 	n.logger.Info("leadership changed", "is_leader", leadership.IsLeader, "term", leadership.Term)
 	if n.config.OnLeadership != nil {
 		n.config.OnLeadership(leadership)
 	}
 }
 
-// awaitTransfer gives up at Close, after which Raft may never complete its future.
-func (n *Node) awaitTransfer(instance *raft.Raft, target string) error {
-	future := instance.LeadershipTransferToServer(raft.ServerID(target), raft.ServerAddress(target))
-	result := make(chan error, 1)
-	go func() { result <- future.Error() }()
-	select {
-	case err := <-result:
+// awaitTransfer asks target to campaign, and waits for the end of term. Raft's own transfer
+// rejects all entries until its request returns, and a lost target can block it forever.
+func (n *Node) awaitTransfer(instance *raft.Raft, term uint64, target *peer) error {
+	if err := n.awaitReplication(n.ctx, target); err != nil {
 		return err
-	case <-n.ctx.Done():
-		return ErrLeadershipLost
 	}
+	ctx, cancel := context.WithCancelCause(n.ctx)
+	defer cancel(nil)
+	n.goroutines.Go(func() {
+		request := &raft.TimeoutNowRequest{RPCHeader: n.buildRPCHeader()}
+		if err := n.transport.TimeoutNow(raft.ServerID(target.name), raft.ServerAddress(target.name), request, new(raft.TimeoutNowResponse)); err != nil {
+			cancel(err)
+		}
+	})
+	n.waitUntil(ctx, func() bool { return !isLeaderOf(instance, term) })
+	return context.Cause(ctx)
+}
+
+func (n *Node) awaitReplication(ctx context.Context, target *peer) error {
+	last := n.store.getLastPosition()
+	if !n.waitUntil(ctx, func() bool { return !target.progress.getAcknowledged().isBefore(last) }) {
+		return fmt.Errorf("%q has not replicated index %d", target.name, last.Index)
+	}
+	return nil
 }
 
 // TransferLeadership makes the named peer the leader, or any recovered peer if
-// target is empty. It returns once this node knows that peer as the leader.
+// target is empty. It returns once this node knows that peer as the leader. If another
+// peer wins the election instead, the error wraps ErrNotLeader: repeat the call there.
 func (n *Node) TransferLeadership(ctx context.Context, target string) error {
 	if err := n.Barrier(ctx); err != nil || target == n.config.Name {
 		return err
@@ -139,13 +149,27 @@ func (n *Node) TransferLeadership(ctx context.Context, target string) error {
 	if err != nil {
 		return err
 	}
-	// Raft's transfer blocks all proposals while it waits for replication to the target.
-	last := n.store.getLastPosition()
-	isReplicated := n.waitUntil(ctx, func() bool { return peer.progress.hasAcknowledged(last) })
-	if !isReplicated {
-		return fmt.Errorf("%w: %q has not replicated index %d", ErrTransferTimeout, peer.name, last.Index)
+	for range maxTransferAttempts {
+		// Waiting first keeps the pause of the proposals short.
+		if err = n.awaitReplication(ctx, peer); err != nil {
+			err = fmt.Errorf("%w: %w", ErrTransferTimeout, err)
+		} else if err = n.requestTransfer(ctx, peer.name); err == nil {
+			return nil
+		}
+		var leader string
+		n.waitUntil(ctx, func() bool { leader, _ = n.GetLeader(); return leader != "" })
+		_, hasPeerWon := n.peers[leader]
+		switch {
+		case hasPeerWon && (target == "" || target == leader):
+			return nil
+		case hasPeerWon:
+			return fmt.Errorf("%w: %q has won the election", ErrNotLeader, leader)
+		}
+		if peer, _ = n.selectTransferTarget(ctx, target); peer == nil {
+			break
+		}
 	}
-	return n.requestTransfer(ctx, peer.name)
+	return err
 }
 
 // requestTransfer ends the leadership period, and waits until target is the leader.
@@ -158,8 +182,7 @@ func (n *Node) requestTransfer(ctx context.Context, target string) error {
 	case <-n.ctx.Done():
 		return ErrNotLeader
 	}
-	// Raft reports a failure after one election timeout, but its request can still
-	// arrive: a new connection or a retransmission takes that long between regions.
+	// A request can arrive although its response is lost.
 	err := <-request.result
 	isElected := n.waitUntil(ctx, func() bool {
 		leader, _ := n.GetLeader()
@@ -186,9 +209,9 @@ func (n *Node) selectTransferTarget(ctx context.Context, target string) (*peer, 
 	return nil, errors.New("cannot transfer leadership: no other scheduler is a recovered follower")
 }
 
-// waitUntil polls condition for at most the query timeout.
+// waitUntil polls condition for at most the query timeout, or the longer election timeout of a slow disk.
 func (n *Node) waitUntil(ctx context.Context, condition func() bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, n.timeouts.query)
+	ctx, cancel := context.WithTimeout(ctx, max(n.timeouts.query, n.getElectionTimeout()))
 	defer cancel()
 	return ctxtime.Poll(ctx, n.timeouts.retry/10, condition)
 }

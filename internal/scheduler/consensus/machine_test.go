@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -34,6 +35,8 @@ type testMachine struct {
 	applyDelay time.Duration
 	// restoreError makes Restore fail on this node alone.
 	restoreError error
+	// Apply and Config.ProbeProposer wait until these are closed, if they are set.
+	applyGate, probeGate atomic.Pointer[chan struct{}]
 
 	mutex        sync.Mutex
 	commands     []string
@@ -42,8 +45,15 @@ type testMachine struct {
 
 const maxRecordedCommandSize = 32
 
+func waitForGate(gate *atomic.Pointer[chan struct{}]) {
+	if released := gate.Load(); released != nil {
+		<-*released
+	}
+}
+
 func (m *testMachine) Apply(_ uint64, data []byte) any {
 	time.Sleep(m.applyDelay)
+	waitForGate(&m.applyGate)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	command := string(data[:min(len(data), maxRecordedCommandSize)])

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
@@ -14,6 +15,8 @@ import (
 // its data, as TCP does, so healing it delivers delayed messages.
 type testNetwork struct {
 	ctx context.Context
+	// bytesPerSecond limits each direction of each connection, unless it is 0.
+	bytesPerSecond atomic.Int64
 
 	mutex     sync.Mutex
 	listeners map[string]*testListener
@@ -154,6 +157,9 @@ func (n *testNetwork) relay(link testLink, source, destination net.Conn) {
 		// Timers that are already due crash the race detector of Go 1.26 when two fire at once in a bubble.
 		if delay := time.Until(next.arrival); delay > 0 {
 			ctxtime.Sleep(n.ctx, delay)
+		}
+		if rate := n.bytesPerSecond.Load(); rate > 0 && len(next.data) > 0 {
+			ctxtime.Sleep(n.ctx, time.Duration(len(next.data))*time.Second/time.Duration(rate))
 		}
 		if n.waitUntilHealed(n.ctx, link) != nil {
 			source.Close()

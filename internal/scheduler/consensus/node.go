@@ -44,6 +44,10 @@ type Node struct {
 	diskChanged   signal
 	// hasDiverged also notifies diskChanged; see agreement.go.
 	hasDiverged atomic.Bool
+	election    electionState
+	calls       callMonitor
+	// abandonedTerm is the latest term in which this node gave up leadership.
+	abandonedTerm atomic.Uint64
 
 	// ctx ends at Close or at a fatal error.
 	ctx        context.Context
@@ -136,6 +140,7 @@ func (n *Node) run() {
 		n.fail(describeCorruption(fmt.Errorf("start Raft in %s: %w", n.config.Directory, err)))
 		return
 	}
+	n.election.recordLeader("", 0)
 	n.raft.Store(instance)
 	n.logger.Info("started Raft", "term", n.recovery.highestTerm, "is_disk_proven", n.recovery.isDiskProven())
 
@@ -145,7 +150,10 @@ func (n *Node) run() {
 	n.goroutines.Go(func() { n.runLeadership(instance) })
 	n.goroutines.Go(func() { n.runCompaction(instance) })
 	n.goroutines.Go(func() { n.adaptElectionTimeout(instance) })
+	n.goroutines.Go(func() { n.watchCommits(instance) })
+	n.goroutines.Go(n.probeProposer)
 	for _, peer := range n.peers {
+		n.goroutines.Go(func() { n.requestPreVotes(instance, peer) })
 		n.goroutines.Go(func() { n.transport.sendCommitNotices(peer) })
 	}
 	<-n.ctx.Done()
@@ -158,9 +166,9 @@ func (n *Node) buildRaftConfig() *raft.Config {
 	config := raft.DefaultConfig()
 	config.LocalID = raft.ServerID(n.config.Name)
 	config.Logger = n.raftLogger
-	config.HeartbeatTimeout = n.timeouts.election
-	config.ElectionTimeout = n.timeouts.election
-	config.LeaderLeaseTimeout = n.timeouts.election
+	config.HeartbeatTimeout = n.timeouts.lease
+	config.ElectionTimeout = n.timeouts.lease
+	config.LeaderLeaseTimeout = n.timeouts.lease
 	// Commit notices make followers apply, so this only paces the probing of an idle follower's log.
 	config.CommitTimeout = n.timeouts.election
 	config.BatchApplyCh = true
@@ -206,6 +214,10 @@ func (n *Node) GetLeader() (name, address string) {
 		return "", ""
 	}
 	_, id := instance.LeaderWithID()
+	isSelf := string(id) == n.config.Name
+	if isSelf && instance.CurrentTerm() == n.abandonedTerm.Load() || !isSelf && n.election.getSilence() > n.timeouts.lease {
+		return "", ""
+	}
 	return string(id), n.getAddress(string(id))
 }
 

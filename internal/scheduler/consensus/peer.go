@@ -19,7 +19,6 @@ type peer struct {
 	client      *http.Client
 	progress    *progress
 	connections *connectionSet
-	tieBreaker  tieBreaker
 	// commandVersion is the one that the peer last announced.
 	commandVersion atomic.Uint32
 	// supersededIncarnations is guarded by the mutex of the mark.
@@ -27,7 +26,9 @@ type peer struct {
 
 	mutex sync.Mutex
 	// status is the answer to the latest poll, or nil if that failed.
-	status     *nodeStatus
+	status *nodeStatus
+	// polledAt is the start of that poll.
+	polledAt   time.Time
 	heartbeats *heartbeatPipeline
 }
 
@@ -48,7 +49,7 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 		addresses:   newAddressBook(configuredAddress, stored, save),
 		client:      &http.Client{Transport: &http.Transport{DialContext: dial}},
 		progress:    &progress{changed: newSignal()},
-		connections: &connectionSet{members: map[*peerConnection]struct{}{}},
+		connections: &connectionSet{members: map[*peerConnection]struct{}{}, maxIdleTime: n.timeouts.query},
 
 		supersededIncarnations: map[string]bool{},
 	}, nil
@@ -59,12 +60,12 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 func (n *Node) pollPeer(p *peer) {
 	var lastWarning time.Time
 	for {
-		address, sent := p.addresses.getActive(), n.recovery.getIncarnation()
+		address, sent, startedAt := p.addresses.getActive(), n.recovery.getIncarnation(), time.Now()
 		status, err := n.queryPeer(n.ctx, p, address)
 		if n.ctx.Err() != nil {
 			return
 		}
-		wasReachable := p.swapStatus(status) != nil
+		wasReachable := p.swapStatus(status, startedAt) != nil
 		if err == nil {
 			if !wasReachable {
 				n.logger.Info("scheduler is reachable", "peer", p.name, "address", address)
@@ -76,7 +77,7 @@ func (n *Node) pollPeer(p *peer) {
 				lastWarning = time.Now()
 			}
 			p.addresses.recordFailure()
-			p.connections.closeIdle(n.timeouts.query)
+			p.connections.closeIdle()
 			p.client.CloseIdleConnections()
 		}
 		interval := n.timeouts.election
@@ -115,11 +116,18 @@ func (p *peer) getStatus() *nodeStatus {
 	return p.status
 }
 
-func (p *peer) swapStatus(status *nodeStatus) (previous *nodeStatus) {
+func (p *peer) swapStatus(status *nodeStatus, polledAt time.Time) (previous *nodeStatus) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	previous, p.status = p.status, status
+	previous, p.status, p.polledAt = p.status, status, polledAt
 	return previous
+}
+
+// hasStoppedLeadingSince reports whether a poll after contactAt has failed, or found no leader.
+func (p *peer) hasStoppedLeadingSince(contactAt time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.polledAt.After(contactAt) && (p.status == nil || p.status.State != StateLeader)
 }
 
 // checkDuplicate refuses a second process with the peer's name while the first one answers.

@@ -90,6 +90,19 @@ func (q *proposalQueue) openPeriod() {
 	q.isOpen = true
 }
 
+// closePeriod refuses further proposals.
+func (q *proposalQueue) closePeriod() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isOpen = false
+}
+
+func (q *proposalQueue) hasPending() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.period != nil && len(q.period.futures) > 0
+}
+
 func (q *proposalQueue) endPeriod() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -16,10 +16,15 @@ func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, reques
 	if t.node.hasDiskFailed.Load() {
 		return errDiskFailed
 	}
+	if request.Term == t.node.abandonedTerm.Load() {
+		return errDeclinesLeadership
+	}
 	if request.PrevLogEntry == 0 && len(request.Entries) == 0 {
 		*response, err = t.exchangeHeartbeat(id, *request)
 		return err
 	}
+	// Raft takes the follower's next index from the shortened request.
+	request.Entries = limitEntries(request.Entries)
 	for {
 		err := t.sendAppendRequest(id, request, response)
 		if err == nil {
@@ -34,6 +39,18 @@ func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, reques
 			return err
 		}
 	}
+}
+
+// limitEntries keeps at least one entry. Raft limits only their number, and a failed request is repeated whole.
+func limitEntries(entries []*raft.Log) []*raft.Log {
+	const maxRequestBytes = 1 << 20
+	byteCount := 0
+	for index, entry := range entries {
+		if byteCount += len(entry.Data); byteCount > maxRequestBytes && index > 0 {
+			return entries[:index]
+		}
+	}
+	return entries
 }
 
 func (t *transport) sendAppendRequest(id raft.ServerID, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
@@ -89,10 +106,10 @@ func (p *progress) recordCommit(committed position) {
 	}
 }
 
-func (p *progress) hasAcknowledged(entry position) bool {
+func (p *progress) getAcknowledged() position {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return !position{Term: p.notice.PrevLogTerm, Index: p.notice.PrevLogEntry}.isBefore(entry)
+	return position{Term: p.notice.PrevLogTerm, Index: p.notice.PrevLogEntry}
 }
 
 // takeCommitNotice returns nil if the follower has nothing to learn. Only a

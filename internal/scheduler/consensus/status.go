@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/hashicorp/raft"
 )
 
 // MemberState is a member's role as another node sees it.
@@ -59,6 +57,7 @@ type nodeStatus struct {
 	MarkIncarnation  string            `json:"mark_incarnation"`
 	PeerIncarnations map[string]string `json:"peer_incarnations"`
 	DiskLatency      time.Duration     `json:"disk_latency"`
+	CallLatency      time.Duration     `json:"call_latency"`
 	Problem          string            `json:"problem"`
 	Remedy           string            `json:"remedy"`
 	NeedsBothPeers   bool              `json:"needs_both_peers"`
@@ -82,6 +81,7 @@ func (n *Node) buildStatus() *nodeStatus {
 	status.MarkIncarnation, status.PeerIncarnations = n.store.mark.getIncarnations()
 	status.Digest = n.agreement.getNewestDigest()
 	status.DiskLatency, _ = n.store.disk.getLatency()
+	_, status.CallLatency = n.calls.getLatencies()
 	return status
 }
 
@@ -158,7 +158,7 @@ func (n *Node) getState() MemberState {
 		return StateDiverged
 	case instance == nil || !n.IsReady():
 		return StateRecovering
-	case instance.State() == raft.Leader:
+	case n.canLead(instance, instance.CurrentTerm()):
 		return StateLeader
 	default:
 		return StateFollower

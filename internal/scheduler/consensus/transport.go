@@ -46,27 +46,28 @@ func (t *transport) RequestVote(id raft.ServerID, target raft.ServerAddress, req
 	})
 }
 
-func (t *transport) RequestPreVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
-	return t.node.peers[string(id)].tieBreaker.trackRequest(func() error {
-		return t.campaign(position{Term: request.LastLogTerm, Index: request.LastLogIndex}, func() error {
-			return t.NetworkTransport.RequestPreVote(id, target, request, response)
-		})
-	})
-}
-
 func (t *transport) TimeoutNow(id raft.ServerID, target raft.ServerAddress, request *raft.TimeoutNowRequest, response *raft.TimeoutNowResponse) error {
 	return retryPastPool(func() error { return t.NetworkTransport.TimeoutNow(id, target, request, response) })
 }
 
 // campaign gates this node's vote for itself.
 func (t *transport) campaign(last position, send func() error) error {
-	if t.node.hasDiskFailed.Load() {
-		return errDiskFailed
-	}
-	if !t.node.recovery.allowsCandidate(last) {
-		return errLogTooShort
+	if err := t.checkCandidacy(last); err != nil {
+		return err
 	}
 	return retryPastPool(send)
+}
+
+func (t *transport) checkCandidacy(last position) error {
+	switch {
+	case t.node.hasDiskFailed.Load():
+		return errDiskFailed
+	case t.node.election.isDeclining():
+		return errDeclinesLeadership
+	case !t.node.recovery.allowsCandidate(last):
+		return errLogTooShort
+	}
+	return nil
 }
 
 // retryPastPool repeats an idempotent RPC until it has tried a connection from
@@ -87,10 +88,17 @@ func (t *transport) Consumer() <-chan raft.RPC { return t.requests }
 // so a deposed leader could otherwise append an entry with its successor's term.
 func (t *transport) SetHeartbeatHandler(handle func(raft.RPC)) {
 	t.NetworkTransport.SetHeartbeatHandler(func(rpc raft.RPC) {
+		t.observeLeader(rpc)
 		if !t.tryFastPath(rpc, handle) {
 			t.deliver(rpc)
 		}
 	})
+}
+
+func (t *transport) observeLeader(rpc raft.RPC) {
+	if request, isAppend := rpc.Command.(*raft.AppendEntriesRequest); isAppend && request.Term >= t.node.store.getTerm() {
+		t.node.election.recordLeader(string(request.ID), request.Term)
+	}
 }
 
 func (t *transport) tryFastPath(rpc raft.RPC, handle func(raft.RPC)) bool {
@@ -142,29 +150,27 @@ func (t *transport) deliver(rpc raft.RPC) {
 // filterRequest reports whether Raft should see rpc. Otherwise it answers rpc itself.
 func (t *transport) filterRequest(rpc raft.RPC) bool {
 	instance := t.node.raft.Load()
-	var refusal any
-	var candidate position
-	var winsTie bool
 	switch request := rpc.Command.(type) {
 	case *raft.RequestVoteRequest:
-		candidate = position{Term: request.LastLogTerm, Index: request.LastLogIndex}
-		refusal = &raft.RequestVoteResponse{Term: instance.CurrentTerm()}
-	case *raft.RequestPreVoteRequest:
-		candidate = position{Term: request.LastLogTerm, Index: request.LastLogIndex}
-		refusal = &raft.RequestPreVoteResponse{Term: instance.CurrentTerm()}
-		winsTie = t.node.winsTie(string(request.ID), candidate)
-	case *raft.TimeoutNowRequest:
-		if !t.node.recovery.allowsCandidate(t.node.store.getLastPosition()) {
-			rpc.Respond(&raft.TimeoutNowResponse{}, errLogTooShort)
+		if !t.node.recovery.allowsCandidate(position{Term: request.LastLogTerm, Index: request.LastLogIndex}) {
+			rpc.Respond(&raft.RequestVoteResponse{Term: instance.CurrentTerm()}, nil)
 			return false
 		}
+		t.node.election.recordElection(request.Term)
+	case *raft.RequestPreVoteRequest:
+		rpc.Respond(t.node.answerPreVote(request), nil)
+		return false
+	case *raft.TimeoutNowRequest:
+		err := t.checkCandidacy(t.node.store.getLastPosition())
 		// Raft checks no term here, so a repeated or delayed request would depose the
 		// leader that the first one elected. Its sender checks the outcome itself.
-		if _, leader := instance.LeaderWithID(); instance.State() != raft.Follower || leader != raft.ServerID(request.ID) {
-			rpc.Respond(&raft.TimeoutNowResponse{}, nil)
-			return false
+		if _, leader := instance.LeaderWithID(); err == nil && leader == raft.ServerID(request.ID) {
+			t.becomeCandidate()
 		}
+		rpc.Respond(&raft.TimeoutNowResponse{}, err)
+		return false
 	case *raft.AppendEntriesRequest:
+		t.observeLeader(rpc)
 		// An older leader sends entries whose term or type its disk has damaged.
 		for _, entry := range request.Entries {
 			if err := verifyEntry(entry); err != nil {
@@ -183,10 +189,6 @@ func (t *transport) filterRequest(rpc raft.RPC) bool {
 			})
 			return false
 		}
-	}
-	if winsTie || refusal != nil && !t.node.recovery.allowsCandidate(candidate) {
-		rpc.Respond(refusal, nil)
-		return false
 	}
 	return true
 }
