@@ -19,9 +19,13 @@ func bindRole(command *cobra.Command, run func(ctx context.Context, logger *slog
 	command.Args = requireArguments()
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options := &slog.HandlerOptions{Level: level}
-		var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
+		output := &logWriter{output: command.ErrOrStderr(), reportLoss: func(recordCount int) {
+			slog.Warn("standard error was blocked, so log records were dropped", "record_count", recordCount)
+		}}
+		defer output.flushQueue()
+		var handler slog.Handler = slog.NewTextHandler(output, options)
 		if logsJSON {
-			handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
+			handler = slog.NewJSONHandler(output, options)
 		}
 		slog.SetDefault(slog.New(handler))
 		return run(command.Context(), slog.Default())
