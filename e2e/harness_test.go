@@ -65,12 +65,6 @@ type workspace struct {
 
 func newWorkspace(t *testing.T) workspace {
 	t.Parallel()
-	return newSerialWorkspace(t)
-}
-
-// newSerialWorkspace is for a test that needs one leader for many seconds. Among the parallel
-// tests, a busy scheduler can wait for a core for longer than its lease of 250 ms.
-func newSerialWorkspace(t *testing.T) workspace {
 	return workspace{t: t, directory: t.TempDir()}
 }
 

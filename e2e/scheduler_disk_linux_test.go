@@ -73,8 +73,8 @@ func TestSchedulerWithAFailedDiskLeavesAndRejoins(t *testing.T) {
 }
 
 // startWithSlowSchedulerDisks adds delay to each fsync of each scheduler.
-func (w workspace) startWithSlowSchedulerDisks(delay time.Duration, settings string) *devCluster {
-	dev := w.startWithRows(1, 1, settings)
+func (w workspace) startWithSlowSchedulerDisks(delay time.Duration) *devCluster {
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
 	for _, scheduler := range dev.listNodes("scheduler") {
 		w.t.Cleanup(w.injectFault(scheduler, "fsync,fdatasync", "delay_enter="+delay.String()))
 	}
@@ -82,8 +82,8 @@ func (w workspace) startWithSlowSchedulerDisks(delay time.Duration, settings str
 }
 
 func TestSchedulersWithSlowDisksPublishAndElect(t *testing.T) {
-	w := newSerialWorkspace(t)
-	dev := w.startWithSlowSchedulerDisks(250*time.Millisecond, "heartbeat_interval=2s")
+	w := newWorkspace(t)
+	dev := w.startWithSlowSchedulerDisks(250*time.Millisecond)
 	w.putRows(100, 1)
 	killNode(t, dev.getNode(w.getStatus().Leader))
 	w.putRows(100, 2)
@@ -92,7 +92,7 @@ func TestSchedulersWithSlowDisksPublishAndElect(t *testing.T) {
 // The change takes 40 log entries, whose commits together outlast the client's 15 s of retries.
 func TestSchedulersWithSlowDisksCommitALargeChange(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startWithSlowSchedulerDisks(100*time.Millisecond, "heartbeat_interval=8s")
+	dev := w.startWithSlowSchedulerDisks(100*time.Millisecond)
 	w.importLargeChange(dev, 5000)
 	assert.Len(t, runJSONCommand[struct{ Changes []any }](w, "change list filler").Changes, 1)
 }

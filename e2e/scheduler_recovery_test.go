@@ -52,7 +52,7 @@ func (w workspace) compactLog(dev *devCluster) {
 }
 
 func TestLostSchedulerIsReplacedAtANewAddressAfterCompaction(t *testing.T) {
-	w := newSerialWorkspace(t)
+	w := newWorkspace(t)
 	dev := w.startWithRows(2, 2, "heartbeat_interval=2s")
 	stopReaders := startReaders(t, dev)
 	w.compactLog(dev)
