@@ -92,7 +92,7 @@ func TestPipelineCanRerunAndRepartition(t *testing.T) {
 	config := strings.TrimSpace(w.runCommand("token create --role publisher --name etl --dataset events"))
 	manifest := manifestHeader
 	for start := 0; start < 200; start += 10 {
-		manifest += w.storeObject(dev, fmt.Sprint("part-", start), start, start+10, buildRows(start, start+10, 0))
+		manifest += w.storeObject(dev, fmt.Sprint("events/part-", start), start, start+10, buildRows(start, start+10, 0))
 	}
 	w.writeFile("manifest.csv", manifest)
 	type result struct {
