@@ -33,8 +33,8 @@ type ChangeOptions struct {
 	// DryRun validates and describes the change without committing it.
 	DryRun bool
 
-	// skipOutdated and newObjects are the fields of pb.ChangeRequest.
-	skipOutdated, newObjects bool
+	// These are the fields of pb.ChangeRequest.
+	skipOutdated, newObjects, detectedFormats bool
 }
 
 func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *pb.ChangeRequest {
@@ -52,6 +52,7 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 		AllowEmpty:       o.AllowEmpty,
 		SkipOutdated:     o.skipOutdated,
 		NewObjects:       o.newObjects,
+		DetectedFormats:  o.detectedFormats,
 	}
 }
 
@@ -90,7 +91,7 @@ func (c *Client) ListChanges(ctx context.Context, dataset string, pendingOnly bo
 	})
 }
 
-// ChangeError reports a change that failed or was cancelled, or that was not yet
+// ChangeError reports a change that ended without becoming visible, or that was not yet
 // served when the context of Wait ended.
 type ChangeError struct {
 	// Change is the last status received.
@@ -105,6 +106,8 @@ func (e *ChangeError) Error() string {
 		return fmt.Sprintf("change %d failed: %s", e.Change.Id, e.Change.Error)
 	case e.Change.State == pb.ChangeState_CHANGE_STATE_CANCELLED:
 		return fmt.Sprintf("change %d was cancelled", e.Change.Id)
+	case e.Change.State == pb.ChangeState_CHANGE_STATE_SUPERSEDED:
+		return fmt.Sprintf("change %d never became visible: change %d superseded it", e.Change.Id, e.Change.SupersededBy)
 	case errors.Is(e.Cause, context.DeadlineExceeded):
 		return fmt.Sprintf("timed out waiting for change %d, which stays submitted: %s", e.Change.Id, DescribeProgress(e.Change))
 	}
@@ -112,6 +115,16 @@ func (e *ChangeError) Error() string {
 }
 
 func (e *ChangeError) Unwrap() error { return e.Cause }
+
+// CheckOutcome returns a *ChangeError if change has ended without becoming visible, which
+// the answer to a repeated idempotency key can have.
+func CheckOutcome(change *pb.Change) error {
+	switch change.GetState() {
+	case pb.ChangeState_CHANGE_STATE_FAILED, pb.ChangeState_CHANGE_STATE_CANCELLED, pb.ChangeState_CHANGE_STATE_SUPERSEDED:
+		return &ChangeError{Change: change}
+	}
+	return nil
+}
 
 // DescribeProgress says what a change that is not yet served is waiting for.
 func DescribeProgress(change *pb.Change) string {
@@ -129,9 +142,8 @@ func DescribeProgress(change *pb.Change) string {
 }
 
 // Wait returns once every gateway that is in contact and not lagging serves the
-// change; later queries of this client then include it. If the change is
-// superseded, Wait returns its successor. It outlasts scheduler outages, so only
-// ctx limits it. onProgress, if not nil, receives each status before the last.
+// change; later queries of this client then include it. It outlasts scheduler outages,
+// so only ctx limits it. onProgress, if not nil, receives each status before the last.
 func (c *Client) Wait(ctx context.Context, id uint64, onProgress func(*pb.Change)) (*pb.Change, error) {
 	change := &pb.Change{Id: id}
 	for {
@@ -154,10 +166,8 @@ func (c *Client) Wait(ctx context.Context, id uint64, onProgress func(*pb.Change
 		case change.Served:
 			c.observeSnapshot(change.Snapshot)
 			return change, nil
-		case change.State == pb.ChangeState_CHANGE_STATE_FAILED, change.State == pb.ChangeState_CHANGE_STATE_CANCELLED:
+		case CheckOutcome(change) != nil:
 			return nil, &ChangeError{Change: change}
-		case change.State == pb.ChangeState_CHANGE_STATE_SUPERSEDED:
-			change = &pb.Change{Id: change.SupersededBy}
 		case onProgress != nil:
 			onProgress(change)
 		}

@@ -72,21 +72,18 @@ func TestRefusalIsFinalAndOutageIsUnavailable(t *testing.T) {
 	assert.ErrorContains(t, err, "belongs to another cluster")
 }
 
-func TestWaitFollowsTheSuccessorThroughAnOutage(t *testing.T) {
+func TestWaitOutlastsAnOutage(t *testing.T) {
 	var callCount atomic.Int32
 	config := serveSchedulers(t, mockScheduler{getChange: func(id uint64) (*pb.Change, error) {
 		count := callCount.Add(1)
-		switch {
-		case id == 1:
-			return &pb.Change{Id: 1, State: pb.ChangeState_CHANGE_STATE_SUPERSEDED, SupersededBy: 2}, nil
-		case count < 5:
+		if count < 5 {
 			return nil, errNoLeader
 		}
-		return &pb.Change{Id: 2, State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: 40, Served: count > 6}, nil
+		return &pb.Change{Id: id, State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: 40, Served: count > 6}, nil
 	}})
 	config.RetryTimeout = time.Nanosecond
 	client := newTestClient(t, config)
-	change, err := client.Wait(t.Context(), 1, nil)
+	change, err := client.Wait(t.Context(), 2, nil)
 	require.NoError(t, err)
 	assert.EqualValues(t, 2, change.Id)
 	assert.True(t, change.Served)
@@ -98,9 +95,11 @@ func TestWaitExplainsWhyItEnds(t *testing.T) {
 		{Id: 0, State: pb.ChangeState_CHANGE_STATE_FAILED, Error: "wrong hash"},
 		{Id: 1, State: pb.ChangeState_CHANGE_STATE_CANCELLED},
 		{Id: 2, State: pb.ChangeState_CHANGE_STATE_PENDING, AddedCount: 1, WaitingReason: "no space"},
+		{Id: 3, State: pb.ChangeState_CHANGE_STATE_SUPERSEDED, SupersededBy: 4},
+		{Id: 4, State: pb.ChangeState_CHANGE_STATE_VISIBLE, Served: true},
 	}
 	client := newTestClient(t, serveSchedulers(t, mockScheduler{getChange: func(id uint64) (*pb.Change, error) { return changes[id], nil }}))
-	for id, expected := range []string{"change 0 failed: wrong hash", "change 1 was cancelled", "0 of 1 chunks placed; no space"} {
+	for id, expected := range []string{"change 0 failed: wrong hash", "change 1 was cancelled", "0 of 1 chunks placed; no space", "change 4 superseded it"} {
 		ctx, cancel := context.WithCancel(t.Context())
 		_, err := client.Wait(ctx, uint64(id), func(*pb.Change) { cancel() })
 		cancel()
@@ -157,6 +156,26 @@ func TestImportSubmitsEveryChunkOnceWithStableKeys(t *testing.T) {
 	slices.Reverse(chunks)
 	assert.Equal(t, firstKeys, importChunks())
 	assert.Len(t, slices.Compact(firstKeys), targetChangeCount)
+}
+
+func TestImportBindsItsKeyToAllChunks(t *testing.T) {
+	client, committed := newImportClient(t, -1)
+	getImportHash := func(chunks []*pb.ChunkSpec) uint64 {
+		_, err := client.Import(t.Context(), "blocks", chunks, ImportOptions{ChangeOptions: ChangeOptions{IdempotencyKey: "job"}})
+		require.NoError(t, err)
+		requests := drainChannel(committed)
+		for _, request := range requests {
+			require.Equal(t, []any{"job", requests[0].ImportHash}, []any{request.ImportKey, request.ImportHash})
+		}
+		return requests[0].ImportHash
+	}
+	chunks := buildChunks(3)
+	hash := getImportHash(chunks)
+	assert.NotEqual(t, hash, getImportHash(chunks[:2]))
+	slices.Reverse(chunks)
+	assert.Equal(t, hash, getImportHash(chunks))
+	chunks[0].Url += "-moved"
+	assert.NotEqual(t, hash, getImportHash(chunks))
 }
 
 func TestImportCommitsNothingIfAnyChunkIsRefused(t *testing.T) {

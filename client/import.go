@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -94,11 +96,12 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 		}
 	}
 	var batches [][]*pb.ChangeRequest
-	batchBytes := maxBatchBytes
+	batchBytes, importHash := maxBatchBytes, hashChunks(sorted)
 	for group := range slices.Chunk(sorted, min(1+(len(sorted)-1)/targetChangeCount, maxChunksPerChange)) {
 		request := options.buildRequest(dataset, group)
 		if options.IdempotencyKey != "" {
 			request.IdempotencyKey = fmt.Sprintf("%s/%d", options.IdempotencyKey, group[0].Start)
+			request.ImportKey, request.ImportHash = options.IdempotencyKey, importHash
 		}
 		size := proto.Size(request)
 		batchBytes += size
@@ -108,6 +111,15 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 		batches[len(batches)-1] = append(batches[len(batches)-1], request)
 	}
 	return batches, nil
+}
+
+// hashChunks identifies a manifest. The schedulers store the hash, so its inputs never change.
+func hashChunks(sorted []*pb.ChunkSpec) uint64 {
+	hash := sha256.New()
+	for _, chunk := range sorted {
+		_, _ = fmt.Fprintf(hash, "%d %d %d %d %q %q\n", chunk.Start, chunk.End, chunk.Size, chunk.Format, chunk.Sha256, chunk.Url) // A hash never fails.
+	}
+	return binary.BigEndian.Uint64(hash.Sum(nil))
 }
 
 // validateBatches is a dry run of the batches, several at a time. Its error is that

@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"fmt"
+	"io"
 	"path"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -74,6 +77,8 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 		return nil, err
 	}
 	chunk.Url, options.newObjects = upload.Url, true
+	// Another chunk may set the dataset's format during the upload.
+	options.detectedFormats = chunk.Format != object.Format && definition.Format == format.Unspecified
 	validation := options.ChangeOptions
 	validation.DryRun = true
 	preview, err := c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, validation)
@@ -82,6 +87,11 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	}
 	// A preview has an ID if its idempotency key repeats an earlier change.
 	addsVersion := preview.AddedCount > 0 && preview.Id == 0
+	if addsVersion && content.temporary != nil {
+		if err := c.refuseCompressedRerun(ctx, dataset, object, chunk, validation); err != nil {
+			return nil, err
+		}
+	}
 	if addsVersion && options.OnWarning != nil {
 		warnOfUncheckedContent(object, definition, inspection, options.OnWarning)
 		if !inspection.IsEmpty {
@@ -128,4 +138,16 @@ func findVersionWithEarlierGeneration(replaced replacedChunks, chunk *pb.ChunkSp
 		return 0, nil
 	}
 	return visible[0].Version, nil
+}
+
+// refuseCompressedRerun repeats the dry run of chunk with the hash of the compressed object.
+// b376605 published such an object unchanged, so only that hash identifies a rerun of its put.
+func (c *Client) refuseCompressedRerun(ctx context.Context, dataset string, object Object, chunk *pb.ChunkSpec, validation ChangeOptions) (err error) {
+	compressed := proto.CloneOf(chunk)
+	if compressed.Sha256, err = computeSHA256(ctx, io.NewSectionReader(object.Content, 0, object.Size)); err != nil {
+		return object.annotateError(err)
+	}
+	validation.IdempotencyKey = ""
+	_, err = c.Submit(ctx, dataset, []*pb.ChunkSpec{compressed}, validation)
+	return err
 }

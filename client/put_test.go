@@ -1,8 +1,10 @@
 package client
 
 import (
+	"compress/gzip"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -90,4 +92,23 @@ func TestPutHasNoEffectWhenRefusedOrDry(t *testing.T) {
 	_, err = client.Put(t.Context(), "blocks", newObject(0, 10, sortedRows), PutOptions{ChangeOptions: ChangeOptions{DryRun: true}})
 	assert.NoError(t, err)
 	assert.Empty(t, events)
+}
+
+func TestPutRecognizesTheRerunOfACompressedFile(t *testing.T) {
+	var compressed strings.Builder
+	writer := gzip.NewWriter(&compressed)
+	_, err := io.WriteString(writer, sortedRows)
+	require.NoError(t, errors.Join(err, writer.Close()))
+	client := newTestClient(t, serveSchedulers(t, mockScheduler{
+		createUpload: func(*pb.CreateUploadRequest) *pb.CreateUploadResponse { return &pb.CreateUploadResponse{Url: "object"} },
+		submitChange: func(_ context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
+			assert.True(t, request.Change.DetectedFormats, "the dataset has no format")
+			if request.Change.Add[0].Sha256 == fmt.Sprintf("%x", sha256.Sum256([]byte(compressed.String()))) {
+				return nil, connect.NewError(connect.CodeFailedPrecondition, "outdated")
+			}
+			return &pb.Change{AddedCount: 1}, nil
+		},
+	}))
+	_, err = client.Put(t.Context(), "blocks", newObject(0, 10, compressed.String()), PutOptions{})
+	assert.EqualError(t, err, "outdated")
 }

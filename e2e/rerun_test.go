@@ -47,3 +47,20 @@ func TestRerunWithDefaultFlagsKeepsLaterChanges(t *testing.T) {
 	assert.Contains(t, w.runCommand(importManifest+" --force"), "adds 2 chunks")
 	assert.Equal(t, buildRows(0, 40, 0), queryAll())
 }
+
+func TestIdempotencyKeyNeverHidesAFailureOrOtherContents(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "3", "--gateways", "1")
+	w.runCommand("dataset create events")
+	w.runCommand("pause downloads")
+	first, second := w.storeObject(dev, "first", 0, 10, buildRows(0, 10, 0)), w.storeObject(dev, "second", 10, 20, buildRows(10, 20, 0))
+	w.writeFile("one.csv", manifestHeader+first)
+	w.writeFile("two.csv", manifestHeader+first+second)
+	const importBoth = "chunk import events two.csv --idempotency-key job"
+	assert.Equal(t, w.runCommand(importBoth), w.runCommand(importBoth))
+	assert.Contains(t, w.runFailingCommand("chunk import events one.csv --idempotency-key job"), "other contents")
+
+	w.runCommand("change cancel 2")
+	assert.Regexp(t, "change 2 was cancelled.*new --idempotency-key", w.runFailingCommand(importBoth))
+	assert.Contains(t, w.runCommand("change status 2"), "cancelled")
+}

@@ -69,7 +69,7 @@ func newChangeStatusCommand() *cobra.Command {
 		Example: "  chunksched change status 42 --wait --timeout 5m",
 		Args:    requireArguments("ID"),
 	}
-	var flags waitFlags
+	flags := waitFlags{isInspection: true}
 	flags.bind(command)
 	return bindClientCommand(command, func(call invocation) error {
 		id, err := parseID(call.arguments[0])
@@ -91,7 +91,7 @@ func newChangeCancelCommand() *cobra.Command {
 	return bindClientCommand(&cobra.Command{
 		Use:     "cancel ID",
 		Short:   "Cancel a pending change",
-		Long:    "Cancel a pending change. The visible data stays as it is, and a change that depends on this one fails, unless it replaces all its chunks.",
+		Long:    "Cancel a pending change. The visible data stays as it is, and a change that depends on this one fails, unless it replaces every key that this one alters and has no --expect.",
 		Example: "  chunksched change cancel 42",
 		Args:    requireArguments("ID"),
 	}, func(call invocation) error {
@@ -120,6 +120,7 @@ It moves no bytes while workers retain the former copies. It is refused if later
 	var options client.RevertOptions
 	flags.bind(command)
 	command.Flags().BoolVar(&options.SkipChanged, "skip-changed", false, "leave out the chunks that later changes overlap")
+	command.Flags().BoolVar(&options.Force, "force", false, "also revert chunks that later changes left with the same bytes")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "describe the revert without submitting it")
 	command.Flags().StringVar(&options.IdempotencyKey, "idempotency-key", "", "a repeated revert with this `KEY` returns the first")
 	return bindClientCommand(command, func(call invocation) error {

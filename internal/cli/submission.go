@@ -17,6 +17,8 @@ import (
 type waitFlags struct {
 	wait    bool
 	timeout time.Duration
+	// isInspection means that the command submits nothing, so only waiting can fail.
+	isInspection bool
 }
 
 func (f *waitFlags) bind(command *cobra.Command) {
@@ -43,6 +45,9 @@ func (f *waitFlags) produceChanges(call invocation, produce changeProducer) ([]*
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("timed out after %s: %w", f.timeout, err)
 	}
+	if err == nil && !f.isInspection {
+		err = checkOutcomes(changes)
+	}
 	if err != nil || !f.wait {
 		return changes, err
 	}
@@ -59,6 +64,16 @@ func (f *waitFlags) produceChanges(call invocation, produce changeProducer) ([]*
 		}
 	}
 	return changes, nil
+}
+
+// checkOutcomes fails if a repeated idempotency key returned a change that never became visible.
+func checkOutcomes(changes []*pb.Change) error {
+	for _, change := range changes {
+		if err := client.CheckOutcome(change); err != nil {
+			return fmt.Errorf("%w; to submit it again, use a new --idempotency-key", err)
+		}
+	}
+	return nil
 }
 
 // submitFlags are the flags of every command that submits a change.

@@ -39,6 +39,8 @@ type changeTask struct {
 	// inheritedExtras holds the extra replicas of its additions that replace hot chunks.
 	inheritedExtras map[*state.Version]int
 
+	// addCount is the number of additions at its start, of which readyCount have their floor.
+	addCount   int
 	readyCount int64
 	// readySince is when every addition first had its floor, or zero.
 	readySince time.Duration
@@ -179,11 +181,12 @@ func (p *Planner) observeChange(change *state.Change) {
 }
 
 func (p *Planner) setStarted(current *changeTask, isStarted bool) {
-	if current.isStarted == isStarted {
+	a, change := &p.admission, current.change
+	// A started change can inherit additions from an aborted one.
+	if current.isStarted == isStarted && (!isStarted || current.addCount == len(change.Adds)) {
 		return
 	}
-	a, change := &p.admission, current.change
-	current.isStarted, current.readySince = isStarted, 0
+	current.isStarted, current.readySince, current.addCount = isStarted, 0, len(change.Adds)
 	current.spareReason, current.lossCount = noReason, 0
 	p.updateSums(current)
 	if isStarted {
@@ -201,7 +204,7 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 		task := p.getTask(version)
 		p.markDirty(task)
 		if isStarted {
-			task.change = current
+			task.change, task.isReady = current, task.isReady && task.change == current
 			p.reserveReplicas(task, version.Floor())
 		}
 		if isStarted && current.reason == smallChange {

@@ -1,99 +1,137 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
+
+	"github.com/tidwall/btree"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file ends a change without effect. A change that depends on it fails too,
-// unless it replaces all its additions: it then inherits its removals and dependencies.
+// This file ends a change without effect. The changes that depend on it fail too, in
+// submission order, up to a successor whose request determines every key that the aborted
+// changes alter. The catalog after the successor is the same without them, so later changes
+// are unaffected.
 
-// abortPlan holds the consequences of one abort.
-type abortPlan struct {
-	aborted map[*Change]bool
-	// isInherited holds the aborted changes whose removals a later change takes over.
-	isInherited map[*Change]bool
-	successors  []successorUpdate
+// abortedSet holds the changes that one abort ends.
+type abortedSet struct {
+	// changes is in submission order.
+	changes   []*Change
+	isAborted map[*Change]bool
+	// restored holds the versions of other changes that they remove, and isRemoved their own.
+	restored       []*Version
+	lastRestoredID uint64
+	isRemoved      map[*Version]bool
+	// dependents holds the other pending changes that depend directly on one of them.
+	dependents btree.Map[uint64, *Change]
 }
 
-// successorUpdate is the new form of a change that outlives its aborted dependencies.
-type successorUpdate struct {
-	change       *Change
-	removes      []*Version
-	dependencies []*Change
+func (a *abortedSet) addChange(change *Change) {
+	a.changes, a.isAborted[change] = append(a.changes, change), true
+	for _, version := range change.Removes {
+		if a.isAborted[version.Change] {
+			a.isRemoved[version] = true
+		} else {
+			a.restored, a.lastRestoredID = append(a.restored, version), max(a.lastRestoredID, version.ID)
+		}
+	}
+	for _, dependent := range change.Dependents {
+		if dependent.IsPending() {
+			a.dependents.Set(dependent.ID, dependent)
+		}
+	}
+}
+
+// findSuccessor adds each dependent before the successor, which is nil if there is none.
+// invalidVersion, if not nil, is an addition that must not be inherited.
+func (a *abortedSet) findSuccessor(invalidVersion *Version) *Change {
+	for a.dependents.Len() > 0 {
+		_, change, _ := a.dependents.PopMin()
+		keepsInvalidVersion := invalidVersion != nil && !a.isRemoved[invalidVersion] &&
+			!slices.Contains(FindOverlapping(change.Removes, invalidVersion.Start, invalidVersion.End), invalidVersion)
+		undoesLaterChange := change.firstProtectedID != 0 && a.lastRestoredID >= change.firstProtectedID
+		altersOtherKeys := func(aborted *Change) bool { return !change.requestedKeys.containsAll(aborted.alteredKeys) }
+		if !change.isConditional && !keepsInvalidVersion && !undoesLaterChange && !slices.ContainsFunc(a.changes, altersOtherKeys) {
+			return change
+		}
+		a.addChange(change)
+	}
+	return nil
+}
+
+// summarizeChanges returns the keys that the changes alter, and their other pending dependencies that alter those keys.
+func (a *abortedSet) summarizeChanges() (keySet, []*Change) {
+	var ranges []keyRange
+	var dependencies []*Change
+	for _, change := range a.changes {
+		ranges, dependencies = append(ranges, change.alteredKeys...), append(dependencies, change.dependencies...)
+	}
+	alteredKeys := joinRanges(ranges)
+	return alteredKeys, slices.DeleteFunc(sortChanges(dependencies), func(other *Change) bool {
+		return !other.IsPending() || a.isAborted[other] || !other.alteredKeys.overlapsSet(alteredKeys)
+	})
 }
 
 func (s *State) abortChange(root *Change, ending pb.ChangeState, message string) {
-	plan := s.planAbort(root)
-	// The head is rolled back newest change first.
-	for _, change := range slices.Backward(sortChanges(slices.Collect(maps.Keys(plan.aborted)))) {
-		if !plan.isInherited[change] {
+	s.abortWithDependents(root, &pb.Change{State: ending, Error: message}, nil)
+}
+
+// failVersion fails the change of a pending version that must never become visible.
+func (s *State) failVersion(version *Version, message string) {
+	s.abortWithDependents(version.Change, &pb.Change{State: pb.ChangeState_CHANGE_STATE_FAILED, Error: message}, version)
+}
+
+func (s *State) abortWithDependents(root *Change, outcome *pb.Change, invalidVersion *Version) {
+	if !s.HasVersion3() {
+		s.abortBeforeVersion3(root, outcome)
+		return
+	}
+	aborted := &abortedSet{isAborted: map[*Change]bool{}, isRemoved: map[*Version]bool{}}
+	aborted.addChange(root)
+	successor := aborted.findSuccessor(invalidVersion)
+	alteredKeys, dependencies := aborted.summarizeChanges()
+	if successor != nil {
+		s.inheritChanges(successor, aborted, alteredKeys)
+		successor.addDependencies(dependencies)
+	}
+	for _, change := range slices.Backward(aborted.changes) {
+		if successor == nil {
 			s.rollBackHead(change)
 		}
-		for _, version := range change.Adds {
-			s.addTombstone(tombstone{s.getChunkKey(version, nil), change.ID, version.ID})
+		s.endAbortedChange(change, root, outcome)
+	}
+	writers := dependencies
+	if successor != nil {
+		s.addTombstones(aborted.restored, successor)
+		s.touchChange(successor)
+		writers = []*Change{successor}
+	}
+	for _, writer := range writers {
+		for keys := range alteredKeys.iterateIntersection(writer.alteredKeys) {
+			root.Dataset.writers.addWriter(keys, writer)
+		}
+	}
+	s.resetDetectedFormat(root.Dataset)
+}
+
+// endAbortedChange expires the additions that no successor has inherited. outcome is that of root.
+func (s *State) endAbortedChange(change, root *Change, outcome *pb.Change) {
+	for _, version := range change.Adds {
+		if version.Change == change {
+			s.addVersionTombstones(version, nil, change)
 			s.endVersion(version, Expired)
 		}
-		s.abortDeletion(change.ID)
-		outcome := &pb.Change{State: ending, Error: message}
-		if change != root {
-			outcome.State = pb.ChangeState_CHANGE_STATE_FAILED
-			outcome.Error = fmt.Sprintf("it depends on change %d, which did not become visible: %s", root.ID, message)
-		}
-		s.endChange(change, outcome)
 	}
-	for _, update := range plan.successors {
-		change := update.change
-		if change.revertTargets != nil {
-			change.updateRevertTargets(update.removes)
-		}
-		change.Removes, change.dependencies = update.removes, update.dependencies
-		s.recordRemovals(change)
-		s.linkChange(change)
-		s.touchChange(change)
-	}
-}
-
-// updateRevertTargets precedes the replacement of Removes by removes. The targets become the
-// additions of the superseded changes, and the removals whose keys those changes did not alter.
-func (c *Change) updateRevertTargets(removes []*Version) {
-	// A superseded change's additions are only in revertTargets, and its removals only in Removes.
-	supersededAdds := map[uint64]*pb.VersionRecord{}
-	for _, target := range c.revertTargets {
-		supersededAdds[target.GetId()] = target
-	}
-	var altered []*Version
-	for _, version := range c.Removes {
-		if supersededAdds[version.ID] == nil {
-			altered = append(altered, version)
-		}
-		delete(supersededAdds, version.ID)
-	}
-	superseded := &pb.ChangeContents{Added: slices.Collect(maps.Values(supersededAdds)), Removed: describeObjects(altered)}
-	alteredKeys := mergeRanges(listRanges(superseded), func(previous, next keyRange) bool { return next.start <= previous.end })
-	var unaltered []*Version
-	for _, version := range removes {
-		keys := keyRange{version.Start, version.End}
-		switch {
-		case !keys.overlapsAny(alteredKeys):
-			unaltered = append(unaltered, version)
-		case !keys.isInsideAny(alteredKeys):
-			c.isIrreversible = true
+	s.abortDeletion(change.ID)
+	if change != root {
+		outcome = &pb.Change{
+			State: pb.ChangeState_CHANGE_STATE_FAILED,
+			Error: fmt.Sprintf("it depends on change %d, which did not become visible: %s", root.ID, outcome.GetError()),
 		}
 	}
-	c.revertTargets = slices.Concat(superseded.GetAdded(), describeObjects(unaltered))
-	slices.SortFunc(c.revertTargets, func(a, b *pb.VersionRecord) int { return cmp.Compare(a.GetStart(), b.GetStart()) })
-}
-
-// isInsideAny requires ranges to be disjoint and in key order.
-func (k keyRange) isInsideAny(ranges []keyRange) bool {
-	index := sort.Search(len(ranges), func(i int) bool { return ranges[i].end >= k.end })
-	return index < len(ranges) && ranges[index].start <= k.start
+	s.endChange(change, outcome)
 }
 
 func (s *State) rollBackHead(change *Change) {
@@ -105,63 +143,67 @@ func (s *State) rollBackHead(change *Change) {
 	}
 }
 
-// planAbort decides in submission order, so the fate of each dependency is known first.
-func (s *State) planAbort(root *Change) *abortPlan {
-	plan := &abortPlan{aborted: map[*Change]bool{root: true}, isInherited: map[*Change]bool{}}
-	for _, change := range listTransitiveDependents(root) {
-		isAffected := slices.ContainsFunc(change.dependencies, func(other *Change) bool { return plan.aborted[other] })
-		if !isAffected {
-			continue
-		}
-		if isSaved := s.HasVersion2() && plan.tryInheritance(change); !isSaved {
-			plan.aborted[change] = true
-		}
+// inheritChanges gives successor the combined effect of the aborted changes and itself. A large
+// successor can inherit from many small changes in turn, so it is copied but not examined.
+func (s *State) inheritChanges(successor *Change, aborted *abortedSet, alteredKeys keySet) {
+	successor.Removes = aborted.replaceRemovals(successor.Removes, alteredKeys)
+	s.inheritAdditions(successor, aborted)
+	successor.hasStaleRanges = true
+	if !successor.alteredKeys.containsAll(alteredKeys) {
+		successor.alteredKeys = joinRanges(slices.Concat(successor.alteredKeys, alteredKeys))
 	}
-	return plan
+	for dependent := range iterateValues(aborted.dependents.Scan) {
+		dependent.addDependencies([]*Change{successor})
+	}
 }
 
-// listTransitiveDependents returns the pending changes that wait for root, in submission order.
-func listTransitiveDependents(root *Change) []*Change {
-	changes, isVisited := []*Change{root}, map[*Change]bool{}
-	for index := 0; index < len(changes); index++ {
-		for _, dependent := range changes[index].Dependents {
-			if dependent.IsPending() && !isVisited[dependent] {
-				changes, isVisited[dependent] = append(changes, dependent), true
-			}
+// replaceRemovals returns a copy of removes that has the restored versions inside alteredKeys.
+// It adds the versions that were there to isRemoved.
+func (a *abortedSet) replaceRemovals(removes []*Version, alteredKeys keySet) []*Version {
+	remaining := make([]*Version, 0, len(removes))
+	for _, keys := range alteredKeys {
+		first, last := countBelow(removes, keys.start), countBelow(removes, keys.end)
+		for _, version := range removes[first:last] {
+			a.isRemoved[version] = true
 		}
+		remaining, removes = append(remaining, removes[:first]...), removes[last:]
 	}
-	return sortChanges(changes[1:])
+	return insertVersions(append(remaining, removes...), a.restored)
 }
 
-// tryInheritance records change as a successor if it removes every addition of each
-// aborted change that it depends on, directly or through another aborted one.
-func (p *abortPlan) tryInheritance(change *Change) bool {
-	removes := slices.Clone(change.Removes)
-	var inherited, remaining []*Change
-	// Newest first, because the removals of one can hold the additions of an older one.
-	for queue := sortChanges(slices.Clone(change.dependencies)); len(queue) > 0; {
-		earlier := queue[len(queue)-1]
-		queue = queue[:len(queue)-1]
-		if !p.aborted[earlier] {
-			remaining = append(remaining, earlier)
-			continue
-		}
-		formerCount := len(removes)
-		removes = slices.DeleteFunc(removes, func(version *Version) bool { return version.Change == earlier })
-		replacesAdditions := len(earlier.Adds) > 0 && formerCount-len(removes) == len(earlier.Adds)
-		// A deletion that only the aborted change asked for must not take effect.
-		emptiesNoKey := coversRanges(earlier.Adds, earlier.Removes) || coversRanges(change.Adds, earlier.Removes)
-		if !replacesAdditions || !emptiesNoKey {
-			return false
-		}
-		removes, inherited = append(removes, earlier.Removes...), append(inherited, earlier)
-		queue = sortChanges(append(queue, earlier.dependencies...))
+// inheritAdditions moves to successor the additions that its request repeats, with their downloads.
+func (s *State) inheritAdditions(successor *Change, aborted *abortedSet) {
+	var inherited []*Version
+	for _, change := range aborted.changes {
+		inherited = append(inherited, change.Adds...)
 	}
-	for _, earlier := range inherited {
-		p.isInherited[earlier] = true
+	inherited = slices.DeleteFunc(inherited, func(version *Version) bool { return aborted.isRemoved[version] })
+	for _, version := range inherited {
+		s.touchVersion(version)
+		version.Change = successor
+		successor.AddedBytes += version.Size
+		if !successor.Started {
+			s.releaseReplicas(version)
+		}
 	}
-	slices.SortFunc(removes, compareStarts)
-	remaining = slices.DeleteFunc(sortChanges(remaining), func(other *Change) bool { return !other.IsPending() })
-	p.successors = append(p.successors, successorUpdate{change, removes, remaining})
-	return true
+	successor.Adds = insertVersions(successor.Adds, inherited)
+}
+
+// countBelow counts the versions, which are in key order, that start below key.
+func countBelow(versions []*Version, key int64) int {
+	return sort.Search(len(versions), func(i int) bool { return versions[i].Start >= key })
+}
+
+// insertVersions merges added into a copy of sorted, which is in key order.
+func insertVersions(sorted, added []*Version) []*Version {
+	if len(added) == 0 {
+		return sorted
+	}
+	slices.SortFunc(added, compareStarts)
+	merged := make([]*Version, 0, len(sorted)+len(added))
+	for _, version := range added {
+		count := countBelow(sorted, version.Start)
+		merged, sorted = append(append(merged, sorted[:count]...), version), sorted[count:]
+	}
+	return append(merged, sorted...)
 }

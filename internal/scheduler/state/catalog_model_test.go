@@ -46,7 +46,7 @@ type catalogModel struct {
 
 func newCatalogModel(t *rapid.T) *catalogModel {
 	m := &catalogModel{snapshots: []*snapshot.Snapshot{snapshot.Empty()}}
-	m.Fixture = statetest.New(t, func(_ *pb.Command, result *state.Result) {
+	m.Fixture = statetest.NewAtVersion(t, rapid.Uint32Range(2, 3).Draw(t, "command version"), func(_ *pb.Command, result *state.Result) {
 		if result.Delta != nil {
 			next, err := m.getSnapshot().Advance(result.Delta)
 			require.NoError(t, err)
@@ -121,10 +121,7 @@ func (m *catalogModel) submitRequest(t *rapid.T) {
 }
 
 func (m *catalogModel) drawPendingChange(t *rapid.T) *state.Change {
-	if m.PendingChangeCount() == 0 {
-		t.Skip()
-	}
-	return rapid.SampledFrom(slices.Collect(m.PendingChanges())).Draw(t, "change")
+	return drawElement(t, slices.Collect(m.PendingChanges()))
 }
 
 // hasFailedRequest reports whether a request that did not become visible sets key to digest.
@@ -140,19 +137,27 @@ func (m *catalogModel) hasFailedRequest(key int, digest string) bool {
 	return false
 }
 
-// checkRevert requires that a revert of the last request is refused, or that it gives each
+// checkRevert requires that a revert of the last request restores what was visible. Below command
+// version 3, it requires that it is refused, or that it gives each
 // key its contents without that request. If a superseded request only repeated those contents
 // from a failed one, the key may instead get back what was visible.
 func (m *catalogModel) checkRevert(t *rapid.T, formerlyVisible keyContents) {
 	status, err := m.Submit(&pb.ChangeRequest{RevertChange: uint64(len(m.requests))})
 	if err != nil {
 		require.Regexp(t, "changed no chunk|publish the former files again", err.Error())
+		if m.HasVersion3() {
+			require.ErrorContains(t, err, "changed no chunk")
+		}
 		return
 	}
 	if change := m.PendingChange(status.GetId()); change != nil {
 		require.True(t, m.tryComplete(change))
 	}
 	actual := m.getVisibleContents()
+	if m.HasVersion3() {
+		require.Equal(t, formerlyVisible, actual)
+		return
+	}
 	for key, expected := range m.replayRequests(len(m.requests) - 1) {
 		if !m.hasFailedRequest(key, expected) || actual[key] != formerlyVisible[key] {
 			require.Equal(t, expected, actual[key], "key %d", key)
@@ -187,6 +192,11 @@ func TestCatalogMatchesSequentialModel(t *testing.T) {
 			"expire": func(t *rapid.T) {
 				m.ExpiredNumber = m.Number()
 				m.TryCycle(&pb.Operation{Kind: state.OpExpireVersion, Version: rapid.Uint64Range(1, m.LastVersion()+1).Draw(t, "version")})
+			},
+			"raise": func(t *rapid.T) {
+				if rapid.IntRange(0, 4).Draw(t, "rarity") == 4 {
+					m.MustRun(&pb.Command{CommandVersion: 3, Command: &pb.Command_Barrier{Barrier: &pb.Barrier{}}})
+				}
 			},
 			"": func(t *rapid.T) { require.Equal(t, m.replayRequests(len(m.requests)), m.getVisibleContents()) },
 		})

@@ -26,6 +26,13 @@ type Change struct {
 
 	// dependencies are the earlier changes that overlap this one. Some may have ended.
 	dependencies []*Change
+	// From command version 3 on, requestedKeys are those whose contents the request determines,
+	// and alteredKeys the part that Adds and Removes, or an inherited change, have ever covered.
+	requestedKeys, alteredKeys keySet
+	// isConditional means that it fails with a dependency, even one that it wholly replaces.
+	isConditional bool
+	// firstProtectedID, if not zero, is the oldest version whose removal this rerun must not inherit.
+	firstProtectedID uint64
 	// skippedCount additions of the request were outdated, the first for skipReason.
 	skippedCount uint32
 	skipReason   string
@@ -41,9 +48,15 @@ type Change struct {
 	submittedAt int64
 	reverts     uint64
 	ranges      []keyRange
+	// hasStaleRanges postpones the summary after an inheritance until it is read.
+	hasStaleRanges bool
 	// replacementKey and replacedRanges are set during the submission of a request with ranges to replace.
 	replacementKey *contentKey
 	replacedRanges []*pb.KeyRange
+	// skipped holds the outdated additions during the submission.
+	skipped []*Version
+	// refusal is set for the deletion of an empty range, which is remembered but makes no change.
+	refusal error
 }
 
 // IsPending reports whether the change has not ended.
@@ -72,13 +85,21 @@ func (c *Change) toProto() *pb.Change {
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason,
 		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts,
 	}
-	if len(c.Adds) > 0 {
-		status.FirstVersion = c.Adds[0].ID
+	if c.hasStaleRanges {
+		c.ranges, c.hasStaleRanges = summarizeRanges(c), false
 	}
-	for _, keys := range c.ranges {
-		status.Ranges = append(status.Ranges, &pb.KeyRange{Start: keys.start, End: keys.end})
-	}
+	status.FirstVersion, status.Ranges = c.getFirstVersionID(), encodeRanges(c.ranges)
 	return status
+}
+
+// getFirstVersionID returns zero unless the additions have consecutive IDs. Inherited ones may not.
+func (c *Change) getFirstVersionID() (firstID uint64) {
+	for index, version := range c.Adds {
+		if firstID = c.Adds[0].ID; version.ID != firstID+uint64(index) {
+			return 0
+		}
+	}
+	return firstID
 }
 
 // linkChange enters a pending change into every index but the dataset's head.
@@ -91,16 +112,11 @@ func (s *State) linkChange(change *Change) {
 	for _, dependency := range change.dependencies {
 		dependency.Dependents = append(dependency.Dependents, change)
 	}
-	s.indexVacating(change)
-}
-
-// indexVacating updates Dataset.vacating. Below command version 3 it keeps an outdated
-// entry, which a scheduler that has loaded a checkpoint since then lacks.
-func (s *State) indexVacating(change *Change) {
-	if !coversRanges(change.Adds, change.Removes) {
+	if s.HasVersion3() {
+		change.indexAlteredKeys()
+	} else if !coversRanges(change.Adds, change.Removes) {
+		// An outdated entry stays, although a scheduler that has loaded a checkpoint since lacks it.
 		change.Dataset.vacating.Set(change.ID, change)
-	} else if s.HasVersion3() {
-		change.Dataset.vacating.Delete(change.ID)
 	}
 }
 
@@ -115,6 +131,7 @@ func (s *State) endChange(change *Change, outcome *pb.Change) {
 	s.recordDetails(change, status)
 	s.pendingChanges.Delete(change.ID)
 	change.Dataset.vacating.Delete(change.ID)
+	change.Dataset.writers.removeWriter(change)
 	change.Adds, change.Removes, change.dependencies = nil, nil, nil
 }
 

@@ -42,12 +42,13 @@ func TestRetryIsAppliedOnceEvenAfterALaterCorrection(t *testing.T) {
 	request := &pb.ChangeRequest{Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 10)}, IdempotencyKey: "job"}
 	first, err := f.Submit(request)
 	require.NoError(t, err)
+	require.True(t, rerunFixture{f, workers}.tryComplete(f.PendingChange(first.GetId())))
 	f.AddVisible(0, 10, 10, workers...)
 
 	retried, err := f.Submit(request)
 	require.NoError(t, err)
 	assert.Equal(t, first.GetId(), retried.GetId())
-	assert.Equal(t, pb.ChangeState_CHANGE_STATE_SUPERSEDED, retried.GetState())
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, retried.GetState())
 	assert.Zero(t, f.PendingChangeCount())
 
 	_, err = f.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 10)}, IdempotencyKey: "job"})
@@ -65,7 +66,7 @@ func TestIdenticalChunkChangesNothing(t *testing.T) {
 }
 
 func TestSuccessorInheritsRemovalsOfAnUnstartedChangeOnly(t *testing.T) {
-	f := statetest.New(t, nil)
+	f := statetest.NewAtVersion(t, 2, nil)
 	workers := f.AddWorkers(3, 100)
 	original := f.AddVisible(0, 10, 10, workers...)
 	unstarted := f.Put(f.NewChunk(0, 10, 10))

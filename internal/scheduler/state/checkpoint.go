@@ -63,6 +63,10 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 	for dataset := range iterateValues(s.datasets.Scan) {
 		checkpoint.header.DatasetDeletions = append(checkpoint.header.DatasetDeletions, dataset.deletedBy)
 		checkpoint.header.Datasets = append(checkpoint.header.Datasets, dataset.ToProto())
+		if s.HasVersion3() {
+			checkpoint.header.DatasetKeyGenerations = append(checkpoint.header.DatasetKeyGenerations, dataset.keyGeneration)
+			checkpoint.header.DatasetExplicitFormats = append(checkpoint.header.DatasetExplicitFormats, dataset.hasExplicitFormat)
+		}
 	}
 	for worker := range s.Workers() {
 		checkpoint.workers = append(checkpoint.workers, &pb.WorkerRecord{
@@ -177,6 +181,7 @@ func (c *Change) toRecord() *pb.PendingChangeRecord {
 		Id: c.ID, Dataset: c.Dataset.Name, Priority: c.Priority, Started: c.Started,
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason, NewObjects: c.NewObjects, NeedsRows: c.needsRows,
 		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts, RevertTargets: c.revertTargets, Irreversible: c.isIrreversible,
+		RequestedRanges: encodeRanges(c.requestedKeys), AlteredRanges: encodeRanges(c.alteredKeys), Conditional: c.isConditional, FirstProtectedVersion: c.firstProtectedID,
 	}
 	for _, version := range c.Adds {
 		record.Adds = append(record.Adds, version.ID)

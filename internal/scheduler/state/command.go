@@ -90,9 +90,7 @@ func (s *State) migrateFromVersion(formerVersion uint32) {
 		}
 	}
 	if formerVersion < 3 && s.HasVersion3() {
-		for change := range s.PendingChanges() {
-			s.indexVacating(change)
-		}
+		s.migrateChanges()
 	}
 }
 

@@ -1,13 +1,9 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"slices"
-	"strings"
 
-	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -74,9 +70,10 @@ func (s *State) setRoot(version *Version, root []byte, format pb.ChunkFormat) bo
 	switch {
 	case version.Phase == Visible && dataset.Format == formatUnknown && format != formatOpaque:
 		s.setDatasetFormat(dataset, format)
+	case version.Phase == Pending && dataset.Format == formatUnknown && s.HasVersion3() && version.Size > 0:
+		s.setDatasetFormat(dataset, format)
 	case version.Phase == Pending && dataset.Format != formatUnknown && format != dataset.Format:
-		s.abortChange(version.Change, pb.ChangeState_CHANGE_STATE_FAILED, fmt.Sprintf("chunk %d:%d has the format %s, and dataset %q has %s",
-			version.Start, version.End, chunkformat.GetName(format), dataset.Name, chunkformat.GetName(dataset.Format)))
+		s.failVersion(version, version.describeFormatMismatch())
 	}
 	return true
 }
@@ -118,40 +115,8 @@ func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
 		version.Object = ObjectVerified
 	}
 	if next == ObjectWrong && version.Phase == Pending {
-		s.abortChange(version.Change, pb.ChangeState_CHANGE_STATE_FAILED,
+		s.failVersion(version,
 			fmt.Sprintf("chunk %d:%d: the object %s is missing, or has another size or SHA-256", version.Start, version.End, version.URL))
 	}
 	return true
-}
-
-// resolveFormat returns the format that workers check a new version against.
-func (v *Version) resolveFormat() pb.ChunkFormat {
-	name, _, _ := strings.Cut(v.URL, "?")
-	return cmp.Or(v.declaredFormat, v.Dataset.Format, chunkformat.GetByExtension(name))
-}
-
-func (s *State) setDatasetFormat(dataset *Dataset, format pb.ChunkFormat) {
-	if format != formatUnknown && format != dataset.Format {
-		dataset.Format = format
-		s.touchDataset(dataset)
-	}
-}
-
-// adoptFirstFormat gives a dataset without visible bytes the format of a version that
-// is about to become visible.
-func (s *State) adoptFirstFormat(version *Version) {
-	if s.HasVersion2() && version.Dataset.VisibleBytes == 0 && version.Size > 0 {
-		s.setDatasetFormat(version.Dataset, version.Format)
-	}
-}
-
-// adoptDeclaredFormat gives a dataset of command version 1 the format of its rows. An
-// opaque chunk is no evidence, because it may have been published by mistake.
-func (s *State) adoptDeclaredFormat(dataset *Dataset) {
-	for version := range dataset.iterateHead(math.MinInt64, math.MaxInt64) {
-		if version.Size > 0 && version.Format != formatUnknown && version.Format != formatOpaque {
-			s.setDatasetFormat(dataset, version.Format)
-			return
-		}
-	}
 }

@@ -41,10 +41,10 @@ func TestPublicationAwaitsTheRootAndTheObjectCheck(t *testing.T) {
 
 func TestDatasetKeepsItsFormat(t *testing.T) {
 	f := statetest.New(t, nil)
+	undetected := f.Put(f.NewChunk(1, 2, 1))
 	named := f.NewChunk(5, 6, 1)
 	named.Url += ".JSONL"
 	assert.Equal(t, jsonLines, f.Put(named).Adds[0].Format, "by its extension")
-	undetected := f.Put(f.NewChunk(1, 2, 1))
 	first := f.AddVisible(0, 1, 1, f.AddWorkers(3, 100)...)
 	f.RunCycle(&pb.Operation{Kind: state.OpSetRoot, Version: first.ID, Root: exampleRoot, Format: jsonLines})
 	assert.Equal(t, jsonLines, f.Put(f.NewChunk(2, 3, 1)).Adds[0].Format, "from the dataset")

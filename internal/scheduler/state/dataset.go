@@ -30,16 +30,25 @@ type Dataset struct {
 	ChunksWithoutRoot int64
 	// Format is that of an addition that names none. It is unspecified until a chunk sets it.
 	Format pb.ChunkFormat
+	// hasExplicitFormat means that an administrator set Format, so that no chunk changes it.
+	hasExplicitFormat bool
 
 	// The record of a deleted dataset stays, because the history refers to it.
 	isDeleted bool
 	// deletedBy is the change of its latest deletion, or zero. It stays if the dataset is created again.
 	deletedBy uint64
+	// keyGeneration is part of its tombstones' keys. It follows deletedBy only below command
+	// version 3, where a deletion discards the tombstones.
+	keyGeneration uint64
 
 	// head is the catalog with all pending changes applied, by start key.
 	head btree.Map[int64, *Version]
-	// vacating holds the pending changes that leave part of a removed range empty.
+	// vacating holds the pending changes that leave part of a removed range empty. writers
+	// replaces it from command version 3 on.
 	vacating btree.Map[uint64, *Change]
+	writers  writerIndex
+	// deletedRanges indexes its entries of changeHistory.deletions.
+	deletedRanges rangeIndex
 }
 
 // ToProto returns the dataset's definition.
@@ -113,6 +122,7 @@ func (s *State) applyCreateDataset(definition *pb.Dataset) error {
 		deleted.KeyField, deleted.Replicas, deleted.Format, deleted.isDeleted = dataset.KeyField, dataset.Replicas, dataset.Format, false
 		dataset = deleted
 	}
+	dataset.hasExplicitFormat = dataset.Format != formatUnknown
 	s.datasets.Set(dataset.Name, dataset)
 	s.touchDataset(dataset)
 	return nil
@@ -130,6 +140,7 @@ func (s *State) applyUpdateDataset(definition *pb.Dataset) error {
 		return err
 	}
 	s.setDatasetFormat(dataset, definition.GetFormat())
+	dataset.hasExplicitFormat = dataset.hasExplicitFormat || definition.GetFormat() != formatUnknown
 	if replicas := int(definition.GetReplicas()); replicas != 0 && replicas != dataset.Replicas {
 		dataset.Replicas = replicas
 		s.indexIrregular(s.Versions())
@@ -178,6 +189,11 @@ func (s *State) deleteDataset(dataset *Dataset, author string) {
 	}
 	for _, version := range change.Removes {
 		s.leaveHead(version)
+	}
+	if s.HasVersion3() {
+		s.recordRemovals(change)
+	} else {
+		dataset.keyGeneration = change.ID
 	}
 	s.publishChange(change)
 	dataset.isDeleted, dataset.deletedBy = true, change.ID

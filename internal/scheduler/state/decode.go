@@ -40,9 +40,13 @@ func DecodeBackup(reader io.Reader, current *State) (*State, error) {
 	s.number = s.enterEpoch(epoch)
 	s.restoring, s.settings.PauseDeletions = true, true
 	s.watermark, s.gateways, s.silentGateways, s.commitTimes = 0, nil, nil, nil
+	backupVersion := s.commandVersion
 	// Both are one-way, and nodes may have seen the current values.
 	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired
 	s.usesSecondReleaseRules = current.usesSecondReleaseRules
+	if backupVersion < 3 && s.HasVersion3() {
+		s.migrateChanges()
+	}
 	s.staged.Clear()
 	s.restartUploadAges(current)
 	s.markCollectedObjects()
@@ -177,6 +181,10 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 		if index < len(header.GetDatasetDeletions()) {
 			loaded.deletedBy = header.GetDatasetDeletions()[index]
 		}
+		loaded.keyGeneration = loaded.deletedBy
+		if index < min(len(header.GetDatasetKeyGenerations()), len(header.GetDatasetExplicitFormats())) {
+			loaded.keyGeneration, loaded.hasExplicitFormat = header.GetDatasetKeyGenerations()[index], header.GetDatasetExplicitFormats()[index]
+		}
 		s.datasets.Set(loaded.Name, loaded)
 	}
 	s.settings, err = settings.FromProto(header.GetSettings())
@@ -239,7 +247,8 @@ func (s *State) loadPendingChange(record *pb.PendingChangeRecord) (err error) {
 		ID: record.GetId(), Priority: record.GetPriority(), Started: record.GetStarted(), State: pb.ChangeState_CHANGE_STATE_PENDING,
 		skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(), NewObjects: record.GetNewObjects(), needsRows: record.GetNeedsRows(),
 		author: record.GetAuthor(), submittedAt: record.GetSubmittedAtUnixMilliseconds(), reverts: record.GetReverts(), revertTargets: record.GetRevertTargets(),
-		isIrreversible: record.GetIrreversible(),
+		isIrreversible: record.GetIrreversible(), isConditional: record.GetConditional(), firstProtectedID: record.GetFirstProtectedVersion(),
+		requestedKeys: newKeySet(record.GetRequestedRanges()), alteredKeys: newKeySet(record.GetAlteredRanges()),
 	}
 	if change.Dataset, err = s.RequireDataset(record.GetDataset()); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -25,25 +24,37 @@ type deletion struct {
 	previousRun uint64
 }
 
-type keyRange struct{ start, end int64 }
-
 // recordDeletion follows the update of the head by change, and precedes recordRemovals.
 func (s *State) recordDeletion(change *Change) {
+	if s.HasVersion3() && change.reverts != 0 && len(change.Removes) == 0 {
+		return
+	}
 	entry := deletion{dataset: change.Dataset, submitVersion: s.lastVersion}
-	if earlier, isRepeated := s.findEarlierReplacement(change); isRepeated && change.findNewerRemoval(earlier.version) == nil {
-		if s.isInEffect(earlier.change) {
+	if earlier, isRepeated := s.findEarlierReplacement(change); isRepeated && s.findNewerRemoval(change, earlier.version) == nil {
+		mayInherit := s.HasVersion3() && !change.isConditional && s.PendingChange(earlier.change) != nil
+		if s.isInEffect(change.Dataset, earlier.change) && !mayInherit {
 			return
 		}
 		entry.previousRun = earlier.change
 	}
 	if entry.ranges = change.Dataset.findEmptyRanges(change.replacedRanges); len(entry.ranges) > 0 {
-		s.history.deletions.Set(change.ID, entry)
+		s.addDeletion(change.ID, entry)
+	}
+}
+
+func (s *State) addDeletion(changeID uint64, entry deletion) {
+	s.history.deletions.Set(changeID, entry)
+	for _, keys := range entry.ranges {
+		entry.dataset.deletedRanges.addRange(keys, changeID)
 	}
 }
 
 // abortDeletion has no effect on a change that emptied no range.
 func (s *State) abortDeletion(changeID uint64) {
 	if entry, found := s.history.deletions.Get(changeID); found {
+		for _, keys := range entry.ranges {
+			entry.dataset.deletedRanges.removeRange(keys, changeID)
+		}
 		entry.ranges, entry.abortVersion = nil, s.lastVersion
 		s.history.deletions.Set(changeID, entry)
 	}
@@ -78,27 +89,19 @@ func sortRanges(ranges []*pb.KeyRange) []*pb.KeyRange {
 }
 
 // findLaterDeletion returns a change in effect that emptied keys of version after
-// its contents were submitted as earlierID, or zero. It visits each deletion since then.
+// its contents were submitted as earlierID, or zero.
 func (s *State) findLaterDeletion(version *Version, earlierID uint64) uint64 {
-	for changeID, entry := range s.history.deletions.Reverse {
+	dataset := version.Dataset
+	for _, changeID := range dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy) {
+		entry, _ := s.history.deletions.Get(changeID)
 		if entry.submitVersion < earlierID {
 			break
 		}
-		if entry.overlapsVersion(version) && s.isInEffect(changeID) && !s.followsAbortedRun(entry, earlierID) {
+		if s.isInEffect(dataset, changeID) && !s.followsAbortedRun(entry, earlierID) {
 			return changeID
 		}
 	}
 	return 0
-}
-
-func (d *deletion) overlapsVersion(version *Version) bool {
-	return d.dataset == version.Dataset && keyRange{version.Start, version.End}.overlapsAny(d.ranges)
-}
-
-// overlapsAny requires ranges to be disjoint and in key order.
-func (k keyRange) overlapsAny(ranges []keyRange) bool {
-	index := sort.Search(len(ranges), func(i int) bool { return ranges[i].end > k.start })
-	return index < len(ranges) && ranges[index].start < k.end
 }
 
 // followsAbortedRun reports whether versionID was issued while an aborted run of the
@@ -112,9 +115,7 @@ func (s *State) followsAbortedRun(entry deletion, versionID uint64) bool {
 
 func (d *deletion) toRecord(changeID uint64) *pb.DeletionRecord {
 	record := &pb.DeletionRecord{Change: changeID, Dataset: d.dataset.Name, SubmittedAt: d.submitVersion, AbortedAt: d.abortVersion, PreviousRun: d.previousRun}
-	for _, keys := range d.ranges {
-		record.Ranges = append(record.Ranges, &pb.KeyRange{Start: keys.start, End: keys.end})
-	}
+	record.Ranges = encodeRanges(d.ranges)
 	return record
 }
 
@@ -130,6 +131,6 @@ func (s *State) loadDeletion(record *pb.DeletionRecord) error {
 	for _, keys := range record.GetRanges() {
 		entry.ranges = append(entry.ranges, keyRange{keys.GetStart(), keys.GetEnd()})
 	}
-	s.history.deletions.Set(record.GetChange(), entry)
+	s.addDeletion(record.GetChange(), entry)
 	return nil
 }

@@ -91,7 +91,7 @@ func TestDeletionPreventsARetryUnlessItFails(t *testing.T) {
 func TestJobThatDeletesAndThenAddsCanBeRetried(t *testing.T) {
 	f := newRerunFixture(t)
 	f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
-	chunk := f.NewChunk(0, 10, 1)
+	chunk := f.NewChunk(0, 5, 1)
 	deletion := f.submitPending(newReplacement(0, 10))
 	addition := f.Put(chunk)
 	f.failChange(deletion)
@@ -112,7 +112,7 @@ func TestJobThatDeletesAndThenAddsCanBeRetried(t *testing.T) {
 func TestForcedDeletionOfANewerChunkIsNoRetry(t *testing.T) {
 	f := newRerunFixture(t)
 	f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
-	request, failed := newReplacement(0, 10), f.NewChunk(0, 10, 1)
+	request, failed := newReplacement(0, 10), f.NewChunk(0, 5, 1)
 	deletion := f.submitPending(request)
 	f.Put(failed)
 	f.failChange(deletion)
@@ -144,7 +144,7 @@ func TestCheckpointAndBackupKeepDeletedRanges(t *testing.T) {
 }
 
 func TestLogOfAnEarlierReleaseReplaysWithItsResults(t *testing.T) {
-	f := newRerunFixture(t)
+	f := newVersion2Fixture(t)
 	f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
 	failed := f.failChunk(0, 10)
 	request := newReplacement(0, 10)

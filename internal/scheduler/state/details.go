@@ -67,7 +67,8 @@ func (s *State) trimDetails() {
 		maxCount = 10_000
 	}
 	for s.history.recent.Len() > maxCount || s.history.recentBytes > maxRecentBytes {
-		_, oldest, _ := s.history.recent.PopMin()
+		id, oldest, _ := s.history.recent.PopMin()
+		s.history.recentRanges.removeRange(oldest.bounds, id)
 		s.history.recentBytes -= len(oldest.encoded)
 	}
 }
@@ -79,6 +80,7 @@ func (h *changeHistory) addDetails(details *pb.ChangeDetails) {
 		entry.bounds = keyRange{ranges[0].GetStart(), ranges[len(ranges)-1].GetEnd()}
 	}
 	h.recent.Set(details.GetStatus().GetId(), entry)
+	h.recentRanges.addRange(entry.bounds, details.GetStatus().GetId())
 	h.recentBytes += len(entry.encoded)
 }
 
@@ -118,11 +120,7 @@ func describeObjects(versions []*Version) []*pb.VersionRecord {
 
 // summarizeRanges covers the change's chunks with at most maxSummaryRanges ranges.
 func summarizeRanges(change *Change) []keyRange {
-	var ranges []keyRange
-	for _, version := range slices.Concat(change.Adds, change.Removes) {
-		ranges = append(ranges, keyRange{version.Start, version.End})
-	}
-	ranges = mergeRanges(ranges, func(previous, next keyRange) bool { return next.start <= previous.end })
+	ranges := newKeySet(nil, change.Adds, change.Removes)
 	var summary []keyRange
 	for group := range slices.Chunk(ranges, max((len(ranges)+maxSummaryRanges-1)/maxSummaryRanges, 1)) {
 		summary = append(summary, keyRange{group[0].start, group[len(group)-1].end})

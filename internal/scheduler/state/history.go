@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -25,6 +26,8 @@ type changeHistory struct {
 	deletions *btree.Map[uint64, deletion]
 	// recentBytes is the encoded size of recent.
 	recentBytes int
+	// recentRanges indexes the bounds of recent. A clone does not have it.
+	recentRanges rangeIndex
 }
 
 // receipt maps a hash of the dataset and the idempotency key to a change.
@@ -56,7 +59,7 @@ func newChangeHistory() changeHistory {
 
 // clone is copy-on-write, and takes constant time.
 func (h *changeHistory) clone() changeHistory {
-	return changeHistory{h.receipts.Copy(), h.outcomes.Copy(), h.recent.Copy(), h.tombstones.Copy(), h.deletions.Copy(), h.recentBytes}
+	return changeHistory{h.receipts.Copy(), h.outcomes.Copy(), h.recent.Copy(), h.tombstones.Copy(), h.deletions.Copy(), h.recentBytes, rangeIndex{}}
 }
 
 func (h *changeHistory) recordOutcome(dataset *Dataset, status *pb.Change) {
@@ -73,10 +76,29 @@ func (o outcome) toProto(id uint64) *pb.Change {
 	return status
 }
 
-// newReceipt hashes a request. The hashes are stored, so their inputs never change.
-// Command version 2 leaves out the URLs, because a rerun uploads a collected object to a new one.
-func newReceipt(request *pb.ChangeRequest, includesURLs bool) receipt {
-	key := sha256.Sum256([]byte(request.GetDataset() + "\x00" + request.GetIdempotencyKey()))
+// hashInputs selects the optional inputs of hashRequest.
+type hashInputs struct{ includesURLs, includesFormats bool }
+
+// selectHashInputs leaves out the URLs of uploads, because a rerun uploads a collected object to a
+// new one. Command version 2 leaves out all URLs, and versions below 3 the formats.
+func (s *State) selectHashInputs(request *pb.ChangeRequest) hashInputs {
+	hasUploads := request.GetNewObjects() || slices.ContainsFunc(request.GetAdd(), func(chunk *pb.ChunkSpec) bool { return s.isUpload(chunk.GetUrl()) })
+	return hashInputs{includesURLs: !s.HasVersion2() || (s.HasVersion3() && !hasUploads), includesFormats: s.HasVersion3()}
+}
+
+// matchesRequest does not know with which inputs the receipt was stored.
+func (r receipt) matchesRequest(request *pb.ChangeRequest) bool {
+	return slices.ContainsFunc([]hashInputs{{false, true}, {true, true}, {false, false}, {true, false}},
+		func(inputs hashInputs) bool { return r.requestHash == hashRequest(request, inputs) })
+}
+
+func newReceipt(dataset, idempotencyKey string, requestHash uint64) receipt {
+	key := sha256.Sum256([]byte(dataset + "\x00" + idempotencyKey))
+	return receipt{keyHigh: binary.BigEndian.Uint64(key[:]), keyLow: binary.BigEndian.Uint64(key[8:]), requestHash: requestHash}
+}
+
+// hashRequest returns a hash that is stored, so its inputs never change.
+func hashRequest(request *pb.ChangeRequest, inputs hashInputs) uint64 {
 	contents := fnv.New64a()
 	var buffer []byte
 	write := func(text string, numbers ...int64) {
@@ -87,8 +109,11 @@ func newReceipt(request *pb.ChangeRequest, includesURLs bool) receipt {
 		_, _ = contents.Write(buffer) // A hash never fails.
 	}
 	for _, chunk := range request.GetAdd() {
-		if includesURLs {
+		if inputs.includesURLs {
 			write(chunk.GetUrl())
+		}
+		if inputs.includesFormats {
+			write("format", int64(chunk.GetFormat()))
 		}
 		write(chunk.GetSha256(), chunk.GetStart(), chunk.GetEnd(), chunk.GetSize())
 	}
@@ -98,7 +123,7 @@ func newReceipt(request *pb.ChangeRequest, includesURLs bool) receipt {
 	if id := request.GetRevertChange(); id != 0 {
 		write("revert", int64(id))
 	}
-	return receipt{keyHigh: binary.BigEndian.Uint64(key[:]), keyLow: binary.BigEndian.Uint64(key[8:]), requestHash: contents.Sum64()}
+	return contents.Sum64()
 }
 
 // GetChange returns a new message with the committed status of a change. Of a

@@ -9,7 +9,7 @@ import (
 // CheckInvariants recomputes everything that Apply maintains incrementally, and
 // returns the first inconsistency. It scans the whole state.
 func (s *State) CheckInvariants() error {
-	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkIrregular(), s.checkCatalog(), s.checkUploads())
+	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkIrregular(), s.checkCatalog(), s.checkDependencies(), s.checkUploads())
 }
 
 func (s *State) checkWorkers() error {
@@ -105,6 +105,46 @@ func (s *State) checkCatalog() error {
 		}
 	}
 	return nil
+}
+
+// checkDependencies rebuilds the index of writers in submission order, as loading a checkpoint does.
+func (s *State) checkDependencies() error {
+	rebuilt := map[*Dataset]*writerIndex{}
+	for dataset := range s.Datasets() {
+		rebuilt[dataset] = &writerIndex{}
+	}
+	for change := range s.PendingChanges() {
+		if s.HasVersion3() && (!change.requestedKeys.containsAll(change.alteredKeys) || !change.alteredKeys.containsAll(newKeySet(nil, change.Adds, change.Removes))) {
+			return fmt.Errorf("change %d alters keys outside %v or %v", change.ID, change.alteredKeys, change.requestedKeys)
+		}
+		for _, writer := range rebuilt[change.Dataset].findWriters(change.requestedKeys) {
+			if _, found := slices.BinarySearchFunc(change.dependencies, writer, compareChanges); !found {
+				return fmt.Errorf("change %d does not depend on change %d, which alters its keys", change.ID, writer.ID)
+			}
+		}
+		for _, keys := range change.alteredKeys {
+			rebuilt[change.Dataset].addWriter(keys, change)
+		}
+	}
+	for dataset, expected := range rebuilt {
+		if !slices.Equal(dataset.writers.joinSegments(), expected.joinSegments()) {
+			return fmt.Errorf("dataset %s has a wrong index of writers", dataset.Name)
+		}
+	}
+	return nil
+}
+
+// joinSegments returns the same segments for equal indexes, however they were split.
+func (w *writerIndex) joinSegments() []writerSegment {
+	var joined []writerSegment
+	for segment := range iterateValues(w.segments.Scan) {
+		if last := len(joined) - 1; last >= 0 && joined[last].change == segment.change && joined[last].keys.end == segment.keys.start {
+			joined[last].keys.end = segment.keys.end
+		} else {
+			joined = append(joined, segment)
+		}
+	}
+	return joined
 }
 
 func (s *State) checkUploads() error {

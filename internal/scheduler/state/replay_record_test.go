@@ -45,20 +45,22 @@ func TestRecordLogs(t *testing.T) {
 
 // logGenerator draws commands from few keys, contents and URLs, so that requests collide.
 type logGenerator struct {
-	t        *testing.T
-	random   *rand.Rand
-	state    *State
-	term     uint64
-	log      []recordedEntry
-	requests []string
-	backup   []byte
+	// hasSecretTokens means that no version names an upload before its registration, as with random tokens.
+	hasSecretTokens bool
+	t               *testing.T
+	random          *rand.Rand
+	state           *State
+	term            uint64
+	log             []recordedEntry
+	requests        []string
+	backup          []byte
 
 	keyCount, contentCount int
 }
 
 func generateLog(t *testing.T, seed, firstVersion, raisedVersion int) []recordedEntry {
 	const stepCount = 60
-	g := &logGenerator{t: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), state: New(), term: 1}
+	g := &logGenerator{t: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), state: New(), term: 1, hasSecretTokens: raisedVersion >= 3}
 	g.keyCount, g.contentCount = []int{1, 3, 3}[seed%3], []int{1, 2, 3, 100}[seed%4]
 	g.applyCommand(`command_version: %d initialize {cluster_id: "cluster"}`, firstVersion)
 	g.applyCommand(`create_dataset {name: "events" replicas: 1}`)
@@ -181,6 +183,10 @@ func (g *logGenerator) applyAdministrativeCommand() {
 	case 1:
 		g.applyCommand(`update_dataset {name: "events" replicas: 1 format: %d}`, g.random.IntN(3))
 	case 2:
+		namesUpload := func(version *Version) bool { return version.URL == "http://origin.test/upload.token" }
+		if g.hasSecretTokens && slices.ContainsFunc(slices.Collect(g.state.Versions()), namesUpload) {
+			return
+		}
 		g.applyCommand(`register_upload {content_url: "http://origin.test/upload" token: "token" size: 1}`)
 	case 3:
 		g.applyCommand(`collect_uploads {urls: "http://origin.test/upload.token" older_than_nanoseconds: 3600000000000}`)

@@ -5,8 +5,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 
+	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,16 +24,16 @@ type contentKey [16]byte
 type tombstone struct {
 	key contentKey
 	// change removed the contents, failed to add them, or replaced the range. It
-	// counts only while it has not failed, so an abort needs no rollback.
+	// counts only while it has not failed, so an abort needs no rollback. It is zero
+	// for a skipped addition, and for a deletion that found its range empty.
 	change uint64
 	// version is that of the contents, or the last one issued at the request.
 	version uint64
 }
 
 func hashContents(kind string, dataset *Dataset, data []byte) contentKey {
-	if dataset.deletedBy != 0 {
-		// A dataset that was created again has none of the former tombstones.
-		kind += fmt.Sprintf(" after %d", dataset.deletedBy)
+	if dataset.keyGeneration != 0 {
+		kind += fmt.Sprintf(" after %d", dataset.keyGeneration)
 	}
 	digest := sha256.Sum256(slices.Concat([]byte(kind+"\x00"+dataset.Name+"\x00"), data))
 	return contentKey(digest[:])
@@ -47,16 +50,65 @@ func (v *Version) appendContents(data []byte) []byte {
 // getChunkKey identifies version by its range and bytes. If other, which replaces it
 // or which it would replace, has the same ones, only the URL and format tell them apart.
 func (s *State) getChunkKey(version, other *Version) contentKey {
-	data := version.appendContents(nil)
-	if other == nil || other.End != version.End || other.SHA256 != version.SHA256 {
-		return hashContents("chunk", version.Dataset, data)
+	if !version.hasSameBytes(other) {
+		return hashContents("chunk", version.Dataset, version.appendContents(nil))
 	}
 	format := version.Format
 	if !s.HasVersion2() && !s.usesSecondReleaseRules {
 		// b376605 hashed the declared format. 673dc45 hashed Format, which a request's version does not have yet.
 		format = version.declaredFormat
 	}
-	return hashContents("object", version.Dataset, append(append(data, byte(format)), version.URL...))
+	return version.getObjectKey(format, version.URL)
+}
+
+// hasSameBytes requires other to be nil or to have the same start.
+func (v *Version) hasSameBytes(other *Version) bool {
+	return other != nil && other.End == v.End && other.SHA256 == v.SHA256
+}
+
+func (v *Version) getObjectKey(format pb.ChunkFormat, objectURL string) contentKey {
+	return hashContents("object", v.Dataset, append(append(v.appendContents(nil), byte(format)), objectURL...))
+}
+
+// anyUploadURL stands for the URL of an upload in a key, because a rerun may upload to another.
+const anyUploadURL = ""
+
+func (s *State) isUpload(objectURL string) bool {
+	entry, found := s.uploads.Get(getObjectName(objectURL))
+	return found && entry.url == objectURL
+}
+
+func (s *State) getStoredObjectKey(version *Version, format pb.ChunkFormat) contentKey {
+	if s.isUpload(version.URL) {
+		return version.getObjectKey(format, anyUploadURL)
+	}
+	return version.getObjectKey(format, version.URL)
+}
+
+// listEarlierKeys returns the keys that an earlier submission of version, which would replace current, can have.
+func (s *State) listEarlierKeys(version, current *Version) []contentKey {
+	if !s.HasVersion3() || !version.hasSameBytes(current) {
+		return []contentKey{s.getChunkKey(version, current)}
+	}
+	urls := []string{version.URL}
+	if s.isUpload(version.URL) {
+		if cmp.Or(version.declaredFormat, current.Format) == current.Format && (s.isUpload(current.URL) || current.Object == ObjectWrong) {
+			// It only stores the current chunk again.
+			return nil
+		}
+		// b376605 uploaded to the URL without a token.
+		urls = append(urls, anyUploadURL, strings.TrimSuffix(version.URL, path.Ext(version.URL)))
+	}
+	var keys []contentKey
+	for _, format := range []pb.ChunkFormat{formatUnknown, chunkformat.JSONLines, formatOpaque, chunkformat.Parquet} {
+		for _, objectURL := range urls {
+			// Without a declared format, the earlier version may have been given any.
+			if cmp.Or(version.declaredFormat, format) == format {
+				keys = append(keys, version.getObjectKey(format, objectURL))
+			}
+		}
+	}
+	return keys
 }
 
 // getReplacementKey identifies a request with ranges to replace. adds are in key order.
@@ -71,8 +123,12 @@ func getReplacementKey(dataset *Dataset, adds []*Version, replace []*pb.KeyRange
 	return hashContents("replacement", dataset, data)
 }
 
-// isInEffect reports whether a change, or its last successor, is pending or visible.
-func (s *State) isInEffect(id uint64) bool {
+// isInEffect reports whether a change of dataset, or its last successor, is pending or
+// visible, and the dataset has not been deleted since.
+func (s *State) isInEffect(dataset *Dataset, id uint64) bool {
+	if id <= dataset.deletedBy {
+		return false
+	}
 	for {
 		ending, hasEnded := s.history.outcomes.Get(id)
 		if ending.state != pb.ChangeState_CHANGE_STATE_SUPERSEDED {
@@ -83,23 +139,50 @@ func (s *State) isInEffect(id uint64) bool {
 }
 
 // addTombstone keeps an earlier one that is in effect, because the later change may still fail.
-func (s *State) addTombstone(entry tombstone) {
-	if earlier, found := s.history.tombstones.Get(entry); !found || !s.isInEffect(earlier.change) {
-		s.history.tombstones.Set(entry)
+func (s *State) addTombstone(dataset *Dataset, entry tombstone) {
+	earlier, found := s.history.tombstones.Get(entry)
+	if found && s.isInEffect(dataset, earlier.change) {
+		return
+	}
+	if found && s.HasVersion3() {
+		// A change is later if it followed the first run.
+		entry.version = min(entry.version, earlier.version)
+	}
+	s.history.tombstones.Set(entry)
+}
+
+// addVersionTombstones records that change removes version, or failed to add it. successor
+// is the head version with the same start, or nil.
+func (s *State) addVersionTombstones(version, successor *Version, change *Change) {
+	if s.HasVersion3() {
+		// Both keys are needed, because the same bytes can return with another URL or format.
+		s.addTombstone(change.Dataset, tombstone{s.getStoredObjectKey(version, version.Format), change.ID, version.ID})
+		successor = nil
+	}
+	s.addTombstone(change.Dataset, tombstone{s.getChunkKey(version, successor), change.ID, version.ID})
+}
+
+func (s *State) addTombstones(removed []*Version, change *Change) {
+	for _, version := range removed {
+		successor, _ := change.Dataset.head.Get(version.Start)
+		s.addVersionTombstones(version, successor, change)
 	}
 }
 
 // recordRemovals adds the tombstones of a change that has just entered the head.
 func (s *State) recordRemovals(change *Change) {
-	for _, version := range change.Removes {
-		successor, _ := change.Dataset.head.Get(version.Start)
-		s.addTombstone(tombstone{s.getChunkKey(version, successor), change.ID, version.ID})
+	s.addTombstones(change.Removes, change)
+	for _, version := range change.skipped {
+		// Only its bytes may have been submitted before, and not its URL and format.
+		if s.HasVersion3() {
+			s.addTombstone(change.Dataset, tombstone{s.getStoredObjectKey(version, version.declaredFormat), 0, s.lastVersion})
+		}
 	}
 	if change.replacementKey != nil {
-		s.addTombstone(tombstone{*change.replacementKey, change.ID, s.lastVersion})
-		// A checkpoint does not have these, so nothing may read them after the submission.
-		change.replacementKey, change.replacedRanges = nil, nil
+		s.addTombstone(change.Dataset, tombstone{*change.replacementKey, change.ID, s.lastVersion})
 	}
+	// A checkpoint does not have these, so nothing may read them after the submission.
+	change.replacementKey, change.replacedRanges, change.skipped = nil, nil, nil
 }
 
 // explainOutdated returns why adding version would undo a later change, or "".
@@ -111,11 +194,19 @@ func (s *State) explainOutdated(version *Version) string {
 	if current != nil && current.isIdentical(version) {
 		return ""
 	}
-	entry, found := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, current)})
-	if !found {
-		return ""
+	for _, key := range s.listEarlierKeys(version, current) {
+		if entry, found := s.history.tombstones.Get(tombstone{key: key}); found {
+			if reason := s.explainLaterChange(version, entry); reason != "" {
+				return reason
+			}
+		}
 	}
-	if s.isInEffect(entry.change) {
+	return ""
+}
+
+// explainLaterChange describes a change of the range of version after its submission as entry, or returns "".
+func (s *State) explainLaterChange(version *Version, entry tombstone) string {
+	if s.isInEffect(version.Dataset, entry.change) {
 		return fmt.Sprintf("chunk %d:%d is outdated: it was submitted before, as version %d, and change %d replaced or deleted it",
 			version.Start, version.End, entry.version, entry.change)
 	}
@@ -132,26 +223,59 @@ func (s *State) explainOutdated(version *Version) string {
 	return ""
 }
 
-// skipOutdated returns the additions that undo no later change, and counts the others.
-func (s *State) skipOutdated(change *Change, adds []*Version) []*Version {
-	return slices.DeleteFunc(adds, func(version *Version) bool {
-		reason := s.explainOutdated(version)
-		if reason != "" {
-			change.skippedCount++
-			change.skipReason = cmp.Or(change.skipReason, reason)
-		}
-		return reason != ""
-	})
-}
-
-// refuseOutdated refuses a request that repeats an earlier one and would undo a later change.
-func (s *State) refuseOutdated(adds []*Version) error {
+// filterOutdated refuses a request with an addition that would undo a later change. With
+// skip_outdated, it counts such additions in change, and returns the others.
+func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.ChangeRequest) ([]*Version, error) {
+	if request.GetForce() || (isDeliberate(request) && !s.HasVersion3()) {
+		return adds, nil
+	}
+	expected := slices.Sorted(slices.Values(request.GetExpectedVersions()))
+	permitted := adds[:0]
 	for _, version := range adds {
-		if reason := s.explainOutdated(version); reason != "" {
-			return Errorf(Conflict, "%s. Nothing was changed; to revert deliberately, set force (--force)", reason)
+		switch reason := s.explainOutdated(version); {
+		case reason == "" || s.replacesExpectedContents(version, expected):
+			permitted = append(permitted, version)
+		case request.GetSkipOutdated():
+			change.skipped, change.skippedCount = append(change.skipped, version), change.skippedCount+1
+			change.skipReason = cmp.Or(change.skipReason, reason)
+		default:
+			return nil, Errorf(Conflict, "%s. Nothing was changed; to revert deliberately, set force (--force)", reason)
 		}
 	}
-	return nil
+	return permitted, nil
+}
+
+// replacesExpectedContents reports whether the sorted IDs expected show that the caller has seen
+// every change of the range of version. A rerun's expectation shows nothing after its first run.
+func (s *State) replacesExpectedContents(version *Version, expected []uint64) bool {
+	var newestID uint64
+	for current := range version.Dataset.iterateHead(version.Start, version.End) {
+		if _, isExpected := slices.BinarySearch(expected, current.ID); !isExpected {
+			return false
+		}
+		newestID = max(newestID, current.ID)
+	}
+	return newestID != 0 && s.findLaterDeletion(version, newestID+1) == 0
+}
+
+// limitInheritance keeps a rerun from undoing a later change that a pending dependency hides,
+// and that the dependency's abort would expose. matched is the result of matchRemovals.
+func (s *State) limitInheritance(change *Change, matched []*Version) {
+	protectLaterVersions := func(earlier tombstone) {
+		change.firstProtectedID = min(cmp.Or(change.firstProtectedID, earlier.version+1), earlier.version+1)
+	}
+	if earlier, found := s.findEarlierReplacement(change); found {
+		protectLaterVersions(earlier)
+	}
+	for _, version := range matched {
+		if version.Phase != Pending || len(FindOverlapping(change.Removes, version.Start, version.End)) > 0 {
+			continue
+		}
+		if earlier, found := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)}); found {
+			protectLaterVersions(earlier)
+			change.isConditional = change.isConditional || s.isInEffect(change.Dataset, earlier.change) || s.findLaterDeletion(version, earlier.version) != 0
+		}
+	}
 }
 
 // findEarlierReplacement returns the tombstone of the same request, if the change replaces a range.
@@ -165,23 +289,34 @@ func (s *State) findEarlierReplacement(change *Change) (tombstone, bool) {
 // refuseRepeatedReplacement refuses a repeated request that would remove a chunk submitted after its first run.
 func (s *State) refuseRepeatedReplacement(change *Change) error {
 	earlier, found := s.findEarlierReplacement(change)
-	newer := change.findNewerRemoval(earlier.version)
+	newer := s.findNewerRemoval(change, earlier.version)
 	if !found || newer == nil {
 		return nil
 	}
-	return Errorf(Conflict, "the request repeats change %d, and would remove chunk %d:%d (version %d), which was submitted after it. "+
-		"Nothing was changed; to remove it deliberately, set force (--force)", earlier.change, newer.Start, newer.End, newer.ID)
+	firstRun := fmt.Sprint("change ", earlier.change)
+	if earlier.change == 0 {
+		firstRun = "a deletion that found no chunk"
+	}
+	return Errorf(Conflict, "the request repeats %s, and would remove chunk %d:%d (version %d), which was submitted after it. "+
+		"Nothing was changed; to remove it deliberately, set force (--force)", firstRun, newer.Start, newer.End, newer.ID)
 }
 
-// findNewerRemoval returns a removed version with an ID above versionID, or nil.
-func (c *Change) findNewerRemoval(versionID uint64) *Version {
-	if index := slices.IndexFunc(c.Removes, func(version *Version) bool { return version.ID > versionID }); index >= 0 {
-		return c.Removes[index]
+// findNewerRemoval returns a removed version with an ID above versionID, or nil. From command
+// version 3 on, it leaves a change of only the URL or format to explainOutdated.
+func (s *State) findNewerRemoval(change *Change, versionID uint64) *Version {
+	for _, version := range change.Removes {
+		if version.ID <= versionID {
+			continue
+		}
+		index, found := slices.BinarySearchFunc(change.Adds, version, compareStarts)
+		if !found || !s.HasVersion3() || !version.hasSameBytes(change.Adds[index]) {
+			return version
+		}
 	}
 	return nil
 }
 
-// isDeliberate reports whether the request may undo later changes. A caller that
+// isDeliberate reports whether the request may remove later versions. A caller that
 // names the current versions has seen them; one that expects none may be a rerun.
 func isDeliberate(request *pb.ChangeRequest) bool {
 	return request.GetForce() || slices.ContainsFunc(request.GetExpectedVersions(), func(id uint64) bool { return id != 0 })

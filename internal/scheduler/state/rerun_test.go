@@ -24,6 +24,12 @@ func newRerunFixture(t *testing.T) rerunFixture {
 	return rerunFixture{f, f.AddWorkers(3, 1000)}
 }
 
+// newVersion2Fixture has the rules by which logs of 673dc45 replay, such as superseding.
+func newVersion2Fixture(t *testing.T) rerunFixture {
+	f := statetest.NewAtVersion(t, 2, nil)
+	return rerunFixture{f, f.AddWorkers(3, 1000)}
+}
+
 func newAddition(chunks ...*pb.ChunkSpec) *pb.ChangeRequest { return &pb.ChangeRequest{Add: chunks} }
 
 func newReplacement(start, end int64, chunks ...*pb.ChunkSpec) *pb.ChangeRequest {
@@ -44,7 +50,7 @@ func (f rerunFixture) publishRequest(request *pb.ChangeRequest) *pb.Change {
 func (f rerunFixture) tryComplete(change *state.Change) bool {
 	f.Start(change)
 	for _, version := range change.Adds {
-		if len(version.Replicas) == 0 {
+		if version.CountEligible(state.Confirmed) == 0 {
 			f.Place(version, f.workers...)
 		}
 		f.TryCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectPresent})
@@ -131,17 +137,18 @@ func TestRepeatedDeletionKeepsLaterChunks(t *testing.T) {
 func TestFailedChangeCanBeRepeatedUntilANewerOneArrives(t *testing.T) {
 	f := newRerunFixture(t)
 	f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
-	superseded, failing := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
-	f.Put(superseded)
+	replaced, failing := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
+	predecessor := f.Put(replaced)
 	successor := f.Put(failing)
-	f.requireRefusal(newAddition(superseded), "outdated")
+	f.requireRefusal(newAddition(replaced), "outdated")
 	f.failChange(successor)
+	f.failChange(predecessor)
 	f.failChange(f.Put(failing))
-	f.failChange(f.Put(superseded))
+	f.failChange(f.Put(replaced))
 
 	f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
 	f.requireRefusal(newAddition(failing), "is newer")
-	f.requireRefusal(newAddition(superseded), "is newer")
+	f.requireRefusal(newAddition(replaced), "is newer")
 }
 
 func TestObjectCanMoveButARerunDoesNotMoveItBack(t *testing.T) {

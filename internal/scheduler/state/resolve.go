@@ -38,6 +38,11 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 	case request.GetSkipOutdated() && len(request.GetReplace()) > 0:
 		return nil, Errorf(Invalid, "skip_outdated is not valid with replace: a skipped chunk would leave its range empty")
 	}
+	return s.resolveContents(dataset, request, 0)
+}
+
+// resolveContents resolves additions and replaced ranges. reverts is the change that they revert, or zero.
+func (s *State) resolveContents(dataset *Dataset, request *pb.ChangeRequest, reverts uint64) (*Change, error) {
 	adds, err := parseAdditions(dataset, request.GetAdd())
 	if err != nil {
 		return nil, err
@@ -47,25 +52,22 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 	}
 	change := &Change{Dataset: dataset, Priority: request.GetPriority(), NewObjects: request.GetNewObjects(), State: pb.ChangeState_CHANGE_STATE_PENDING}
 	change.needsRows = s.HasVersion2() && !request.GetAllowEmpty()
-	if len(request.GetReplace()) > 0 {
+	change.reverts, change.replacedRanges = reverts, request.GetReplace()
+	// A revert has its own check of later changes, and must not look like the first run of a deletion.
+	if len(request.GetReplace()) > 0 && (reverts == 0 || !s.HasVersion3()) {
 		change.replacementKey = new(getReplacementKey(dataset, adds, request.GetReplace()))
-		change.replacedRanges = request.GetReplace()
 	}
-	isGuarded := !isDeliberate(request)
-	if isGuarded && request.GetSkipOutdated() {
-		adds = s.skipOutdated(change, adds)
-	} else if isGuarded {
-		if err := s.refuseOutdated(adds); err != nil {
-			return nil, err
-		}
+	if adds, err = s.filterOutdated(change, adds, request); err != nil {
+		return nil, err
 	}
 	matched, err := matchRemovals(dataset, adds, request.GetReplace())
 	if err != nil {
 		return nil, err
 	}
-	if _, isRepeated := s.findEarlierReplacement(change); len(request.GetAdd()) == 0 && len(matched) == 0 && !isRepeated {
+	if earlier, _ := s.findEarlierReplacement(change); len(request.GetAdd()) == 0 && len(matched) == 0 && change.replacementKey != nil && earlier.change == 0 {
 		keys := request.GetReplace()[0]
-		return nil, Errorf(NotFound, "dataset %q has no chunk in range %d:%d", dataset.Name, keys.GetStart(), keys.GetEnd())
+		change.refusal = Errorf(NotFound, "dataset %q has no chunk in range %d:%d", dataset.Name, keys.GetStart(), keys.GetEnd())
+		return change, nil
 	}
 
 	change.Adds, change.Removes = subtractIdentical(adds, matched), subtractIdentical(matched, adds)
@@ -75,30 +77,42 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 			return nil, err
 		}
 	}
-	if isGuarded {
+	if !isDeliberate(request) {
 		if err := s.refuseRepeatedReplacement(change); err != nil {
 			return nil, err
 		}
 	}
 	for _, version := range change.Adds {
 		change.AddedBytes += version.Size
-		if err := s.prepareAddition(version, request.GetAllowEmpty()); err != nil {
+		if err := s.prepareAddition(version, request); err != nil {
 			return nil, err
 		}
 	}
-	change.dependencies = findDependencies(change, matched, request.GetReplace())
+	if !s.HasVersion3() {
+		change.dependencies = findDependencies(change, matched, request.GetReplace())
+		return change, nil
+	}
+	change.requestedKeys, change.alteredKeys = newKeySet(request.GetReplace(), adds), newKeySet(nil, change.Adds, change.Removes)
+	change.dependencies = dataset.writers.findWriters(change.requestedKeys)
+	change.isConditional = len(change.alteredKeys) == 0 || reverts != 0 || len(request.GetExpectedVersions()) > 0
+	if !request.GetForce() {
+		s.limitInheritance(change, matched)
+	}
 	return change, nil
 }
 
 // prepareAddition sets the format of a version that the change really adds, and makes
 // the checks from which the rerun of a finished job is exempt.
-func (s *State) prepareAddition(version *Version, allowsEmpty bool) error {
+func (s *State) prepareAddition(version *Version, request *pb.ChangeRequest) error {
 	version.Format = version.declaredFormat
 	if !s.HasVersion2() {
 		return nil
 	}
 	version.Format = version.resolveFormat()
-	if version.Size == 0 && !allowsEmpty {
+	if dataset := version.Dataset; request.GetDetectedFormats() && dataset.Format != formatUnknown && version.Format != dataset.Format {
+		return Errorf(Conflict, "%s. Nothing was changed; to publish it, state its format (--format)", version.describeFormatMismatch())
+	}
+	if version.Size == 0 && !request.GetAllowEmpty() {
 		return Errorf(Invalid, "chunk %d:%d is empty. Nothing was changed; to publish an empty chunk, set allow_empty (--allow-empty)", version.Start, version.End)
 	}
 	if s.isCollected(version.URL) {
@@ -262,36 +276,10 @@ func checkExpectedVersions(matched []*Version, expected []uint64) error {
 		expected[:min(len(expected), maxListedVersions)], actual[:min(len(actual), maxListedVersions)])
 }
 
-// findDependencies returns the pending changes that add a matched version, or
-// that vacate keys which the change fills or replaces. Every other earlier change
-// that overlaps it is a dependency of one of those.
-func findDependencies(change *Change, matched []*Version, replace []*pb.KeyRange) []*Change {
-	var dependencies []*Change
-	for _, version := range matched {
-		if version.Phase == Pending {
-			dependencies = append(dependencies, version.Change)
-		}
-	}
-	for other := range iterateValues(change.Dataset.vacating.Scan) {
-		isVacated := func(keys *pb.KeyRange) bool {
-			return len(FindOverlapping(other.Removes, keys.GetStart(), keys.GetEnd())) > 0
-		}
-		if overlapsAny(other.Removes, change.Adds) || slices.ContainsFunc(replace, isVacated) {
-			dependencies = append(dependencies, other)
-		}
-	}
-	return sortChanges(dependencies)
-}
-
-func overlapsAny(a, b []*Version) bool {
-	if len(a) > len(b) {
-		a, b = b, a
-	}
-	return slices.ContainsFunc(a, func(version *Version) bool { return len(FindOverlapping(b, version.Start, version.End)) > 0 })
-}
-
 // sortChanges sorts by ID and removes duplicates.
 func sortChanges(changes []*Change) []*Change {
-	slices.SortFunc(changes, func(a, b *Change) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(changes, compareChanges)
 	return slices.Compact(changes)
 }
+
+func compareChanges(a, b *Change) int { return cmp.Compare(a.ID, b.ID) }

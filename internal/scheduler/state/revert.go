@@ -14,14 +14,17 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file resolves a revert into an ordinary replacement. It judges by contents, not
-// by version IDs, so that changes can be reverted one after another, newest first.
+// This file resolves a revert into an ordinary replacement. Changes can be reverted one
+// after another, newest first.
 
 // revertGroup is a smallest part of a change that can be reverted alone: additions and
 // removals whose ranges overlap one another.
 type revertGroup struct {
 	keys           keyRange
 	added, removed []*pb.VersionRecord
+	// laterIDs are the later changes that overlap it. hasLaterEffect means that a revert would undo one.
+	laterIDs       []uint64
+	hasLaterEffect bool
 }
 
 func (s *State) resolveRevert(dataset *Dataset, request *pb.ChangeRequest) (*Change, error) {
@@ -38,11 +41,20 @@ func (s *State) resolveRevert(dataset *Dataset, request *pb.ChangeRequest) (*Cha
 		Force: true, AllowEmpty: true, NewObjects: true,
 	}
 	restored := map[int64]*pb.VersionRecord{}
-	var conflicts []keyRange
+	var conflicts []revertGroup
+	remedy := "undo the later changes too with force (--force)"
 	var skippedCount int
-	for _, group := range splitIntoGroups(contents) {
-		if !dataset.holdsExactly(group.keys, group.added) && !dataset.holdsExactly(group.keys, group.removed) {
-			conflicts, skippedCount = append(conflicts, group.keys), skippedCount+max(len(group.added), len(group.removed))
+	groups := splitIntoGroups(contents)
+	if s.HasVersion3() {
+		s.markLaterChanges(dataset, id, groups)
+	}
+	for _, group := range groups {
+		hasOtherContents := !dataset.holdsExactly(group.keys, group.added) && !dataset.holdsExactly(group.keys, group.removed)
+		if hasOtherContents || (group.hasLaterEffect && !request.GetForce()) {
+			if hasOtherContents {
+				remedy = "revert the later changes first"
+			}
+			conflicts, skippedCount = append(conflicts, group), skippedCount+max(len(group.added), len(group.removed))
 			continue
 		}
 		replacement.Replace = append(replacement.Replace, &pb.KeyRange{Start: group.keys.start, End: group.keys.end})
@@ -57,16 +69,16 @@ func (s *State) resolveRevert(dataset *Dataset, request *pb.ChangeRequest) (*Cha
 	skipReason := s.explainConflicts(dataset, id, conflicts)
 	switch {
 	case len(replacement.Replace) == 0:
-		return nil, Errorf(Conflict, "no chunk of change %d can be reverted: %s. Nothing was changed; revert the later changes first", id, skipReason)
+		return nil, Errorf(Conflict, "no chunk of change %d can be reverted: %s. Nothing was changed; %s", id, skipReason, remedy)
 	case len(conflicts) > 0 && !request.GetSkipOutdated():
 		return nil, Errorf(Conflict, "change %d cannot be reverted as a whole: %s. Nothing was changed; "+
-			"revert the later changes first, or leave out their chunks with skip_outdated (--skip-changed)", id, skipReason)
+			"%s, or leave out their chunks with skip_outdated (--skip-changed)", id, skipReason, remedy)
 	}
-	change, err := s.resolveChange(replacement)
+	change, err := s.resolveContents(dataset, replacement, id)
 	if err != nil {
 		return nil, err
 	}
-	change.reverts, change.skippedCount, change.skipReason = id, uint32(skippedCount), skipReason
+	change.skippedCount, change.skipReason = uint32(skippedCount), skipReason
 	for _, version := range change.Adds {
 		record := restored[version.Start]
 		version.Format = cmp.Or(record.GetResolvedFormat(), version.Format)
@@ -144,31 +156,26 @@ func (d *Dataset) holdsExactly(keys keyRange, records []*pb.VersionRecord) bool 
 }
 
 // explainConflicts names the changes after id that overlap conflicts, which are in key order.
-func (s *State) explainConflicts(dataset *Dataset, id uint64, conflicts []keyRange) string {
+func (s *State) explainConflicts(dataset *Dataset, id uint64, conflicts []revertGroup) string {
 	if len(conflicts) == 0 {
 		return ""
 	}
-	isConflicting := func(keys keyRange) bool { return keys.overlapsAny(conflicts) }
+	var ranges []keyRange
+	var laterIDs []uint64
+	for _, group := range conflicts {
+		ranges, laterIDs = append(ranges, group.keys), append(laterIDs, group.laterIDs...)
+	}
+	slices.Sort(laterIDs)
+	if !s.HasVersion3() {
+		laterIDs = s.listOverlappingChanges(dataset, id, ranges)
+	}
 	var names []string
-	s.history.recent.Ascend(id+1, func(laterID uint64, entry changeDetails) bool {
-		if !isConflicting(entry.bounds) {
-			return true
-		}
-		details := entry.decode()
-		if details.GetStatus().GetDataset() == dataset.Name && slices.ContainsFunc(listRanges(decodeContents(details)), isConflicting) {
-			names = append(names, strconv.FormatUint(laterID, 10))
-		}
-		return len(names) <= maxListedVersions
-	})
-	isVersionConflicting := func(version *Version) bool { return isConflicting(keyRange{version.Start, version.End}) }
-	for later := range s.PendingChanges() {
-		if later.Dataset == dataset && slices.ContainsFunc(slices.Concat(later.Adds, later.Removes), isVersionConflicting) {
-			names = append(names, strconv.FormatUint(later.ID, 10))
-		}
+	for _, laterID := range slices.Compact(laterIDs) {
+		names = append(names, strconv.FormatUint(laterID, 10))
 	}
 	if len(names) > maxListedVersions {
 		names = append(names[:maxListedVersions], "and more")
 	}
 	return fmt.Sprintf("later changes (%s) overlap %d of its ranges, the first of which is %d:%d",
-		strings.Join(names, ", "), len(conflicts), conflicts[0].start, conflicts[0].end)
+		strings.Join(names, ", "), len(conflicts), ranges[0].start, ranges[0].end)
 }

@@ -94,7 +94,7 @@ func TestDeletedDatasetStartsAnew(t *testing.T) {
 }
 
 func TestRevertKeepsASupersededChange(t *testing.T) {
-	f := newRerunFixture(t)
+	f := newVersion2Fixture(t)
 	appended := f.NewChunk(0, 1, 1)
 	f.Put(appended)
 	id := f.Put(f.NewChunk(0, 1, 1)).ID
@@ -117,7 +117,7 @@ func TestCancelledDeletionIsNotInherited(t *testing.T) {
 }
 
 func TestRevertKeepsASupersededChangeAfterAnInheritance(t *testing.T) {
-	f := newRerunFixture(t)
+	f := newVersion2Fixture(t)
 	original, appended := f.NewChunk(0, 1, 1), f.NewChunk(1, 2, 1)
 	f.publishRequest(newAddition(original))
 	bad := f.Put(f.NewChunk(0, 1, 1))
@@ -131,7 +131,7 @@ func TestRevertKeepsASupersededChangeAfterAnInheritance(t *testing.T) {
 }
 
 func TestRevertRefusesToRestorePartOfAChunk(t *testing.T) {
-	f := newRerunFixture(t)
+	f := newVersion2Fixture(t)
 	f.publishRequest(newAddition(f.NewChunk(0, 2, 1)))
 	split := f.submitPending(newReplacement(0, 2, f.NewChunk(0, 1, 1), f.NewChunk(1, 2, 1)))
 	f.Start(split)

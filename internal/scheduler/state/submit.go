@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -69,6 +67,7 @@ func buildStagedCommands(request *pb.ChangeRequest, stagingID uint64) []*pb.Comm
 	header := &pb.ChangeRequest{
 		Dataset: request.GetDataset(), IdempotencyKey: request.GetIdempotencyKey(), Priority: request.GetPriority(),
 		Force: request.GetForce(), SkipOutdated: request.GetSkipOutdated(), NewObjects: request.GetNewObjects(), AllowEmpty: request.GetAllowEmpty(),
+		ImportKey: request.GetImportKey(), ImportHash: request.GetImportHash(), DetectedFormats: request.GetDetectedFormats(),
 	}
 	submit := &pb.SubmitChanges{Requests: []*pb.ChangeRequest{header}, StagingId: stagingID, StagedPartCount: uint32(len(commands))}
 	return append(commands, &pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: submit}, RecordsDeletions: len(request.GetReplace()) > 0})
@@ -94,9 +93,9 @@ func (s *State) applySubmitChanges(command *pb.SubmitChanges, recordsDeletions b
 		}
 		requests = []*pb.ChangeRequest{whole}
 	}
-	s.transaction.result.Submissions = s.processRequests(requests, func(change *Change, requestReceipt *receipt) (*pb.Change, error) {
+	s.transaction.result.Submissions = s.processRequests(requests, func(change *Change, receipts []receipt) (*pb.Change, error) {
 		change.author = command.GetAuthor()
-		return s.acceptChange(change, requestReceipt, recordsDeletions)
+		return s.acceptChange(change, receipts, recordsDeletions)
 	})
 	return nil
 }
@@ -104,11 +103,16 @@ func (s *State) applySubmitChanges(command *pb.SubmitChanges, recordsDeletions b
 // ValidateChanges is a dry run: it answers each request as if it were the only
 // one, with a status that has no ID.
 func (s *State) ValidateChanges(requests []*pb.ChangeRequest) []Submission {
-	return s.processRequests(requests, func(change *Change, _ *receipt) (*pb.Change, error) { return change.toProto(), nil })
+	return s.processRequests(requests, func(change *Change, _ []receipt) (*pb.Change, error) {
+		if change.refusal != nil {
+			return nil, change.refusal
+		}
+		return change.toProto(), nil
+	})
 }
 
-// acceptFunc completes a valid, new request. The receipt is nil without an idempotency key.
-type acceptFunc func(change *Change, requestReceipt *receipt) (*pb.Change, error)
+// acceptFunc completes a valid, new request. receipts are those of its keys that are not yet stored.
+type acceptFunc func(change *Change, receipts []receipt) (*pb.Change, error)
 
 func (s *State) processRequests(requests []*pb.ChangeRequest, accept acceptFunc) []Submission {
 	submissions := make([]Submission, len(requests))
@@ -119,27 +123,41 @@ func (s *State) processRequests(requests []*pb.ChangeRequest, accept acceptFunc)
 }
 
 func (s *State) processRequest(request *pb.ChangeRequest, accept acceptFunc) (*pb.Change, error) {
-	var requestReceipt *receipt
-	if key := request.GetIdempotencyKey(); len(key) > maxIdempotencyKeyLength {
-		return nil, Errorf(Invalid, "the idempotency key has %d bytes, expected at most %d", len(key), maxIdempotencyKeyLength)
-	} else if key != "" {
-		requestReceipt = new(newReceipt(request, !s.HasVersion2()))
-		if earlier, found := s.history.receipts.Get(*requestReceipt); found {
+	if length := max(len(request.GetIdempotencyKey()), len(request.GetImportKey())); length > maxIdempotencyKeyLength {
+		return nil, Errorf(Invalid, "the idempotency key has %d bytes, expected at most %d", length, maxIdempotencyKeyLength)
+	}
+	var receipts []receipt
+	if key := request.GetImportKey(); key != "" {
+		entry := newReceipt(request.GetDataset(), key, request.GetImportHash())
+		if earlier, found := s.history.receipts.Get(entry); !found {
+			receipts = append(receipts, entry)
+		} else if earlier.requestHash != entry.requestHash {
+			return nil, newKeyReuseError(key, earlier)
+		}
+	}
+	if key := request.GetIdempotencyKey(); key != "" {
+		entry := newReceipt(request.GetDataset(), key, hashRequest(request, s.selectHashInputs(request)))
+		if earlier, found := s.history.receipts.Get(entry); found {
 			return s.answerRepetition(request, earlier)
 		}
+		receipts = append(receipts, entry)
 	}
 	change, err := s.resolveChange(request)
 	if err != nil {
 		return nil, err
 	}
-	return accept(change, requestReceipt)
+	return accept(change, receipts)
+}
+
+func newKeyReuseError(key string, earlier receipt) error {
+	return Errorf(AlreadyExists, "idempotency key %q was used for change %d, which has other contents", key, earlier.change)
 }
 
 // answerRepetition answers a request whose idempotency key has the receipt earlier.
 func (s *State) answerRepetition(request *pb.ChangeRequest, earlier receipt) (*pb.Change, error) {
 	key := request.GetIdempotencyKey()
-	if earlier.requestHash != newReceipt(request, false).requestHash && earlier.requestHash != newReceipt(request, true).requestHash {
-		return nil, Errorf(AlreadyExists, "idempotency key %q was used for change %d, which has other contents", key, earlier.change)
+	if !earlier.matchesRequest(request) {
+		return nil, newKeyReuseError(key, earlier)
 	}
 	if dataset := s.Dataset(request.GetDataset()); dataset == nil || earlier.change <= dataset.deletedBy {
 		return nil, Errorf(AlreadyExists, "idempotency key %q was used for change %d, before dataset %q was deleted", key, earlier.change, request.GetDataset())
@@ -147,13 +165,20 @@ func (s *State) answerRepetition(request *pb.ChangeRequest, earlier receipt) (*p
 	return s.GetChange(earlier.change)
 }
 
-func (s *State) acceptChange(change *Change, requestReceipt *receipt, recordsDeletion bool) (*pb.Change, error) {
+func (s *State) acceptChange(change *Change, receipts []receipt, recordsDeletion bool) (*pb.Change, error) {
+	if change.refusal != nil {
+		if s.HasVersion3() {
+			s.recordRemovals(change)
+		}
+		return nil, change.refusal
+	}
 	s.lastChange++
 	change.ID, change.submittedAt = s.lastChange, s.transaction.unixMilliseconds
-	if requestReceipt != nil {
-		requestReceipt.change = change.ID
-		s.history.receipts.Set(*requestReceipt)
+	for _, entry := range receipts {
+		entry.change = change.ID
+		s.history.receipts.Set(entry)
 	}
+	s.adoptPendingFormat(change)
 	for _, version := range change.Removes {
 		s.leaveHead(version)
 	}
@@ -165,46 +190,17 @@ func (s *State) acceptChange(change *Change, requestReceipt *receipt, recordsDel
 		s.requireObjectCheck(version)
 		s.addUploadReferences(version, +1)
 	}
-	if recordsDeletion {
+	if recordsDeletion || s.HasVersion3() {
 		s.recordDeletion(change)
 	}
 	s.recordRemovals(change)
-	s.supersedeDependencies(change)
+	if !s.HasVersion3() {
+		s.supersedeDependencies(change)
+	}
 	s.linkChange(change)
 	s.touchChange(change)
 	if len(change.Adds) == 0 && len(change.Removes) == 0 && len(change.dependencies) == 0 {
 		s.endChange(change, &pb.Change{State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: s.number})
 	}
 	return s.GetChange(change.ID)
-}
-
-// supersedeDependencies ends each unstarted change whose additions are all removed
-// by successor, which inherits its removals and dependencies.
-func (s *State) supersedeDependencies(successor *Change) {
-	removedCounts := map[*Change]int{}
-	for _, version := range successor.Removes {
-		removedCounts[version.Change]++
-	}
-	var dependencies []*Change
-	var inherited []*Version
-	for _, earlier := range successor.dependencies {
-		// A change that others wait for keeps its position in the order.
-		if earlier.Started || len(earlier.Adds) == 0 || removedCounts[earlier] < len(earlier.Adds) ||
-			slices.ContainsFunc(earlier.Dependents, (*Change).IsPending) {
-			dependencies = append(dependencies, earlier)
-			continue
-		}
-		if s.HasVersion2() && successor.revertTargets == nil {
-			successor.revertTargets = describeObjects(successor.Removes)
-		}
-		dependencies = append(dependencies, earlier.dependencies...)
-		inherited = append(inherited, earlier.Removes...)
-		for _, version := range earlier.Adds {
-			s.endVersion(version, Expired)
-		}
-		s.endChange(earlier, &pb.Change{State: pb.ChangeState_CHANGE_STATE_SUPERSEDED, SupersededBy: successor.ID})
-	}
-	successor.dependencies = slices.DeleteFunc(sortChanges(dependencies), func(change *Change) bool { return !change.IsPending() })
-	successor.Removes = append(slices.DeleteFunc(successor.Removes, func(version *Version) bool { return !version.IsLive() }), inherited...)
-	slices.SortFunc(successor.Removes, compareStarts)
 }

@@ -29,8 +29,13 @@ type Fixture struct {
 
 // New returns an initialized state with one empty dataset. onApply may be nil.
 func New(t require.TestingT, onApply func(*pb.Command, *state.Result)) *Fixture {
+	return NewAtVersion(t, state.CommandVersion, onApply)
+}
+
+// NewAtVersion is New for a cluster that has committed commandVersion.
+func NewAtVersion(t require.TestingT, commandVersion uint32, onApply func(*pb.Command, *state.Result)) *Fixture {
 	f := &Fixture{State: state.New(), T: t, Term: 1, OnApply: onApply}
-	f.MustRun(&pb.Command{CommandVersion: state.CommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
+	f.MustRun(&pb.Command{CommandVersion: commandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
 	f.MustRun(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: DatasetName}}})
 	return f
 }

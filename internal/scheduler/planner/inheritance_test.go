@@ -1,0 +1,28 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestSuccessorPublishesTheAdditionsThatItInherits(t *testing.T) {
+	for _, cyclesBefore := range []int{0, 3, 15} {
+		for _, cyclesAfter := range []int{0, 3, 15} {
+			h := newHarness(t)
+			h.AddWorkers(12, 20*chunkSize)
+			unchanged := h.NewChunk(0, 10, chunkSize)
+			first := h.Put(unchanged, h.NewChunk(10, 20, 5*chunkSize))
+			inherited := first.Adds[0]
+			h.runCycles(cyclesBefore)
+			second := h.Put(unchanged, h.NewChunk(10, 20, chunkSize))
+			h.runCycles(cyclesAfter)
+			h.RunCycle(&pb.Operation{Kind: state.OpFailChange, Change: first.ID})
+			h.runUntilVisible(15, second)
+			assert.Equal(t, state.Visible, inherited.Phase)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file sets the format of a dataset, and of the additions that name none.
+
+// resolveFormat returns the format that workers check a new version against.
+func (v *Version) resolveFormat() pb.ChunkFormat {
+	name, _, _ := strings.Cut(v.URL, "?")
+	return cmp.Or(v.declaredFormat, v.Dataset.Format, chunkformat.GetByExtension(name))
+}
+
+func (s *State) setDatasetFormat(dataset *Dataset, format pb.ChunkFormat) {
+	if format != formatUnknown && format != dataset.Format {
+		dataset.Format = format
+		s.touchDataset(dataset)
+	}
+}
+
+// adoptFirstFormat gives a dataset without visible bytes the format of a version that
+// is about to become visible.
+func (s *State) adoptFirstFormat(version *Version) {
+	if s.HasVersion2() && version.Dataset.VisibleBytes == 0 && version.Size > 0 && (!s.HasVersion3() || !version.Dataset.hasExplicitFormat) {
+		s.setDatasetFormat(version.Dataset, version.Format)
+	}
+}
+
+// adoptDeclaredFormat gives a dataset of command version 1 the format of its rows. An
+// opaque chunk is no evidence, because it may have been published by mistake.
+func (s *State) adoptDeclaredFormat(dataset *Dataset) {
+	for version := range dataset.iterateHead(math.MinInt64, math.MaxInt64) {
+		if version.Size > 0 && version.Format != formatUnknown && version.Format != formatOpaque {
+			s.setDatasetFormat(dataset, version.Format)
+			return
+		}
+	}
+}
+
+// adoptPendingFormat gives a dataset without a format that of a new change's first chunk,
+// so that the chunks which follow it are checked against it before it is visible.
+func (s *State) adoptPendingFormat(change *Change) {
+	if !s.HasVersion3() || change.Dataset.Format != formatUnknown {
+		return
+	}
+	if index := slices.IndexFunc(change.Adds, func(version *Version) bool { return version.Size > 0 && version.Format != formatUnknown }); index >= 0 {
+		s.setDatasetFormat(change.Dataset, change.Adds[index].Format)
+		for _, version := range change.Adds {
+			version.Format = version.resolveFormat()
+		}
+	}
+}
+
+// resetDetectedFormat follows an abort, which may have withdrawn the chunk that set the format.
+func (s *State) resetDetectedFormat(dataset *Dataset) {
+	if dataset.head.Len() == 0 && dataset.VisibleChunks == 0 && !dataset.hasExplicitFormat && dataset.Format != formatUnknown {
+		dataset.Format = formatUnknown
+		s.touchDataset(dataset)
+	}
+}
+
+func (v *Version) describeFormatMismatch() string {
+	return fmt.Sprintf("chunk %d:%d has the format %s, and dataset %q has %s",
+		v.Start, v.End, chunkformat.GetName(v.Format), v.Dataset.Name, chunkformat.GetName(v.Dataset.Format))
+}

@@ -1,0 +1,48 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const parquet = pb.ChunkFormat_CHUNK_FORMAT_PARQUET
+
+func TestPendingFirstChunkSetsTheFormatUntilItFails(t *testing.T) {
+	f := newRerunFixture(t)
+	newDetected := func(start int64, format pb.ChunkFormat) *pb.ChangeRequest {
+		return &pb.ChangeRequest{Add: []*pb.ChunkSpec{cloneWithFormat(f.NewChunk(start, start+10, 1), format)}, DetectedFormats: true}
+	}
+	first := f.submitPending(newDetected(0, jsonLines))
+	f.requireRefusal(newDetected(10, parquet), `dataset "events" has jsonl`)
+	imported := f.Put(cloneWithURL(f.NewChunk(20, 30, 1), "http://origin.test/a.parquet"))
+	assert.Equal(t, jsonLines, imported.Adds[0].Format, "workers check it as JSON Lines")
+	f.failChange(imported)
+	f.failChange(first)
+	f.publishRequest(newDetected(10, parquet))
+	assert.Equal(t, parquet, f.Dataset(statetest.DatasetName).Format)
+}
+
+func TestFirstChangeHasOneFormat(t *testing.T) {
+	f := newRerunFixture(t)
+	change := f.Put(cloneWithURL(f.NewChunk(0, 10, 1), "http://origin.test/a.jsonl"), cloneWithURL(f.NewChunk(10, 20, 1), "http://origin.test/b.parquet"))
+	assert.Equal(t, jsonLines, change.Adds[1].Format)
+}
+
+func TestFirstChunkKeepsAnExplicitFormat(t *testing.T) {
+	f := newRerunFixture(t)
+	publishOpaque := func() pb.ChunkFormat {
+		f.reloadCheckpoint()
+		f.requireAddition(cloneWithFormat(f.NewChunk(0, 10, 1), opaque))
+		return f.Dataset(statetest.DatasetName).Format
+	}
+	f.MustRun(&pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: &pb.Dataset{Name: statetest.DatasetName, Format: jsonLines}}})
+	assert.Equal(t, jsonLines, publishOpaque())
+	f.recreateDataset(parquet)
+	assert.Equal(t, parquet, publishOpaque())
+	f.recreateDataset(0)
+	assert.Equal(t, opaque, publishOpaque())
+}
