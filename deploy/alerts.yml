@@ -66,6 +66,13 @@ groups:
           summary: "Only {{ $value }} of the 3 schedulers are ready"
           runbook: docs/operations.md#chunkschedschedulerdown
 
+      - alert: ChunkschedCommitsLost
+        expr: max by (job) (chunksched_lost_commits) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The schedulers have lost commits, and have stopped publishing"
+          runbook: docs/operations.md#chunkschedcommitslost
+
       - alert: ChunkschedWatermarkStalled
         expr: >-
           (max by (job) (chunksched_watermark_age_seconds)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,63 +14,113 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// buildRelease builds the released commit from an archive, so that it needs no Git history:
-//
-//	git archive b376605 go.mod go.sum cmd client router internal proto ':!*_test.go' | gzip -9n
-var buildRelease = sync.OnceValues(func() (string, error) {
-	directory, err := os.MkdirTemp(filepath.Dir(binaryPath), "release-")
-	if err != nil {
-		return "", err
-	}
-	for _, argv := range [][]string{
-		{"tar", "-xzf", "testdata/release-b376605.tar.gz", "-C", directory},
-		{"go", "build", "-C", directory, "-buildvcs=false", "-trimpath", "./cmd/chunksched"},
-	} {
-		if output, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {
-			return "", fmt.Errorf("%v: %w\n%s", argv, err, output)
-		}
-	}
-	return filepath.Join(directory, "chunksched"), nil
-})
+// releaseBuilders has each released commit.
+var releaseBuilders = map[string]func() (string, error){"b376605": newReleaseBuilder("b376605"), "673dc45": newReleaseBuilder("673dc45")}
 
-// withRelease returns the same workspace, with commands that run the released binary.
-func (w workspace) withRelease() workspace {
+// newReleaseBuilder builds a commit once, from an archive, so that it needs no Git history:
+//
+//	git archive COMMIT go.mod go.sum cmd client router internal proto ':!*_test.go' | gzip -9n
+func newReleaseBuilder(commit string) func() (string, error) {
+	return sync.OnceValues(func() (string, error) {
+		directory, err := os.MkdirTemp(filepath.Dir(binaryPath), "release-")
+		if err != nil {
+			return "", err
+		}
+		for _, argv := range [][]string{
+			{"tar", "-xzf", "testdata/release-" + commit + ".tar.gz", "-C", directory},
+			{"go", "build", "-C", directory, "-buildvcs=false", "-trimpath", "./cmd/chunksched"},
+		} {
+			if output, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {
+				return "", fmt.Errorf("%v: %w\n%s", argv, err, output)
+			}
+		}
+		return filepath.Join(directory, "chunksched"), nil
+	})
+}
+
+// withRelease returns the same workspace, with commands that run the binary of a released commit.
+func (w workspace) withRelease(commit string) workspace {
 	var err error
-	w.binary, err = buildRelease()
+	w.binary, err = releaseBuilders[commit]()
 	require.NoError(w.t, err)
 	return w
 }
 
-func TestRollingUpgradeFromTheRelease(t *testing.T) {
-	for _, roles := range [][]string{documentedUpgradeOrder, {"worker", "gateway", "origin", "scheduler"}} {
-		t.Run(roles[0]+"s first", func(t *testing.T) {
-			w := newWorkspace(t)
-			release := w.withRelease()
-			dev := release.startDev("--workers", "4", "--gateways", "2")
-			release.runCommand("dataset create events")
-			release.runCommand("dataset create corrected")
-			release.putRows(1000, 0)
-			revision := 0
-			w.replaceNodesUnderQueries(dev, roles, func() {
-				for _, publisher := range []workspace{release, w} {
-					revision++
-					rows := buildRows(0, 1, revision) + buildRows(1, 60_000, 0)
-					w.writeFile("corrected.jsonl", rows)
-					snapshot := runJSONCommand[struct{ Snapshot uint64 }](publisher, "chunk put corrected corrected.jsonl --range 0:60000 --wait").Snapshot
-					for _, gateway := range dev.listNodes("gateway") {
-						url := fmt.Sprintf("%s/v1/datasets/corrected/rows?from=0&to=60000&min_snapshot=%d", gateway.URL, snapshot)
-						require.True(t, rows == requireResponse(t, "GET", url, "", 200), "revision %d at %s", revision, gateway.Name)
-					}
-				}
-			})
-			assert.NotContains(t, w.runCommand("status"), "faulty")
-		})
+// rerunImportOfMovedObject leaves a log entry that b376605 skips and 673dc45 accepts.
+func (w workspace) rerunImportOfMovedObject(dev *devCluster) {
+	w.runCommand("dataset create moved")
+	origin, rows := dev.listNodes("origin")[0], buildRows(0, 10, 0)
+	for _, name := range []string{"staging.jsonl", "archive.jsonl"} {
+		require.NoError(w.t, os.WriteFile(filepath.Join(origin.DataDirectory, "objects", name), []byte(rows), 0o600))
+	}
+	for _, name := range []string{"staging.jsonl", "archive.jsonl", "staging.jsonl"} {
+		w.writeFile("manifest.jsonl", fmt.Sprintf(`{"start":0,"end":10,"url":"https://%s/%s","size":%d,"sha256":"%x","format":"jsonl"}`,
+			getAddress(origin), name, len(rows), sha256.Sum256([]byte(rows))))
+		w.runCommand("chunk import moved manifest.jsonl --wait")
 	}
 }
 
+func TestRollingUpgradeFromTheRelease(t *testing.T) {
+	for commit := range releaseBuilders {
+		for _, roles := range [][]string{documentedUpgradeOrder, {"worker", "gateway", "origin", "scheduler"}} {
+			t.Run(commit+" "+roles[0]+"s first", func(t *testing.T) { runRollingUpgrade(newWorkspace(t), commit, roles) })
+		}
+	}
+}
+
+func runRollingUpgrade(w workspace, commit string, roles []string) {
+	release := w.withRelease(commit)
+	dev := release.startDev("--workers", "4", "--gateways", "2")
+	release.runCommand("dataset create events")
+	release.runCommand("dataset create corrected")
+	release.rerunImportOfMovedObject(dev)
+	lastSnapshot := release.putRows(1000, 0)
+	// Its floor is above the number of workers, so its changes stay pending.
+	release.runCommand("dataset create pending --replicas 5")
+	revision := 0
+	publishCorrection := func(publisher workspace) {
+		revision++
+		rows := buildRows(0, 1, revision) + buildRows(1, 60_000, 0)
+		w.writeFile("corrected.jsonl", rows)
+		snapshot := runJSONCommand[struct{ Snapshot uint64 }](publisher, "chunk put corrected corrected.jsonl --range 0:60000 --wait").Snapshot
+		require.Greater(w.t, snapshot, lastSnapshot)
+		lastSnapshot = snapshot
+		for _, gateway := range dev.listNodes("gateway") {
+			url := fmt.Sprintf("%s/v1/datasets/corrected/rows?from=0&to=60000&min_snapshot=%d", gateway.URL, snapshot)
+			require.True(w.t, rows == requireResponse(w.t, "GET", url, "", 200), "revision %d at %s", revision, gateway.Name)
+		}
+		w.writeFile("pending.jsonl", buildRows(0, 10, revision))
+		publisher.runCommand("chunk put pending pending.jsonl --range 0:10")
+	}
+	publishCorrection(release)
+	w.replaceNodesUnderQueries(dev, roles, func(restarted node) {
+		publishCorrection(release)
+		publishCorrection(w)
+		if restarted.Role != "scheduler" {
+			return
+		}
+		for _, scheduler := range dev.listNodes("scheduler") {
+			w.waitUntilSchedulersAreRestartable()
+			w.runCommand("leader transfer %s", scheduler.Name)
+			publishCorrection(w)
+		}
+	})
+	w.runCommand("dataset set pending --replicas 3")
+	w.runCommand("change status %d --wait", w.listChanges("pending")[0].ID)
+	assert.Equal(w.t, buildRows(0, 10, revision), w.runCommand("query pending"))
+	assert.NotContains(w.t, w.runCommand("status"), "faulty")
+	w.waitUntilSchedulersAreRestartable()
+}
+
 func TestDirectoriesAndBackupOfTheReleaseOpenWhole(t *testing.T) {
+	for commit := range releaseBuilders {
+		t.Run(commit, func(t *testing.T) { openDirectoriesAndBackup(t, commit) })
+	}
+}
+
+func openDirectoriesAndBackup(t *testing.T, commit string) {
 	w := newWorkspace(t)
-	release := w.withRelease()
+	release := w.withRelease(commit)
 	dev := release.startDev("--workers", "3", "--gateways", "1")
 	release.runCommand("dataset create events")
 	release.putRows(1000, 0)
@@ -98,4 +149,24 @@ func TestDirectoriesAndBackupOfTheReleaseOpenWhole(t *testing.T) {
 	requireWhole()
 	w.runCommand("restore release.backup")
 	requireWhole()
+}
+
+// 673dc45 replays the log of b376605 with other results, on which its own entries then build.
+func TestLogThatBothReleasesWroteKeepsItsLastResult(t *testing.T) {
+	w := newWorkspace(t)
+	first, second := w.withRelease("b376605"), w.withRelease("673dc45")
+	dev := first.startDev("--workers", "3", "--gateways", "1")
+	first.rerunImportOfMovedObject(dev)
+	dev.stop(t, syscall.SIGTERM)
+
+	dev = second.startDev()
+	waitUntil(t, "every read is proven", second.areAllReadsProven)
+	second.runCommand("dataset create events")
+	second.putRows(1000, 0)
+	expected := second.listChunks()[0].Version
+	dev.stop(t, syscall.SIGTERM)
+
+	w.startDev()
+	require.Equal(t, expected, w.listChunks()[0].Version)
+	require.Equal(t, buildRows(0, 1000, 0), w.runCommand("query events"))
 }

@@ -14,7 +14,7 @@ import (
 // replaceNodesUnderQueries restarts the nodes of each role in turn with this tree's binary,
 // as docs/deployment.md says, and requires revision 0 of 1,000 rows from every query.
 // afterRestart runs after each node is ready again.
-func (w workspace) replaceNodesUnderQueries(dev *devCluster, roles []string, afterRestart func()) {
+func (w workspace) replaceNodesUnderQueries(dev *devCluster, roles []string, afterRestart func(restarted node)) {
 	t := w.t
 	gateways, expected := dev.listNodes("gateway"), buildRows(0, 1000, 0)
 
@@ -52,17 +52,14 @@ func (w workspace) replaceNodesUnderQueries(dev *devCluster, roles []string, aft
 		target.Command = append([]string{binaryPath}, target.Command[1:]...)
 		w.startNode(&target)
 		waitUntilNodeIsReady(t, target)
-		afterRestart()
+		afterRestart(target)
 	}
 
 	for _, role := range roles {
 		for index, target := range dev.listNodes(role) {
 			switch role {
 			case "scheduler":
-				waitUntil(t, "every scheduler is safe to restart", func() bool {
-					schedulers := w.getStatus().Schedulers
-					return schedulers[0].SafeToRestart && schedulers[1].SafeToRestart && schedulers[2].SafeToRestart
-				})
+				w.waitUntilSchedulersAreRestartable()
 				if w.getStatus().Leader == target.Name {
 					w.runCommand("leader transfer")
 				}
@@ -81,6 +78,13 @@ func (w workspace) replaceNodesUnderQueries(dev *devCluster, roles []string, aft
 	require.NoError(t, load.Wait())
 }
 
+func (w workspace) waitUntilSchedulersAreRestartable() {
+	waitUntil(w.t, "every scheduler is safe to restart", func() bool {
+		schedulers := w.getStatus().Schedulers
+		return schedulers[0].SafeToRestart && schedulers[1].SafeToRestart && schedulers[2].SafeToRestart
+	})
+}
+
 func (w workspace) areAllReadsProven() bool {
 	status := runJSONCommand[map[string]any](w, "status")
 	return status["proofs_required"] == true && status["versions_without_root"] == 0.0
@@ -93,7 +97,7 @@ func TestRollingRestartFailsNoQuery(t *testing.T) {
 	dev := w.startDev("--workers", "4", "--gateways", "2")
 	w.runCommand("dataset create events")
 	w.putRows(1000, 0)
-	w.replaceNodesUnderQueries(dev, documentedUpgradeOrder, func() {})
+	w.replaceNodesUnderQueries(dev, documentedUpgradeOrder, func(node) {})
 	w.putRows(1000, 1)
 	require.Equal(t, buildRows(0, 1000, 1), w.runCommand("query events --from 0 --to 1000"))
 }

@@ -28,6 +28,9 @@ type driver struct {
 	// leadership is nil unless the core is the leader. Each period has its own pointer.
 	leadership *consensus.Leadership
 
+	// hasStoredRaiseToVersion2 describes the log at the start of the process.
+	hasStoredRaiseToVersion2 bool
+
 	startTime time.Time
 	timer     *time.Timer
 	// timerDeadline is when the timer fires. It can precede timerSetAt, the start of the event that set it.

@@ -87,7 +87,9 @@ func (s *server) watchLeader(ctx context.Context) {
 	for ctxtime.Sleep(ctx, leaderPollInterval) {
 		isReady := s.node.IsReady()
 		if wasReady && !isReady {
-			s.runEvent(func(time.Duration) { s.core.ReleaseNodes("this scheduler's disk has failed") })
+			s.runEvent(func(time.Duration) {
+				s.core.ReleaseNodes("this scheduler's disk has failed, or its state has diverged")
+			})
 		}
 		wasReady = isReady
 		if s.getLeaderRoute() != nil {

@@ -117,6 +117,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"retired_bytes", "Bytes of retired replicas.", float64(status.RetiredBytes)},
 		{"downloads", "Assigned replicas that are not yet confirmed.", float64(status.Downloads)},
 		{"mass_failure", "1 if over a third of the fleet is silent, and only last copies are repaired.", convertBool(status.MassFailure)},
+		{"lost_commits", "1 while publication is stopped, because a gateway has applied commits that the schedulers lack.", convertBool(status.LostCommits != "")},
 		{"restoring", "1 while inventories rebuild the replica records after a restore.", convertBool(status.Restoring)},
 		{"command_version", "Committed version of the state machine's rules.", float64(status.CommandVersion)},
 		{"proofs_required", "1 once every worker must prove its reads.", convertBool(status.ProofsRequired)},

@@ -218,6 +218,7 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 			identity, err := s.credentials.Authorize(request.TLS, pki.RoleScheduler)
 			return identity.Name, err
 		},
+		OnStoredCommand:   stateMachine{s}.observeStoredCommand,
 		OnLeadership:      s.handleLeadership,
 		ProbeProposer:     func() { s.runEvent(func(time.Duration) {}) },
 		HeartbeatInterval: s.getSettings().HeartbeatInterval,

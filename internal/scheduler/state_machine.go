@@ -27,8 +27,19 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 		// Skipping the entry would make this replica diverge.
 		panic(fmt.Sprintf("decode a committed command of term %d: %v", term, err))
 	}
+	if m.machine.State().NeedsReplay(command) {
+		panic("the log that this scheduler has just received builds on the results of 673dc45: start it again, to replay the log by those rules")
+	}
 	var commit *schedulercore.Commit
 	m.runEvent(func(now time.Duration) {
+		current := m.machine.State()
+		if m.hasStoredRaiseToVersion2 {
+			current.UseSecondReleaseRules()
+		}
+		if command.GetCommandVersion() > current.CommandVersion() && current.LastVersion() > 0 {
+			// The results of earlier command versions can depend on where a replay begins.
+			m.node.DiscardAppliedEntries()
+		}
 		commit = m.machine.Apply(term, command)
 		m.lastCommandAt = committedAt
 		if commit.Delta != nil {
@@ -49,6 +60,18 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 	m.metrics.skippedOperations.Add(float64(len(commit.Skipped)))
 	return commit.Result
 }
+
+// observeStoredCommand requires the mutex. Apply reports a command that cannot be decoded.
+func (m stateMachine) observeStoredCommand(data []byte) {
+	command, err := state.DecodeCommand(data)
+	m.hasStoredRaiseToVersion2 = m.hasStoredRaiseToVersion2 || err == nil && state.IsRaiseToVersion2(command)
+}
+
+var _ consensus.Comparable = stateMachine{}
+
+func (m stateMachine) ComputeDigest() uint64 { return m.machine.ComputeDigest() }
+
+func (m stateMachine) ContradictsLeader() bool { return m.machine.State().ContradictsLeader() }
 
 // publishSettings copies the parts of the state that are read without the mutex.
 func (m stateMachine) publishSettings() {

@@ -77,6 +77,9 @@ const maxListedItems = 20
 // ListWarnings returns what an operator has to act on, or to know of.
 func ListWarnings(status *pb.GetStatusResponse) []string {
 	var warnings []string
+	if description := status.GetLostCommits(); description != "" {
+		warnings = append(warnings, description)
+	}
 	if clusterID := status.GetAwaitedClusterId(); clusterID != "" {
 		warnings = append(warnings, fmt.Sprintf("these schedulers have no chunks, and refuse the nodes of cluster %q; if their disks were lost, restore a backup", clusterID))
 	}

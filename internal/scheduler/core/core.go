@@ -97,6 +97,8 @@ type Core struct {
 	commitTimes, barrierTimes timeline.Timeline
 	// timers are those of the last periodic barrier, or nil.
 	timers *pb.LeaderTimers
+	// A term that starts after lossCheckDueAt follows an outage; see lost_commits.go.
+	lossCheckDueAt time.Duration
 
 	runningChecks     runningChecks
 	runningAuditCount int
@@ -156,7 +158,7 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 			c.barrierTimes.Trim(now - c.state.Settings().SilenceTimeout())
 			c.pushWorkerHeartbeats(barrier)
 		}
-		c.pushGatewayHeartbeats(barrier)
+		c.pushGatewayHeartbeats(barrier, now)
 	}
 	if c.leader != nil {
 		c.leader.observeCommit(commit, now)

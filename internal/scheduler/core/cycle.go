@@ -30,6 +30,10 @@ func (l *leader) runDueCycle(now time.Duration) {
 	default:
 		l.burstRefilledAt = max(l.burstRefilledAt, now) + l.settings.Cycle/extraCyclesPerPeriod
 	}
+	if !l.advanceLossCheck(now) {
+		l.extraCycleAt = timeline.Never
+		return
+	}
 	step := l.planStep(now)
 	l.extraCycleAt = timeline.Never
 	if len(step.Operations) > 0 {

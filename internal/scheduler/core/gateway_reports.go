@@ -23,6 +23,8 @@ type gatewayTracker struct {
 	site              string
 	featureLevel      uint32
 	sequence, applied uint64
+	// hasReported is false for a gateway that is known only from an earlier term.
+	hasReported bool
 	// firstHeardAt is the start of the gateway's process or of this term.
 	firstHeardAt, heardAt time.Duration
 	// unreachableWorkers is the last list that was recorded.
@@ -52,6 +54,8 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 		tracker.firstHeardAt = now
 	}
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
+	tracker.hasReported = true
+	l.observeGatewayNumber(report.GetApplied(), now)
 	if report.GetBarrierRequested() && !l.isGatewayLagging(tracker, now) {
 		l.extraBarrierAt = min(l.extraBarrierAt, now+getBatchDelay(l.settings)/4)
 	}

@@ -72,7 +72,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 // synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
 // it or has no snapshot to publish.
 func (c *Core) synchronizeGateway(stream *gatewayStream) {
-	if c.state.IsRestoring() || c.state.Number() < stream.applied {
+	if c.state.IsRestoring() || c.state.HasLostCommits() || c.state.Number() < stream.applied {
 		return
 	}
 	stream.isSynchronized = true
@@ -118,14 +118,20 @@ func (c *Core) pushDelta(commit *Commit) {
 // pushGatewayHeartbeats acknowledges the reports that this scheduler had received
 // before it sent the batch that the barrier names. The barrier was proposed after
 // that, so the current number was the newest after those reports were sent.
-func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
+func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier, now time.Duration) {
 	var batch uint64
 	for _, id := range barrier.GetBatches() {
 		if id.GetSession() == c.config.Session {
 			batch = id.GetSequence()
 		}
 	}
+	if barrier.GetAwaitsGateways() {
+		batch = 0
+	} else if batch != 0 {
+		c.lossCheckDueAt = now + c.state.Settings().SilenceTimeout()
+	}
 	for _, stream := range c.gateways.all {
+		stream.isSynchronized = stream.isSynchronized && !c.state.HasLostCommits()
 		if !stream.isSynchronized {
 			continue
 		}

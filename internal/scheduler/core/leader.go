@@ -31,6 +31,7 @@ type leader struct {
 	// sources holds the schedulers that forward reports, this one included.
 	sources []*batchSource
 	restore restoreProgress
+	loss    lossCheck
 
 	grace      gracePeriod
 	upgrade    upgradeTimers
@@ -81,6 +82,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	}
 	l.workers.initialize(core, now)
 	l.gateways.initialize(core, now)
+	l.beginLossCheck(now)
 	l.extendGrace(now)
 	l.grace.startedAt = resumeTimer(core.timers.GetGraceMilliseconds(), now)
 	if core.timers.GetOverloaded() {
@@ -135,6 +137,7 @@ func advanceDeadline(deadline, period, now time.Duration) time.Duration {
 
 func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 	barrier := &pb.Barrier{Periodic: isPeriodic, FirstOfTerm: l.barrierCount == 0}
+	barrier.AwaitsGateways, barrier.GatewayNumber, l.loss.gatewayNumber = l.loss.awaitsGateways, l.loss.gatewayNumber, 0
 	l.barrierCount++
 	l.extraBarrierAt = timeline.Never
 	if isPeriodic {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"hash/fnv"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -56,6 +57,14 @@ func (m *Machine) State() *state.State { return m.state }
 
 // Snapshot returns the newest routing snapshot.
 func (m *Machine) Snapshot() *snapshot.Snapshot { return m.routing }
+
+// ComputeDigest takes constant time. Identical replicas have the same digest.
+func (m *Machine) ComputeDigest() uint64 {
+	hash := fnv.New64a()
+	m.state.WriteSummary(hash)
+	hash.Write(fmt.Appendln(nil, m.routing.Checksum(), m.routing.ExtendedChecksum()))
+	return hash.Sum64()
+}
 
 // Apply executes the command of a log entry of the given Raft term.
 func (m *Machine) Apply(term uint64, command *pb.Command) *Commit {

@@ -30,6 +30,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		SilentGateways: l.listSilentGateways(), Sites: l.listSites(), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
 	status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
+	status.LostCommits = c.state.DescribeLostCommits()
 	l.countNodes(status, now)
 	status.OriginProblem = l.planner.ExplainOrigin()
 	if status.GetAliveWorkers()+status.GetSuspectWorkers() > 0 {

@@ -62,6 +62,9 @@ func (s *State) dispatchCommand(command *pb.Command) error {
 	if s.clusterID == "" {
 		return Errorf(Unavailable, "the cluster is not yet initialized")
 	}
+	if err := s.checkLostCommits(command); err != nil {
+		return err
+	}
 	recordsDeletions := command.GetRecordsDeletions()
 	switch command := command.GetCommand().(type) {
 	case *pb.Command_Cycle:
@@ -121,6 +124,9 @@ func (s *State) applyInitialize(command *pb.Initialize) error {
 }
 
 func (s *State) applyBarrier(barrier *pb.Barrier) {
+	if s.HasLostCommits() {
+		return
+	}
 	s.watermark = max(s.watermark, min(barrier.GetWatermark(), s.number))
 	s.addElapsedTime(time.Duration(barrier.GetElapsedNanoseconds()), barrier.GetElapsedSince())
 	if barrier.GetGateways() != nil {

@@ -51,7 +51,7 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 			ClusterId: s.clusterID, Number: s.number, Term: s.term, Watermark: s.watermark,
 			LastVersion: s.lastVersion, LastChange: s.lastChange, LastWorker: s.lastWorker, HistoryStart: s.historyStart,
 			Settings: s.encodeSettings(), HeldRetentionNanoseconds: int64(s.heldRetention), HeldSince: s.heldSince,
-			Restoring: s.restoring, RevokedNodes: s.revoked, Gateways: s.gateways, SilentGateways: s.silentGateways,
+			Restoring: s.restoring, LostNumber: s.lostNumber, RevokedNodes: s.revoked, Gateways: s.gateways, SilentGateways: s.silentGateways,
 			ProofsRequired: s.proofsRequired, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
 		},
 		versions:  s.versions.ordered.Copy(),

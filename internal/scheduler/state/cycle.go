@@ -41,6 +41,7 @@ const (
 )
 
 func (s *State) applyCycle(cycle *pb.Cycle) error {
+	s.contradictsLeader = cycle.GetBase() > s.number
 	if cycle.GetTerm() != s.term || cycle.GetBase() != s.number {
 		return Errorf(Conflict, "cycle of term %d on number %d is fenced: the term is %d and the number is %d",
 			cycle.GetTerm(), cycle.GetBase(), s.term, s.number)

@@ -167,7 +167,7 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.clusterID, s.number, s.term, s.watermark = header.GetClusterId(), header.GetNumber(), header.GetTerm(), header.GetWatermark()
 	s.lastVersion, s.lastChange, s.lastWorker = header.GetLastVersion(), header.GetLastChange(), header.GetLastWorker()
 	s.heldRetention, s.heldSince = time.Duration(header.GetHeldRetentionNanoseconds()), header.GetHeldSince()
-	s.historyStart, s.restoring = header.GetHistoryStart(), header.GetRestoring()
+	s.historyStart, s.restoring, s.lostNumber = header.GetHistoryStart(), header.GetRestoring(), header.GetLostNumber()
 	s.revoked, s.gateways, s.silentGateways = header.GetRevokedNodes(), header.GetGateways(), header.GetSilentGateways()
 	s.proofsRequired, s.elapsed, s.commitTimes = header.GetProofsRequired(), time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
 	for index, dataset := range header.GetDatasets() {

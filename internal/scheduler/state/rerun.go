@@ -56,6 +56,7 @@ func (s *State) getChunkKey(version, other *Version) contentKey {
 	format := version.Format
 	if !s.HasVersion2() && !s.usesSecondReleaseRules {
 		// b376605 hashed the declared format. 673dc45 hashed Format, which a request's version does not have yet.
+		s.hasUsedFirstReleaseRule = s.hasUsedFirstReleaseRule || format != version.declaredFormat
 		format = version.declaredFormat
 	}
 	return version.getObjectKey(format, version.URL)

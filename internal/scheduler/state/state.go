@@ -35,11 +35,15 @@ type State struct {
 	term      uint64
 	watermark uint64
 	restoring bool
+	// lostNumber is described in lost_commits.go.
+	lostNumber uint64
 
 	commandVersion uint32
 	proofsRequired bool
 	// usesSecondReleaseRules is not in a checkpoint: it follows from the entries after it.
 	usesSecondReleaseRules bool
+	// These are not in a checkpoint either; see digest.go.
+	hasUsedFirstReleaseRule, contradictsLeader bool
 
 	// See elapsed.go. The elements of commitTimes are never modified.
 	elapsed     time.Duration

@@ -2853,7 +2853,7 @@ type SchedulerInfo struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// leader, follower, recovering, disk_failed or unreachable.
+	// leader, follower, recovering, disk_failed, diverged or unreachable.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Both other schedulers are up and have recovered.
 	SafeToRestart bool `protobuf:"varint,4,opt,name=safe_to_restart,json=safeToRestart,proto3" json:"safe_to_restart,omitempty"`

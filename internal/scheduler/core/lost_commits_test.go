@@ -1,0 +1,68 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func (h *harness) reportFromGateway(stream schedulercore.StreamID, name string, applied uint64) {
+	require.NoError(h.t, h.core.OpenGatewayStream(stream, name, newHello(applied), h.now))
+	h.core.ReceiveGatewayReport(stream, &pb.GatewayReport{Sequence: 7, Applied: applied, BarrierRequested: true}, h.now)
+	h.runFor(2 * time.Second)
+}
+
+// restartWithStartingGateway restarts a scheduler that knows the gateway "running".
+func restartWithStartingGateway(t *testing.T) (h *harness, number uint64) {
+	h = newHarness(t, 3)
+	h.reportFromGateway(gatewayStream, "running", h.commitNumber())
+	h.restartFromCheckpoint()
+	number, h.gatewayUpdates = h.machine.State().Number(), nil
+	// A new session needs several commits.
+	h.workers[0].session, h.workers[0].incarnation = 2, 0
+	h.reportFromGateway(gatewayStream+1, "starting", 0)
+	require.Zero(t, h.getAcknowledged())
+	return h, number
+}
+
+func TestGatewayWithALostCommitStopsPublication(t *testing.T) {
+	h, number := restartWithStartingGateway(t)
+	h.reportFromGateway(gatewayStream, "running", number+1)
+	h.runFor(time.Minute)
+	assert.Zero(t, h.getAcknowledged())
+
+	h.restartFromCheckpoint()
+	h.fullSnapshots = nil
+	h.reportFromGateway(gatewayStream+1, "starting", 0)
+	h.runFor(time.Minute)
+	assert.Empty(t, h.fullSnapshots)
+	assert.Zero(t, h.getAcknowledged())
+	assert.Equal(t, number, h.commitNumber())
+	assert.Contains(t, h.getStatus().GetLostCommits(), "chunksched restore")
+}
+
+func TestStartingGatewayWaitsOnlyUntilTheOthersReportOrTimeOut(t *testing.T) {
+	h, number := restartWithStartingGateway(t)
+	h.reportFromGateway(gatewayStream, "running", number)
+	assert.EqualValues(t, 7, h.getAcknowledged())
+
+	h, _ = restartWithStartingGateway(t)
+	h.runFor(9 * time.Second)
+	assert.EqualValues(t, 7, h.getAcknowledged())
+}
+
+func TestNeitherAWorkerNorAFasterFollowerStopsPublication(t *testing.T) {
+	h := newHarness(t, 3)
+	h.workers[0].applied += 1000
+	h.isPartitioned = true
+	h.reportFromGateway(gatewayStream, "running", h.machine.State().Number()+1)
+	h.commitNumber()
+	h.isPartitioned = false
+	h.runFor(time.Minute)
+	assert.Empty(t, h.getStatus().GetLostCommits())
+}
