@@ -74,13 +74,25 @@ func (c *Client) UpdateSettings(ctx context.Context, values map[string]string) (
 // that nothing has referenced for minAge, and yields each. A dry run only yields them.
 // An error ends the sequence, and another call continues the work.
 func (c *Client) CollectOrigin(ctx context.Context, minAge time.Duration, isDryRun bool) iter.Seq2[*pb.OriginObject, error] {
+	return func(yield func(*pb.OriginObject, error) bool) {
+		for page, err := range c.CollectOriginPages(ctx, minAge, isDryRun, false) {
+			if !yieldPage(yield, page.GetObjects(), err) {
+				return
+			}
+		}
+	}
+}
+
+// CollectOriginPages is CollectOrigin, and also counts the uploads that it keeps because they
+// precede a restore. isForced deletes those too, so the backup's source cluster must be gone.
+func (c *Client) CollectOriginPages(ctx context.Context, minAge time.Duration, isDryRun, isForced bool) iter.Seq2[*pb.CollectOriginResponse, error] {
 	// One call deletes a page of objects, in several rounds of requests to the origin.
 	const timeoutFactor = 100
-	return func(yield func(*pb.OriginObject, error) bool) {
-		request := &pb.CollectOriginRequest{OlderThanMilliseconds: new(minAge.Milliseconds()), DryRun: isDryRun}
+	return func(yield func(*pb.CollectOriginResponse, error) bool) {
+		request := &pb.CollectOriginRequest{OlderThanMilliseconds: new(minAge.Milliseconds()), DryRun: isDryRun, Force: isForced}
 		for {
 			page, err := callSchedulerWithTimeoutFactor(ctx, c, timeoutFactor, schedulerService.CollectOrigin, request)
-			if !yieldPage(yield, page.GetObjects(), err) || page.NextCursor == "" {
+			if !yield(page, err) || err != nil || page.NextCursor == "" {
 				return
 			}
 			request.Cursor = page.NextCursor

@@ -64,7 +64,18 @@ func (c *Client) downloadState(ctx context.Context, request *pb.BackupRequest, d
 //
 // A restore is not idempotent, so it is sent once, to a scheduler that has just
 // answered. After a transport error, GetStatus shows whether it took effect.
+//
+// It refuses to replace another cluster that has datasets, and a backup whose objects it cannot find.
 func (c *Client) Restore(ctx context.Context, backup io.Reader) (uint64, error) {
+	return c.restoreBackup(ctx, backup, false)
+}
+
+// ForceRestore is Restore without those two refusals.
+func (c *Client) ForceRestore(ctx context.Context, backup io.Reader) (uint64, error) {
+	return c.restoreBackup(ctx, backup, true)
+}
+
+func (c *Client) restoreBackup(ctx context.Context, backup io.Reader, isForced bool) (uint64, error) {
 	if _, err := c.GetStatus(ctx); err != nil {
 		return 0, err
 	}
@@ -86,7 +97,7 @@ func (c *Client) Restore(ctx context.Context, backup io.Reader) (uint64, error) 
 		}
 		if err != nil {
 			// An empty message tells the complete backup from an interrupted one.
-			_ = stream.Send(&pb.RestoreRequest{})
+			_ = stream.Send(&pb.RestoreRequest{Force: isForced})
 			break
 		}
 	}

@@ -123,7 +123,9 @@ func TestMissingObjectOfAVisibleChunkIsReported(t *testing.T) {
 				return strings.Contains(w.runCommand("origin gc --older-than 0s"), "deleted 1 object")
 			})
 			waitUntil(w.t, "its copy is dropped", func() bool { return strings.Contains(w.runCommand("status"), " 0 B retired") })
-			_, stderr, err := w.tryCommand("restore cluster.backup")
+			assert.Contains(w.t, w.runFailingCommand("restore cluster.backup"), "the origin lacks the object of 1 chunk")
+			assert.Equal(w.t, 2, w.listChunks()[0].Version)
+			_, stderr, err := w.tryCommand("restore cluster.backup --force")
 			require.NoError(w.t, err)
 			assert.Contains(w.t, stderr, "missing or wrong for 1 version, starting with [1]")
 		},

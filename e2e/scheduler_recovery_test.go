@@ -142,15 +142,8 @@ func TestClusterThatWasBootstrappedAnewDeletesNothingAndIsRestored(t *testing.T)
 	w := newWorkspace(t)
 	dev := w.startWithRows(2, 2, "heartbeat_interval=1s,grace_window=3s,max_query_duration=2s")
 	w.runCommand("backup state.backup")
-	stopReaders, schedulers := startReaders(t, dev), dev.listNodes("scheduler")
-	for _, scheduler := range schedulers {
-		killNode(t, scheduler)
-		require.NoError(t, os.RemoveAll(scheduler.DataDirectory))
-	}
-	for index := range schedulers {
-		w.startNode(&schedulers[index])
-	}
-	w.waitUntilSchedulersRecover()
+	stopReaders := startReaders(t, dev)
+	w.loseSchedulerDisks(dev)
 	worker := dev.getNode("worker-1")
 	waitUntilNotReady(t, worker, "cluster")
 	killNode(t, worker)

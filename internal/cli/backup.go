@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -10,17 +13,25 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/protocol/describe"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func newBackupCommand() *cobra.Command {
-	return bindClientCommand(&cobra.Command{
+	command := &cobra.Command{
 		Use:     "backup FILE",
 		Short:   "Save the catalog, identities and settings",
-		Long:    "Save the catalog, identities and settings. FILE is replaced only by a complete backup.",
+		Long:    "Save the catalog, identities and settings. A backup in FILE is replaced only by a complete, later one of the same cluster.",
 		Example: "  chunksched backup cluster.backup",
 		Args:    requireArguments("FILE"),
-	}, func(call invocation) error {
-		path := call.arguments[0]
+	}
+	isForced := command.Flags().Bool("force", false, "replace a backup of another cluster, or a later one")
+	return bindClientCommand(command, func(call invocation) error {
+		path, err := resolveBackupPath(call.arguments[0])
+		if err != nil {
+			return err
+		}
 		file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
 		if err != nil {
 			return err
@@ -33,33 +44,95 @@ func newBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if !*isForced {
+			if err := checkReplacement(path, file.Name()); err != nil {
+				return err
+			}
+		}
 		if err := file.CloseAtomicallyReplace(); err != nil {
 			return err
 		}
 		if err := fsync.SyncPath(filepath.Dir(path)); err != nil {
 			return err
 		}
-		return call.print(map[string]any{"file": path, "size": info.Size()}, func(output table) {
-			output.addLine("wrote %s to %s", units.FormatSize(info.Size()), path)
+		return call.print(map[string]any{"file": call.arguments[0], "size": info.Size()}, func(output table) {
+			output.addLine("wrote %s to %s", units.FormatSize(info.Size()), call.arguments[0])
 		})
 	})
 }
 
+// resolveBackupPath follows symbolic links, also to a file that does not exist yet.
+func resolveBackupPath(path string) (string, error) {
+	info, err := os.Stat(path)
+	switch {
+	case err == nil && !info.Mode().IsRegular():
+		return "", fmt.Errorf("%s is not a regular file", path)
+	case !errors.Is(err, fs.ErrNotExist):
+		return filepath.EvalSymlinks(path)
+	}
+	// Unlike filepath.Dir and Join, Split does not apply ".." to the name of a linked directory.
+	directory, name := filepath.Split(path)
+	target, err := os.Readlink(path)
+	switch {
+	case err != nil:
+		directory, err = filepath.EvalSymlinks(directory)
+		return filepath.Join(directory, name), err
+	case filepath.IsAbs(target):
+		return resolveBackupPath(target)
+	}
+	return resolveBackupPath(directory + target)
+}
+
+// checkReplacement protects the backup at path from schedulers that have lost their disks.
+func checkReplacement(path, replacementPath string) error {
+	former, formerErr := readBackupHeader(path)
+	replacement, err := readBackupHeader(replacementPath)
+	switch {
+	case former == nil || err != nil:
+		return errors.Join(formerErr, err)
+	case former.GetClusterId() != replacement.GetClusterId():
+		return fmt.Errorf("%s is a backup of cluster %q, and this is cluster %q: restore it if the schedulers have lost their disks, or use another file or --force",
+			path, former.GetClusterId(), replacement.GetClusterId())
+	case !nodeprotocol.HasReached(replacement.GetNumber(), former.GetNumber()) && !nodeprotocol.IsAbandoned(former.GetNumber(), replacement.GetNumber()):
+		return fmt.Errorf("%s is a backup of snapshot %d, and the cluster has the earlier snapshot %d: use another file or --force", path, former.GetNumber(), replacement.GetNumber())
+	}
+	return nil
+}
+
+// readBackupHeader returns nil if path does not exist or is no backup.
+func readBackupHeader(path string) (*pb.CheckpointHeader, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return state.ReadBackupHeader(file), nil
+}
+
 func newRestoreCommand() *cobra.Command {
-	return bindClientCommand(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Replace the cluster's state by a backup",
 		Long: `Replace the cluster's state by a backup. Changes made after the backup are lost, so
 deletions stay paused until 'chunksched resume deletions'.`,
 		Example: "  chunksched restore cluster.backup",
 		Args:    requireArguments("FILE"),
-	}, func(call invocation) error {
+	}
+	isForced := command.Flags().Bool("force", false, "replace another cluster's datasets, and accept chunks whose objects cannot be found")
+	return bindClientCommand(command, func(call invocation) error {
+		restoreBackup := call.client.Restore
+		if *isForced {
+			restoreBackup = call.client.ForceRestore
+		}
 		file, err := os.Open(call.arguments[0])
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		snapshot, err := call.client.Restore(call.Context(), file)
+		snapshot, err := restoreBackup(call.Context(), file)
 		if err != nil {
 			return err
 		}
@@ -70,7 +143,7 @@ deletions stay paused until 'chunksched resume deletions'.`,
 	})
 }
 
-// warnOfWrongObjects names the restored versions whose objects origin gc has deleted. It
+// warnOfWrongObjects names the restored versions whose objects are missing. It
 // does not fail the command, because a restore must not be repeated.
 func warnOfWrongObjects(call invocation) {
 	status, err := call.client.GetStatus(call.Context())

@@ -21,16 +21,21 @@ Imported objects are never deleted. A revert or a backup works only while its ob
 	var minAge time.Duration
 	addParsedFlag(command.Flags(), &minAge, parsePeriod, "older-than", "30d", "keep what was referenced within this `DURATION`")
 	isDryRun := command.Flags().Bool("dry-run", false, "list the objects without deleting them")
+	isForced := command.Flags().Bool("force", false, "include the uploads from before a restore; no other cluster may still use them")
 	return bindClientCommand(command, func(call invocation) error {
 		var objects []*pb.OriginObject
 		var totalSize int64
-		for object, err := range call.client.CollectOrigin(call.Context(), minAge, *isDryRun) {
+		inheritedCount := 0
+		for page, err := range call.client.CollectOriginPages(call.Context(), minAge, *isDryRun, *isForced) {
 			if err != nil {
 				return err
 			}
-			objects, totalSize = append(objects, object), totalSize+object.GetSize()
+			inheritedCount += int(page.GetInheritedCount())
+			for _, object := range page.GetObjects() {
+				objects, totalSize = append(objects, object), totalSize+object.GetSize()
+			}
 		}
-		result := map[string]any{"objects": convertMessages(objects), "bytes": totalSize, "dry_run": *isDryRun}
+		result := map[string]any{"objects": convertMessages(objects), "bytes": totalSize, "dry_run": *isDryRun, "inherited_count": inheritedCount}
 		return call.print(result, func(output table) {
 			for _, object := range objects {
 				output.addRow(units.FormatSize(object.GetSize()), object.GetUrl())
@@ -40,6 +45,9 @@ Imported objects are never deleted. A revert or a backup works only while its ob
 				outcome = "dry run: would delete"
 			}
 			output.addLine("%s %s (%s)", outcome, formatCount(len(objects), "object"), units.FormatSize(totalSize))
+			if inheritedCount > 0 {
+				output.addLine("kept %s from before a restore; --force includes them, once the backup's source cluster is gone", formatCount(inheritedCount, "object"))
+			}
 		})
 	})
 }

@@ -3,23 +3,25 @@ package scheduler
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"net"
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
-const (
-	backupMessageBytes = 256 << 10
-	maxBackupBytes     = 1 << 30
-)
+const backupMessageBytes = 256 << 10
 
 type backupWriter struct {
 	stream chunkschedv1connect.SchedulerServiceBackupServerStream
@@ -33,7 +35,7 @@ func (w backupWriter) Write(data []byte) (int, error) {
 }
 
 func (s apiService) Backup(ctx context.Context, request *pb.BackupRequest, stream chunkschedv1connect.SchedulerServiceBackupServerStream) error {
-	if err := s.node.Barrier(ctx); err != nil {
+	if _, err := readLinearizable(ctx, s.server, func(now time.Duration) (any, error) { return nil, s.core.CheckNotAwaitingRestore(now) }); err != nil {
 		return err
 	}
 	checkpoint := s.beginCheckpoint()
@@ -58,35 +60,79 @@ func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.Sche
 	if err := s.node.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	entry := []byte(backupPrefix)
-	for {
-		message, err := stream.Receive()
-		if errors.Is(err, io.EOF) {
-			// A relay or client that fails can still close its stream cleanly.
-			return nil, connect.Errorf(connect.CodeInvalidArgument,
-				"the backup was interrupted after %d bytes: expected an empty message at its end", len(entry)-len(backupPrefix))
-		}
-		if err != nil {
-			return nil, err
-		}
-		if len(message.GetData()) == 0 {
-			break
-		}
-		if entry = append(entry, message.GetData()...); len(entry) > maxBackupBytes {
-			return nil, connect.Errorf(connect.CodeResourceExhausted, "the backup exceeds the limit of %d MiB", maxBackupBytes>>20)
-		}
+	if err := s.awaitRestoreVersion(ctx); err != nil {
+		return nil, err
 	}
-	// A trial load keeps a damaged backup out of the log, which every start replays.
-	trial, err := state.DecodeBackup(bytes.NewReader(entry[len(backupPrefix):]), state.New())
+	// A trial load keeps a damaged backup out of the log, which every start replays. It
+	// reads the stream, so that the size of a valid backup needs no limit.
+	upload := &backupReader{stream: stream}
+	backup, err := state.InspectBackup(upload)
+	if err != nil {
+		return nil, cmp.Or(upload.err, err)
+	}
+	schedulercore.NewMachine(backup)
+	missingVersions, err := s.checkRestore(ctx, backup, upload.last.GetForce())
 	if err != nil {
 		return nil, err
 	}
-	schedulercore.NewMachine(trial)
-	if err := s.node.Restore(ctx, bytes.NewReader(entry)); err != nil {
+	header := bytes.NewBufferString(optionsPrefix)
+	if _, err := protodelim.MarshalTo(header, &pb.RestoreOptions{UnixMilliseconds: time.Now().UnixMilli(), MissingVersions: missingVersions}); err != nil {
 		return nil, err
 	}
-	s.logger.Warn("restored a backup", "caller", getCaller(ctx).Name)
+	if err := s.node.Restore(ctx, io.MultiReader(header, &upload.parts)); err != nil {
+		return nil, err
+	}
+	s.logger.Warn("restored a backup", "caller", getCaller(ctx).Name, "forced", upload.last.GetForce())
 	return readLocal(s.server, func(time.Duration) (*pb.RestoreResponse, error) {
 		return &pb.RestoreResponse{Snapshot: s.machine.State().Number()}, nil
 	})
+}
+
+// awaitRestoreVersion gives new schedulers the time to commit their command version. A
+// scheduler of an earlier release could not apply the restore.
+func (s apiService) awaitRestoreVersion(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s.getSettings().SilenceTimeout())
+	defer cancel()
+	for {
+		err := s.requireVersion(state.CommandVersion, "a restore")
+		if err == nil || errors.Is(err, consensus.ErrNotLeader) || !ctxtime.Sleep(ctx, leaderPollInterval) {
+			return err
+		}
+	}
+}
+
+// backupReader reads the messages of a restore, and keeps their data.
+type backupReader struct {
+	stream chunkschedv1connect.SchedulerServiceRestoreServerStream
+	parts  net.Buffers
+	unread []byte
+	// last is the empty message that ends the backup.
+	last *pb.RestoreRequest
+	err  error
+}
+
+func (r *backupReader) Read(buffer []byte) (int, error) {
+	if len(r.unread) == 0 && r.last == nil && r.err == nil {
+		r.receiveMessage()
+	}
+	if len(r.unread) == 0 {
+		return 0, cmp.Or(r.err, io.EOF)
+	}
+	count := copy(buffer, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
+}
+
+func (r *backupReader) receiveMessage() {
+	switch message, err := r.stream.Receive(); {
+	case errors.Is(err, io.EOF):
+		// A relay or client that fails can still close its stream cleanly.
+		r.err = connect.Errorf(connect.CodeInvalidArgument, "the backup was interrupted after %d messages: expected an empty message at its end", len(r.parts))
+	case err != nil:
+		r.err = err
+	case len(message.GetData()) == 0:
+		r.last = message
+	default:
+		r.unread, r.parts = message.GetData(), append(r.parts, message.GetData())
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -108,7 +109,12 @@ func (s apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigin
 	response, err := readLinearizable(ctx, s.server, func(time.Duration) (*pb.CollectOriginResponse, error) {
 		objects, nextCursor := s.machine.State().ListCollectableUploads(minAge, request.GetCursor())
 		objects = s.machine.State().ExcludeRebuildSources(objects)
-		return &pb.CollectOriginResponse{Objects: objects, NextCursor: nextCursor}, s.machine.State().RequireVersion(2, "origin gc")
+		page := &pb.CollectOriginResponse{Objects: objects, NextCursor: nextCursor}
+		if !request.GetForce() {
+			page.Objects = slices.DeleteFunc(objects, s.machine.State().IsInheritedUpload)
+			page.InheritedCount = uint32(len(objects) - len(page.Objects))
+		}
+		return page, s.machine.State().RequireVersion(2, "origin gc")
 	})
 	if err != nil || request.GetDryRun() || len(response.GetObjects()) == 0 {
 		return response, err

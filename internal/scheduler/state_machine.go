@@ -7,13 +7,20 @@ import (
 	"io"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protodelim"
+
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// backupPrefix precedes a backup in the log, to tell it from a checkpoint. It is a stored format.
-const backupPrefix = "restore 1\n"
+// These precede a backup in the log, to tell it from a checkpoint. They are a stored format.
+const (
+	backupPrefix = "restore 1\n"
+	// optionsPrefix is followed by a length-delimited pb.RestoreOptions. It needs command version 3.
+	optionsPrefix = "restore 2\n"
+)
 
 // stateMachine implements consensus.StateMachine. Its caller is the only
 // goroutine that modifies the state, so it may read the state without the mutex.
@@ -89,15 +96,8 @@ func (m stateMachine) Snapshot() (consensus.Snapshot, error) {
 
 // Restore loads a checkpoint, or a backup. Each replica derives the epoch of a
 // backup from its state at the same log position, so all derive the same one.
-func (m stateMachine) Restore(source io.Reader) (err error) {
-	reader := bufio.NewReader(source)
-	var restored *state.State
-	if prefix, _ := reader.Peek(len(backupPrefix)); string(prefix) == backupPrefix {
-		_, _ = reader.Discard(len(backupPrefix)) // The bytes are buffered.
-		restored, err = state.DecodeBackup(reader, m.machine.State())
-	} else {
-		restored, err = state.Decode(reader)
-	}
+func (m stateMachine) Restore(source io.Reader) error {
+	restored, err := m.decodeState(bufio.NewReader(source))
 	// The leader has decoded the backup, so only a conflict with the replicated state is the same on every replica.
 	if refusal, isRefusal := errors.AsType[*state.Error](err); isRefusal && refusal.Code == state.Conflict {
 		return fmt.Errorf("%w: %w", consensus.ErrRestoreRefused, err)
@@ -113,6 +113,22 @@ func (m stateMachine) Restore(source io.Reader) (err error) {
 	})
 	m.publishSettings()
 	return nil
+}
+
+func (m stateMachine) decodeState(reader *bufio.Reader) (*state.State, error) {
+	switch prefix, _ := reader.Peek(len(backupPrefix)); string(prefix) {
+	case backupPrefix:
+		_, _ = reader.Discard(len(prefix)) // The bytes are buffered.
+		return state.DecodeBackup(reader, m.machine.State())
+	case optionsPrefix:
+		_, _ = reader.Discard(len(prefix))
+		options := &pb.RestoreOptions{}
+		if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(reader, options); err != nil {
+			return nil, err
+		}
+		return state.DecodeBackupWithOptions(reader, m.machine.State(), options)
+	}
+	return state.Decode(reader)
 }
 
 // checkpoint implements consensus.Snapshot.

@@ -2,6 +2,7 @@
 package describe
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -87,7 +88,7 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 		warnings = append(warnings, "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")
 	}
 	if status.GetRestoring() {
-		warnings = append(warnings, "a restore is waiting for the workers' inventories")
+		warnings = append(warnings, "a restore is waiting for "+cmp.Or(status.GetRestoreWaitingReason(), "the workers' inventories"))
 	}
 	if status.GetGateways() == 0 {
 		warnings = append(warnings, "no gateway is in contact")

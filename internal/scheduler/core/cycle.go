@@ -60,9 +60,7 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	// A drop relies on the liveness of the other holders.
 	if l.areVerdictsCurrent(now) {
 		l.collector.Plan(step)
-		if l.canEndRestore(step) {
-			step.Add(&pb.Operation{Kind: state.OpEndRestore})
-		}
+		l.finishRestore(step)
 	}
 	return step
 }

@@ -59,6 +59,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 		return
 	}
 	report.Name, report.FeatureLevel = stream.name, stream.featureLevel
+	report.FormerRevocations = c.trimRevocations(report.GetFormerRevocations())
 	if len(stream.unacknowledged) == maxUnacknowledged {
 		stream.unacknowledged = stream.unacknowledged[1:]
 	}

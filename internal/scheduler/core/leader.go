@@ -190,6 +190,9 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 	if commit.Err == nil && slices.ContainsFunc(commit.Command.GetCycle().GetOperations(), isSwitch) {
 		l.observeProofsRequired(now)
 	}
+	if commit.Command.GetMarkDead() != nil && commit.Err == nil {
+		l.observeMarkDead()
+	}
 	if l.isUrgentCommit(commit) {
 		l.requestCycle(now)
 	}

@@ -1,6 +1,9 @@
 package core
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -9,9 +12,9 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file ends a restore once every worker's inventory is recorded and listed. So that
-// no worker can postpone that, inventories have a timeout. A later worker is treated like a
-// returning one.
+// This file runs a restore. It first waits for the workers' inventories, with a timeout, so
+// that no worker can postpone it. A later worker is treated like a returning one. It ends
+// once the chunks are placed and the revocations recovered, in an epoch that no node has seen.
 
 const (
 	// minReplicasPerCycle is a quarter of the inventory entries that a cycle can record.
@@ -19,6 +22,8 @@ const (
 	// maxEpochIncrease bounds the restores that nodes can prove to have followed the backup.
 	// Without it, one false report would use up all epochs, and no later backup could be restored.
 	maxEpochIncrease = 100
+	// minWitnessCount keeps one operator's workers from revoking a name or from expiring the cursors.
+	minWitnessCount = 2
 )
 
 type restoreProgress struct {
@@ -28,6 +33,10 @@ type restoreProgress struct {
 	foreignNumber uint64
 	// firstEpoch is the epoch at the start of the term.
 	firstEpoch uint64
+	// abandonedNumbers holds each operator's last number from an abandoned history.
+	abandonedNumbers map[string]uint64
+	placement        restoredPlacement
+	revocations      revocationVotes
 }
 
 func (l *leader) observeNumber(number uint64) {
@@ -44,6 +53,39 @@ func (l *leader) observeForeignNumber(number uint64) {
 	}
 }
 
+// observeAbandonedGateway lets a gateway that has missed the whole restore follow this history.
+func (l *leader) observeAbandonedGateway(number uint64) {
+	if l.isAbandoned(number) {
+		l.restore.foreignNumber = max(l.restore.foreignNumber, number)
+	}
+}
+
+// observeAbandonedWorker does the same for workers, once enough operators agree.
+func (l *leader) observeAbandonedWorker(report *pb.WorkerReport) {
+	if !l.isAbandoned(report.GetApplied()) {
+		return
+	}
+	if l.restore.abandonedNumbers == nil {
+		l.restore.abandonedNumbers = map[string]uint64{}
+	}
+	l.restore.abandonedNumbers[report.GetOperator()] = report.GetApplied()
+}
+
+func (l *leader) isAbandoned(number uint64) bool {
+	return l.state.HasVersion3() && nodeprotocol.IsAbandoned(number, l.state.Number()) && nodeprotocol.GetEpoch(number) < l.restore.firstEpoch+maxEpochIncrease
+}
+
+// getMinWitnessCount is lower only in a fleet of one operator.
+func (l *leader) getMinWitnessCount() int {
+	operators := map[string]bool{}
+	for worker := range l.state.Workers() {
+		if operators[worker.Operator] = true; len(operators) == minWitnessCount {
+			break
+		}
+	}
+	return max(len(operators), 1)
+}
+
 // observeStoredEpoch covers a worker that remembers an epoch but no number in it.
 // Until the worker has registered, this restore cannot be where it saw that epoch.
 func (l *leader) observeStoredEpoch(registration *pb.WorkerReport) {
@@ -56,37 +98,64 @@ func (l *leader) observeStoredEpoch(registration *pb.WorkerReport) {
 // advanceRestore leaves an epoch that an earlier restore of the same backup has used,
 // and runs the timer of the inventories, except while much of the fleet is silent.
 func (l *leader) advanceRestore(step *planner.Step) {
-	if !l.state.IsRestoring() {
-		l.restore.duration = 0
-		return
+	if numbers := l.restore.abandonedNumbers; len(numbers) > 0 && len(numbers) >= l.getMinWitnessCount() {
+		l.restore.foreignNumber = max(l.restore.foreignNumber, findQuorumNumber(slices.Collect(maps.Values(numbers)), l.getMinWitnessCount()))
 	}
 	if l.restore.foreignNumber > l.state.Number() {
 		step.Add(&pb.Operation{Kind: state.OpRaiseEpoch, Applied: l.restore.foreignNumber})
-		l.restore.foreignNumber = 0
+		l.restore.foreignNumber, l.restore.abandonedNumbers = 0, nil
+	}
+	if !l.state.IsRestoring() {
+		l.restore.duration, l.restore.placement, l.restore.revocations = 0, restoredPlacement{}, nil
+		return
 	}
 	if !step.MassFailure {
 		l.restore.duration += min(step.Now-l.restore.measuredAt, l.settings.Cycle)
 	}
-	l.restore.measuredAt = step.Now
+	l.restore.measuredAt, step.HasInventories = step.Now, l.restore.duration >= l.getInventoryTimeout()
 }
 
-func (l *leader) haveInventoriesTimedOut() bool {
+func (l *leader) getInventoryTimeout() time.Duration {
 	replicaCount := 0
 	for dataset := range l.state.Datasets() {
 		replicaCount += int(dataset.VisibleChunks) * dataset.Replicas
 	}
-	return l.restore.duration >= l.settings.RepairDelay+time.Duration(replicaCount/minReplicasPerCycle)*l.settings.Cycle
+	return l.settings.RepairDelay + time.Duration(replicaCount/minReplicasPerCycle)*l.settings.Cycle
 }
 
-func (l *leader) canEndRestore(step *planner.Step) bool {
-	return l.state.IsRestoring() && (l.haveInventoriesTimedOut() || l.areInventoriesListed(step))
+// finishRestore follows the planner, and requires current verdicts.
+func (l *leader) finishRestore(step *planner.Step) {
+	if !l.state.IsRestoring() || !step.HasInventories && !l.areInventoriesListed(step) {
+		return
+	}
+	// Barriers replicate the timer, so the next leader does not wait again.
+	l.restore.duration = max(l.restore.duration, l.getInventoryTimeout())
+	hasRevoked := l.recoverRevocations()
+	if l.advancePlacement(step) && !hasRevoked {
+		step.Add(&pb.Operation{Kind: state.OpEndRestore})
+	}
 }
 
+// areInventoriesListed does not wait for silent workers, unless they are the majority, or
+// so many that their chunks are not to be downloaded again.
 func (l *leader) areInventoriesListed(step *planner.Step) bool {
 	for worker := range l.state.Workers() {
-		if worker.Liveness != state.Dead && !worker.IsConnected() && !worker.IsQuarantined() {
+		if worker.Liveness == state.Alive && !worker.IsConnected() && !worker.IsQuarantined() {
 			return false
 		}
 	}
+	belowFloorCount, _ := l.planner.CountEndangered()
+	isMajoritySilent := l.workers.byLiveness[state.Suspect].Len() > l.workers.byLiveness[state.Alive].Len()
+	if step.MassFailure && (isMajoritySilent || belowFloorCount > 0) {
+		return false
+	}
 	return len(step.Operations) == 0 && l.planner.IsIdle()
+}
+
+// explainRestore returns what the restore is waiting for, or "" if there is none.
+func (l *leader) explainRestore() string {
+	if !l.state.IsRestoring() {
+		return ""
+	}
+	return cmp.Or(l.explainPlacement(), "the workers' inventories")
 }

@@ -47,7 +47,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		status.NextRepairSeconds = l.getTimeUntilDead(tracker, now).Seconds()
 		break
 	}
-	status.AwaitedClusterId = c.getAwaitedClusterID(now)
+	status.AwaitedClusterId, status.RestoreWaitingReason = c.getAwaitedClusterID(now), l.explainRestore()
 	status.Paused = l.settings.ListPaused()
 	if l.settings.Migrating {
 		status.Migration = l.describeMigration()

@@ -19,6 +19,8 @@ const maxOrphanRecords = 50_000
 
 // receiveWorkerReport marks the worker as lagging if it has not applied expectedNumber.
 func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSource, expectedNumber uint64, now time.Duration) {
+	l.observeAbandonedWorker(report)
+	l.receiveRevocations(report.GetName(), witness{operator: report.GetOperator()}, report.GetFormerRevocations())
 	t := &l.workers
 	tracker := t.byName[report.GetName()]
 	if tracker == nil || tracker.session != report.GetSession() {

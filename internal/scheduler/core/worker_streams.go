@@ -55,6 +55,7 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 		return
 	}
 	report.Name, report.Operator = stream.name, stream.operator
+	report.FormerRevocations = c.trimRevocations(report.GetFormerRevocations())
 	if report.GetIncarnation() == 0 {
 		// A restore needs the epoch on the worker's disk, which only the Hello has.
 		report.Applied = stream.applied

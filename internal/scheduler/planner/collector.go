@@ -61,7 +61,7 @@ func (c *Collector) Plan(step *Step) {
 		step.Add(&pb.Operation{Kind: state.OpEndRetentionHold})
 	}
 	c.expireVersions(step)
-	if c.state.Settings().AreDeletionsPaused() || c.state.IsRestoring() {
+	if c.state.Settings().AreDeletionsPaused() || c.state.IsFormerHistoryRetained(step.ExpiredNumber) {
 		return
 	}
 	for entry := range c.retries.popDue(step.Now) {

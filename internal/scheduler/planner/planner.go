@@ -206,6 +206,9 @@ func (p *Planner) Plan(step *Step) {
 	p.collectLosses()
 	if p.state.IsRestoring() {
 		p.reviewVersions()
+		if step.HasInventories && !p.settings.PauseDownloads {
+			p.serveRestoredChunks()
+		}
 		return
 	}
 	p.adjustExtraReplicas()
@@ -219,6 +222,19 @@ func (p *Planner) Plan(step *Step) {
 	if p.canRebalance() {
 		p.balanceFill()
 		p.moveBetweenSites()
+	}
+}
+
+// serveRestoredChunks orders only the downloads for which the end of a restore waits.
+func (p *Planner) serveRestoredChunks() {
+	p.serveQueue(unavailable)
+	if p.step.FirstCopiesOnly || len(p.queues[unavailable].demands) > 0 {
+		// The discarded versions keep their space, so further copies may not fit.
+		return
+	}
+	p.serveQueue(lastCopy)
+	if !p.step.MassFailure {
+		p.serveQueue(repair)
 	}
 }
 

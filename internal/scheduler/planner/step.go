@@ -16,7 +16,11 @@ type Step struct {
 	ExpiredNumber uint64
 	// MassFailure restricts repairs to last copies.
 	MassFailure bool
-	Operations  []*pb.Operation
+	// HasInventories lets a restore download the chunks that the workers lack.
+	HasInventories bool
+	// FirstCopiesOnly reserves the space that a restore has reclaimed for chunks without a copy.
+	FirstCopiesOnly bool
+	Operations      []*pb.Operation
 }
 
 // Add appends an operation.

@@ -3,7 +3,6 @@ package state
 import (
 	"math"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -88,14 +87,10 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 		return s.registerWorker(operation.GetRegistration())
 	case kind == OpEndRetentionHold && s.heldSince != 0 && s.heldSince <= expiredNumber:
 		s.heldRetention, s.heldSince = 0, 0
-	case kind == OpRaiseEpoch && s.restoring:
-		epoch := nodeprotocol.GetEpoch(operation.GetApplied()) + 1
-		if epoch <= nodeprotocol.GetEpoch(s.transaction.number) || epoch > maxEpoch {
-			return false
-		}
-		s.transaction.number = s.enterEpoch(epoch)
+	case kind == OpRaiseEpoch:
+		return s.raiseEpoch(operation.GetApplied())
 	case kind == OpEndRestore && s.restoring:
-		s.restoring = false
+		s.endRestore()
 	case kind == OpRequireProofs && !s.proofsRequired:
 		s.proofsRequired = true
 	default:
@@ -105,8 +100,8 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 }
 
 // enterEpoch restarts the ID counters in epoch and returns its first number.
-func (s *State) enterEpoch(epoch uint64) uint64 {
-	first := epoch << epochShift
+func (s *State) enterEpoch(epoch, counter uint64) uint64 {
+	first := epoch<<epochShift + counter
 	s.lastVersion, s.lastChange, s.historyStart = first, first, first
 	return first
 }

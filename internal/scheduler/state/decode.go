@@ -29,6 +29,11 @@ func Decode(reader io.Reader) (*State, error) {
 // state in an epoch above both the backup's and that of current. Its deletions
 // are paused, and its workers have to register again.
 func DecodeBackup(reader io.Reader, current *State) (*State, error) {
+	return DecodeBackupWithOptions(reader, current, nil)
+}
+
+// DecodeBackupWithOptions takes nil options below command version 3.
+func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.RestoreOptions) (*State, error) {
 	s, err := decodeFormat(reader, backupFormat)
 	if err != nil {
 		return nil, err
@@ -37,20 +42,28 @@ func DecodeBackup(reader io.Reader, current *State) (*State, error) {
 	if epoch > maxEpoch {
 		return nil, Errorf(Conflict, "the limit of %d restores is reached", maxEpoch)
 	}
-	s.number = s.enterEpoch(epoch)
+	var counter uint64
+	if options != nil {
+		counter = nodeprotocol.ComputeRestoredCounter(options.GetUnixMilliseconds(), s.number, current.number)
+	}
+	s.number = s.enterEpoch(epoch, counter)
 	s.restoring, s.settings.PauseDeletions = true, true
 	s.watermark, s.gateways, s.silentGateways, s.commitTimes = 0, nil, nil, nil
-	backupVersion := s.commandVersion
-	// Both are one-way, and nodes may have seen the current values.
-	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired
+	// Both are one-way, and nodes may have seen the current values, unless those are another cluster's.
+	isOtherCluster, backupVersion := current.HasVersion3() && current.clusterID != s.clusterID, s.commandVersion
+	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired && !isOtherCluster
 	s.usesSecondReleaseRules = current.usesSecondReleaseRules
-	if backupVersion < 3 && s.HasVersion3() {
-		s.migrateChanges()
-	}
 	s.staged.Clear()
 	s.restartUploadAges(current)
 	s.markCollectedObjects()
-	s.revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.revoked, current.revoked))))
+	if current.HasVersion3() {
+		s.migrateBackup(backupVersion)
+		s.markMissingObjects(options.GetMissingVersions())
+	}
+	// The revocations of empty schedulers are the operator's, and those of another cluster's backup are not.
+	if !isOtherCluster || nodeprotocol.GetEpoch(current.number) == 0 {
+		s.revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.revoked, current.revoked))))
+	}
 	// Gateways may still route by the settings of the state that is replaced.
 	if retention := max(s.Retention(), current.Retention()); retention > s.settings.Retention() && current.clusterID == s.clusterID {
 		s.heldRetention, s.heldSince = retention, s.number
@@ -63,24 +76,31 @@ func DecodeBackup(reader io.Reader, current *State) (*State, error) {
 
 func decodeFormat(reader io.Reader, expectedFormat string) (*State, error) {
 	buffered := bufio.NewReader(reader)
-	var format string
-	var version uint32
-	line, _ := buffered.ReadSlice('\n') // An incomplete line fails the next check.
-	if _, err := fmt.Sscanf(string(line), formatLine, &format, &version); err != nil || format != expectedFormat {
-		return nil, Errorf(Invalid, "the data is not a chunksched %s", expectedFormat)
+	version, err := readFormatLine(buffered, expectedFormat)
+	if err != nil {
+		return nil, err
 	}
 	if version < firstCommandVersion || version > CommandVersion {
-		return nil, Errorf(Invalid, "the %s has format version %d, and this release reads versions up to %d", format, version, CommandVersion)
+		return nil, Errorf(Invalid, "the %s has format version %d, and this release reads versions up to %d", expectedFormat, version, CommandVersion)
 	}
 	s := New()
 	s.commandVersion = version
 	if err := s.readRecords(buffered); err != nil {
-		return nil, Errorf(Invalid, "the %s is damaged: %v", format, err)
+		return nil, Errorf(Invalid, "the %s is damaged: %v", expectedFormat, err)
 	}
 	s.rebuildHeads()
 	s.countUploadReferences()
 	s.indexIrregular(s.Versions())
 	return s, nil
+}
+
+func readFormatLine(reader *bufio.Reader, expectedFormat string) (version uint32, err error) {
+	var format string
+	line, _ := reader.ReadSlice('\n') // An incomplete line fails the next check.
+	if _, err := fmt.Sscanf(string(line), formatLine, &format, &version); err != nil || format != expectedFormat {
+		return 0, Errorf(Invalid, "the data is not a chunksched %s", expectedFormat)
+	}
+	return version, nil
 }
 
 func (s *State) readRecords(compressed io.Reader) error {

@@ -30,7 +30,7 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 		next = Listed
 	case kind == OpRetire && (current == Confirmed || (current == Listed && s.canUnlist(version, worker))):
 		next = Retired
-	case kind == OpDrop && namesIncarnation && s.CanDrop(version, replica, expiredNumber):
+	case kind == OpDrop && namesIncarnation && (s.CanDrop(version, replica, expiredNumber) || s.CanDropDuringRestore(version, replica)):
 		next = Dropping
 	case kind == OpForget && worker.Liveness == Dead && current != Listed:
 		// The worker deletes nothing for lack of an entry. If it returns, it
@@ -100,7 +100,7 @@ func (s *State) CanDrop(version *Version, replica *Replica, expiredNumber uint64
 	// A worker can have more copies outside the catalog than are recorded at once, and so
 	// completes its inventory only after deletions.
 	isInventorySufficient := replica.Worker.Reconciled || s.HasVersion2() && version.Dataset == nil
-	return replica.State == Retired && isInventorySufficient && !s.settings.AreDeletionsPaused() && !s.restoring &&
+	return replica.State == Retired && isInventorySufficient && !s.settings.AreDeletionsPaused() && !s.IsFormerHistoryRetained(expiredNumber) &&
 		replica.Since <= expiredNumber &&
 		replica.Since <= s.watermark &&
 		(version.Phase != Visible || version.CountEligible(Listed) >= version.Floor())

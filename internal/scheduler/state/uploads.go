@@ -118,6 +118,13 @@ func (s *State) ListCollectableUploads(minAge time.Duration, cursor string) (obj
 	return objects, nextCursor
 }
 
+// IsInheritedUpload reports whether an upload that is not yet collected precedes the last restore.
+// The cluster that made the backup may still be running, and may need it.
+func (s *State) IsInheritedUpload(object *pb.OriginObject) bool {
+	entry, _ := s.uploads.Get(getObjectName(object.GetUrl()))
+	return !entry.isCollected && entry.epoch != nodeprotocol.GetEpoch(s.number)
+}
+
 func (s *State) applyCollectUploads(command *pb.CollectUploads) error {
 	if s.restoring || s.settings.AreDeletionsPaused() {
 		return Errorf(Conflict, "deletions are paused, by a switch, a restore or a migration, so no object was deleted")

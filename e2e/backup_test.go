@@ -1,0 +1,100 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// loseSchedulerDisks restarts all schedulers as a new, empty cluster.
+func (w workspace) loseSchedulerDisks(dev *devCluster) {
+	schedulers := dev.listNodes("scheduler")
+	for _, scheduler := range schedulers {
+		killNode(w.t, scheduler)
+		require.NoError(w.t, os.RemoveAll(scheduler.DataDirectory))
+	}
+	for index := range schedulers {
+		w.startNode(&schedulers[index])
+	}
+	w.waitUntilSchedulersRecover()
+}
+
+func TestEmptySchedulersDoNotPassForTheLostCluster(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	w.runCommand("backup cluster.backup")
+	worker, gateway := dev.getNode("worker-1"), dev.getNode("gateway-1")
+	waitUntil(t, "the gateway has stored its cluster ID", func() bool {
+		_, err := os.Stat(gateway.DataDirectory + "/cluster-id")
+		return err == nil
+	})
+	killNode(t, worker)
+	killNode(t, gateway)
+	require.NoError(t, os.RemoveAll(worker.DataDirectory))
+	w.loseSchedulerDisks(dev)
+	w.runCommand("dataset create events")
+	w.startNode(&worker)
+	waitUntilNodeIsReady(t, worker)
+	assert.Contains(t, w.runFailingCommand("backup cluster.backup"), "is a backup of cluster")
+	assert.Contains(t, w.runFailingCommand("restore cluster.backup"), "which has 1 dataset")
+
+	w.startNode(&gateway)
+	waitUntil(t, "status names the cause", func() bool { return strings.Contains(w.runCommand("status"), "restore a backup") })
+	assert.Contains(t, w.runFailingCommand("backup newest.backup"), "these schedulers have no chunks")
+	time.Sleep(time.Second)
+	status, _ := fetchMonitoring(gateway, "/readyz")
+	assert.Equal(t, http.StatusServiceUnavailable, status)
+
+	w.runCommand("restore cluster.backup --force")
+	waitUntilNodeIsReady(t, gateway)
+	requireRevision(t, gateway, 0)
+}
+
+func TestBackupWritesThroughSymbolicLinks(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDev("--workers", "1", "--gateways", "1")
+	require.NoError(t, os.Mkdir(w.getPath("volume"), 0o700))
+	require.NoError(t, os.Symlink("volume/cluster.backup", w.getPath("link")))
+	for _, dataset := range []string{"first", "second"} {
+		w.runCommand("dataset create %s --replicas 1", dataset)
+		w.runCommand("backup link")
+	}
+	w.runCommand("restore volume/cluster.backup")
+	assert.Contains(t, w.runCommand("dataset list"), "second")
+	assert.Contains(t, w.runFailingCommand("backup volume"), "not a regular file")
+}
+
+func TestOriginGCKeepsUploadsFromBeforeARestore(t *testing.T) {
+	w := newWorkspace(t)
+	w.startWithRows(1, 1, shortRetention)
+	w.runCommand("backup cluster.backup")
+	w.runCommand("restore cluster.backup")
+	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
+	w.runCommand("resume deletions")
+	w.runCommand("dataset delete events --wait")
+	waitUntil(t, "the object is unreferenced", func() bool {
+		output := w.runCommand("origin gc --older-than 0s")
+		require.Contains(t, output, "deleted 0 objects")
+		return strings.Contains(output, "kept 1 object")
+	})
+	assert.Contains(t, w.runCommand("origin gc --older-than 0s --force"), "deleted 1 object")
+}
+
+func TestRevocationAfterTheBackupSurvivesTheLossOfAllSchedulerDisks(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(2, 2, "heartbeat_interval=1s")
+	w.runCommand("backup cluster.backup")
+	w.runCommand("node revoke worker-2")
+	w.runCommand("dataset set events --replicas 1")
+	w.putRows(100, 1)
+	w.loseSchedulerDisks(dev)
+	w.runCommand("restore cluster.backup")
+	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
+	assert.Regexp(t, `worker-2 .* dead`, w.runCommand("node list"))
+	waitUntilNotReady(t, dev.getNode("worker-2"), "revoked")
+}

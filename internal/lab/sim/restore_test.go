@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// startRestoreOfDroppedChunks restores a backup of which many chunks have been corrected and dropped.
+func startRestoreOfDroppedChunks(t *testing.T, capacity string) *testCluster {
+	c := startTestCluster(t, `
+duration: 60s
+workers: [{count: 8, capacity: `+capacity+`, download_budget: 5kB/s}]
+datasets: [{name: history, chunks: 20, chunk_size: 1kB}]
+queries: {rate: 10/s}
+corrections: {rate: 1/s}
+`, Options{})
+	backup := c.takeBackup()
+	require.NoError(t, c.runFor(time.Minute))
+	require.NoError(t, c.runUntil(func() bool {
+		return c.getState().PendingChangeCount() == 0 && c.getState().Totals().UsedBytes == 60_000
+	}))
+	c.restoreBackup(backup)
+	require.NoError(t, c.runUntil(func() bool { return c.getState().IsRestoring() }))
+	return c
+}
+
+// finishRestore returns the fewest replicas of a chunk in the first published snapshot.
+func (c *testCluster) finishRestore(t *testing.T) (minReplicaCount int) {
+	deadline := c.now + 10*time.Minute
+	require.NoError(t, c.runUntil(func() bool { return !c.getState().IsRestoring() || c.now > deadline }))
+	require.False(t, c.getState().IsRestoring())
+	minReplicaCount = len(c.workers)
+	for chunk := range c.checker.newest.Versions() {
+		minReplicaCount = min(minReplicaCount, len(chunk.Replicas))
+	}
+	return minReplicaCount
+}
+
+func TestRestorePublishesOnlyPlacedChunks(t *testing.T) {
+	c := startRestoreOfDroppedChunks(t, "30kB")
+	assert.Equal(t, 3, c.finishRestore(t))
+	require.NoError(t, c.finish())
+}
+
+func TestRestoreAtThreeQuartersFillPlacesEveryChunkWithoutADeletion(t *testing.T) {
+	c := startRestoreOfDroppedChunks(t, "10kB")
+	dropCount := c.countOperations(state.OpDrop)
+	assert.Positive(t, c.finishRestore(t))
+	assert.Zero(t, *dropCount)
+}
+
+func TestRestoreOnFullDisksReclaimsOnlySurplusCopies(t *testing.T) {
+	c := startRestoreOfDroppedChunks(t, "9kB")
+	require.NoError(t, c.runFor(5*time.Minute))
+	require.True(t, c.getState().IsRestoring(), "deletions are paused")
+	countDiscarded := func() (count int) {
+		for version := range c.getState().Versions() {
+			if version.Dataset == nil && version.CountEligible(state.Retired) > 0 {
+				count++
+			}
+		}
+		return count
+	}
+	expectedCount := countDiscarded()
+	c.updateSettings(map[string]string{"pause_deletions": "false"})
+	assert.Positive(t, c.finishRestore(t))
+	require.NoError(t, c.runFor(retention-time.Second))
+	assert.Equal(t, expectedCount, countDiscarded(), "the retention starts at the end of the restore")
+}

@@ -1,0 +1,97 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// This file refuses a restore that would lose data. It runs before the proposal: a refusal
+// by the state machine would be repeated at each replay, under that release's rules.
+
+const (
+	// maxConcurrentSizeChecks lets 200,000 objects take under a minute, at 30 ms for each.
+	maxConcurrentSizeChecks = 128
+	sizeCheckAttempts       = 4
+)
+
+// checkRestore returns the visible versions of backup whose objects are missing. A refusal
+// gives every reason, because isForced overrides them all.
+func (s *server) checkRestore(ctx context.Context, backup *state.State, isForced bool) (missingVersions []uint64, err error) {
+	missingVersions, firstFailure, searchErr := s.findMissingObjects(ctx, backup)
+	// The search can take a minute, so the cluster is examined after it.
+	reasons, err := readLinearizable(ctx, s, func(time.Duration) ([]string, error) {
+		current := s.machine.State()
+		if datasetCount := len(slices.Collect(current.Datasets())); current.ClusterID() != backup.ClusterID() && datasetCount > 0 {
+			return []string{fmt.Sprintf("the backup is of cluster %q, and would replace cluster %q, which has %s",
+				backup.ClusterID(), current.ClusterID(), english.Plural(datasetCount, "dataset", ""))}, nil
+		}
+		return nil, nil
+	})
+	if len(missingVersions) > 0 {
+		reasons = append(reasons, fmt.Sprintf("the origin lacks the object of %s, whose reads will fail unless a worker has a copy (%v)",
+			english.Plural(len(missingVersions), "chunk", ""), firstFailure))
+	}
+	if searchErr != nil {
+		reasons = append(reasons, fmt.Sprintf("the objects cannot be checked (%v)", searchErr))
+	}
+	if err == nil && len(reasons) > 0 && !isForced {
+		err = state.Errorf(state.Conflict, "nothing was restored: %s; --force restores it nevertheless", strings.Join(reasons, "; "))
+	}
+	return missingVersions, err
+}
+
+// findMissingObjects stops with an error if the origin keeps failing.
+func (s *server) findMissingObjects(ctx context.Context, backup *state.State) (ids []uint64, firstFailure string, err error) {
+	var mutex sync.Mutex
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(maxConcurrentSizeChecks)
+	for version := range backup.Versions() {
+		if version.Phase != state.Visible || ctx.Err() != nil {
+			continue
+		}
+		checks.Go(func() error {
+			isMissing, err := s.checkRestoredObject(ctx, version)
+			if !isMissing {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if ids = append(ids, version.ID); len(ids) == 1 {
+				firstFailure = fmt.Sprintf("%s %d:%d: %v", version.Dataset.Name, version.Start, version.End, err)
+			}
+			return nil
+		})
+	}
+	err = checks.Wait()
+	return ids, firstFailure, err
+}
+
+func (s *server) checkRestoredObject(ctx context.Context, version *state.Version) (isMissing bool, err error) {
+	if err := s.origins.CheckURL(version.URL); err != nil {
+		return true, err
+	}
+	if version.Object == state.ObjectWrong {
+		return true, fmt.Errorf("%s was missing or wrong at the time of the backup", version.URL)
+	}
+	for attempt := 1; ; attempt++ {
+		err := s.checkObjectSize(version.ToSpec())
+		// Without the permission to list a bucket, S3 answers 403 for a missing object.
+		if kind := origin.GetKind(err); err == nil || kind == origin.KindObject || kind == origin.KindAccess {
+			return err != nil, err
+		}
+		if attempt == sizeCheckAttempts || !ctxtime.Sleep(ctx, s.getSettings().Cycle) {
+			return false, err
+		}
+	}
+}

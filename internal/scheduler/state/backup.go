@@ -1,0 +1,96 @@
+package state
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file holds what a restore does besides decoding, and the rules while it is in progress.
+
+// InspectBackup returns the state in a backup, without the changes that a restore makes.
+func InspectBackup(reader io.Reader) (*State, error) { return decodeFormat(reader, backupFormat) }
+
+// ReadBackupHeader reads the header of a backup of any format version. It returns nil for other data.
+func ReadBackupHeader(reader io.Reader) *pb.CheckpointHeader {
+	buffered := bufio.NewReader(reader)
+	if _, err := readFormatLine(buffered, backupFormat); err != nil {
+		return nil
+	}
+	decompressor, err := gzip.NewReader(buffered)
+	if err != nil {
+		return nil
+	}
+	record, err := readRecord(bufio.NewReader(decompressor), &bytes.Buffer{})
+	if err != nil {
+		return nil
+	}
+	return record.GetHeader()
+}
+
+// migrateBackup takes no number, because every node gets the restored state in full.
+func (s *State) migrateBackup(backupVersion uint32) {
+	s.beginTransaction()
+	s.migrateFromVersion(backupVersion)
+	s.transaction.numbered = false
+	s.commitTransaction()
+}
+
+// markMissingObjects also has the objects of pending uploads checked again: the discarded
+// history may have collected them, and workers' remaining copies would hide that.
+func (s *State) markMissingObjects(missingVersions []uint64) {
+	for _, id := range missingVersions {
+		if version := s.Version(id); version != nil {
+			version.Object = ObjectWrong
+		}
+	}
+	for change := range s.PendingChanges() {
+		for _, version := range change.Adds {
+			if _, isUpload := s.uploads.Get(getObjectName(version.URL)); isUpload {
+				version.Object = ObjectUnchecked
+			}
+		}
+	}
+	s.indexIrregular(s.Versions())
+}
+
+// raiseEpoch moves above a number that a node has from another history.
+func (s *State) raiseEpoch(reported uint64) bool {
+	epoch, number := nodeprotocol.GetEpoch(reported)+1, s.transaction.number
+	isAllowed := s.restoring || s.HasVersion3() && nodeprotocol.IsAbandoned(reported, number)
+	if !isAllowed || epoch <= nodeprotocol.GetEpoch(number) || epoch > maxEpoch {
+		return false
+	}
+	var counter uint64
+	if s.HasVersion3() {
+		counter = nodeprotocol.ComputeRaisedCounter(number, reported)
+	}
+	s.transaction.number = s.enterEpoch(epoch, counter)
+	return true
+}
+
+func (s *State) endRestore() {
+	s.restoring = false
+	if s.HasVersion3() {
+		// Gateways get no earlier number of this epoch.
+		s.historyStart = s.transaction.number
+	}
+}
+
+// IsFormerHistoryRetained reports whether gateways may still route by a snapshot from before
+// a restore. Its retention starts only when the restore ends.
+func (s *State) IsFormerHistoryRetained(expiredNumber uint64) bool {
+	return s.restoring || s.HasVersion3() && nodeprotocol.GetEpoch(s.number) > 0 && s.historyStart > expiredNumber
+}
+
+// CanDropDuringRestore reports whether a copy of a discarded version may yield its space to the
+// restored chunks. Gateways still read that version, so another copy must remain.
+func (s *State) CanDropDuringRestore(version *Version, replica *Replica) bool {
+	return s.restoring && s.HasVersion3() && !s.settings.AreDeletionsPaused() && version.Dataset == nil &&
+		replica.State == Retired && replica.Worker.IsEligible() && version.CountEligible(Retired) > 1
+}

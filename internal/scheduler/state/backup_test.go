@@ -1,0 +1,98 @@
+package state_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func newEmptyFixture(t *testing.T, clusterID string, commandVersion uint32) *statetest.Fixture {
+	f := &statetest.Fixture{State: state.New(), T: t, Term: 1}
+	initialize := &pb.Initialize{ClusterId: clusterID, Settings: settings.Default().ToProto()}
+	f.MustRun(&pb.Command{CommandVersion: commandVersion, Command: &pb.Command_Initialize{Initialize: initialize}})
+	return f
+}
+
+// restoreAt restores the backup at a delay after a fixed wall time.
+func restoreAt(f *statetest.Fixture, backup []byte, delay time.Duration) {
+	options := &pb.RestoreOptions{UnixMilliseconds: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(delay).UnixMilli()}
+	restored, err := state.DecodeBackupWithOptions(bytes.NewReader(backup), f.State, options)
+	require.NoError(f.T, err)
+	require.NoError(f.T, restored.CheckInvariants())
+	f.State = restored
+}
+
+func TestRestoresThatShareNoNodeShareNoNumber(t *testing.T) {
+	backup := encodeBackup(t, newPopulatedFixture(t).State)
+	first, second := newEmptyFixture(t, "first", state.CommandVersion), newEmptyFixture(t, "second", state.CommandVersion)
+	restoreAt(first, backup, 0)
+	first.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+	for key := range int64(100) {
+		first.AddWorkers(1, 10)
+		first.Put(first.NewChunk(100+key, 101+key, 1))
+	}
+	restoreAt(second, backup, 10*time.Second)
+	assert.Greater(t, second.Number(), first.Number())
+	assert.Greater(t, second.LastVersion(), first.LastVersion())
+
+	restoreAt(first, backup, 5*time.Second)
+	require.Greater(t, first.Number(), second.Number())
+	assert.False(t, nodeprotocol.HasReached(first.Number(), second.Number()), "its epoch is higher, but its history is the earlier")
+	former := second.Number()
+	restoreAt(second, backup, -time.Hour)
+	assert.True(t, nodeprotocol.HasReached(second.Number(), former), "the clock has gone backward")
+}
+
+func TestRestoreInheritsNothingFromAnotherCluster(t *testing.T) {
+	revokeName := func(f *statetest.Fixture, name string) {
+		f.MustRun(&pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: name}}})
+	}
+	backup := encodeBackup(t, newPopulatedFixture(t).State)
+	f := newEmptyFixture(t, "empty", state.CommandVersion)
+	f.RunCycle(&pb.Operation{Kind: state.OpRequireProofs})
+	revokeName(f, "leaked")
+	restoreAt(f, backup, 0)
+	assert.False(t, f.AreProofsRequired(), "the backup's workers may be outdated")
+	assert.True(t, f.IsRevoked("leaked"))
+
+	f = newEmptyFixture(t, "staging", state.CommandVersion)
+	revokeName(f, "worker-1")
+	restoreAt(f, encodeBackup(t, f.State), 0)
+	restoreAt(f, backup, time.Minute)
+	assert.Empty(t, f.RevokedNodes())
+}
+
+func TestRestoreMigratesAnOlderBackup(t *testing.T) {
+	old := newEmptyFixture(t, "cluster", 0)
+	old.MustRun(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: statetest.DatasetName}}})
+	chunk := old.NewChunk(0, 1, 1)
+	chunk.Format = pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
+	old.Put(chunk)
+	f := statetest.New(t, nil)
+	restoreAt(f, encodeBackup(t, old.State), 0)
+	assert.Equal(t, chunk.Format, f.Dataset(statetest.DatasetName).Format)
+}
+
+func TestRetentionOfDiscardedCopiesStartsAtTheEndOfTheRestore(t *testing.T) {
+	f := newPopulatedFixture(t)
+	restoreAt(f, encodeBackup(t, f.State), 0)
+	worker := f.AddWorkers(1, 100)[0]
+	f.RunCycle(f.NewOperation(state.OpRecordUnknown, &state.Version{ID: 77, Size: 1}, worker))
+	f.SetSetting("pause_deletions", "false")
+	f.ExpiredNumber = f.Number()
+	f.AdvanceWatermark()
+	assert.False(t, f.TryCycle(f.NewOperation(state.OpDrop, f.Version(77), worker)), "it is the last copy")
+	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+	assert.False(t, f.TryCycle(f.NewOperation(state.OpDrop, f.Version(77), worker)), "gateways read it until now")
+	f.ExpiredNumber = f.Number()
+	assert.True(t, f.TryCycle(f.NewOperation(state.OpDrop, f.Version(77), worker)))
+}
