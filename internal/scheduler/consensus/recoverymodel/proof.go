@@ -57,13 +57,22 @@ func (m *model) exchangeIncarnations(s *state, asker, peer int) {
 	}
 }
 
+// mayBeReady reports whether the node holds committed entries up to every reported position.
+// The implementation also waits for one more entry.
+func (n *node) mayBeReady(committed entryLog) bool {
+	for !n.log.hasPrefix(committed) {
+		committed = committed.getPrefix(committed.getLength() - 1)
+	}
+	return n.role != asking && n.allowsCandidate(committed)
+}
+
 // updateMark is part of every step, so it precedes each vote and acknowledgement.
-func (m *model) updateMark(n *node) {
+func (m *model) updateMark(n *node, committed entryLog) {
 	if m.omission == omitMarks || n.isMarkActive && m.omission == omitMarkUpdates {
 		return
 	}
 	isEarly := n.role != asking && m.omission == omitRecoveryBeforeMark
-	n.isMarkActive = n.isMarkActive || n.hasRecovered() || isEarly
+	n.isMarkActive = n.isMarkActive || n.mayBeReady(committed) || isEarly
 	if n.isMarkActive {
 		n.mark = mark{exists: true, term: n.term, position: n.log.getPosition(), incarnation: n.incarnation, peerIncarnations: n.peerIncarnations}
 	}
@@ -73,10 +82,7 @@ func (m *model) updateMark(n *node) {
 func (s *state) haveProof(absent int) bool {
 	isConfirmed := func(index, peer int) bool {
 		n := &s.nodes[index]
-		// The model creates marks early, so a truncation can leave one on a log that is shorter
-		// than a reported one. A ready node has a committed entry beyond every reported log.
-		mayBeReady := n.role == asking || n.hasRecovered()
-		return n.isMarkActive && mayBeReady && s.nodes[peer].peerIncarnations[index] == n.incarnation
+		return n.isMarkActive && s.nodes[peer].peerIncarnations[index] == n.incarnation
 	}
 	first, second := (absent+1)%nodeCount, (absent+2)%nodeCount
 	return isConfirmed(first, second) && isConfirmed(second, first)

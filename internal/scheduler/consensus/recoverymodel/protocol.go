@@ -53,7 +53,7 @@ func (m *model) buildInitialState() state {
 		for index := range s.nodes {
 			m.askPeers(&s, index, []int{0, 1, 2})
 			m.startRaft(&s, index)
-			m.updateMark(&s.nodes[index])
+			m.updateMark(&s.nodes[index], s.committed)
 		}
 	}
 	return s

@@ -20,7 +20,7 @@ type expander struct {
 func (e *expander) emit(index int, action string) {
 	if e.next != e.current {
 		for index := range e.next.nodes {
-			e.updateMark(&e.next.nodes[index])
+			e.updateMark(&e.next.nodes[index], e.next.committed)
 		}
 		e.next.updateGhosts()
 		e.visit(step{node: getID(index), action: action}, &e.next)
