@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
+	"github.com/fathom-archive/chunksched/internal/transport/commitdelay"
 )
 
 // announceAddresses adds the schedulers' addresses to each response to a member of the cluster.
@@ -13,6 +14,7 @@ func (s *server) announceAddresses(next http.Handler) http.Handler {
 		if _, err := s.credentials.Authorize(request.TLS); err == nil {
 			addresses := s.node.GetAdvertisedAddresses()
 			writer.Header().Set(addresslist.Header, strings.Join(addresses[:], ","))
+			commitdelay.SetHeader(writer.Header(), s.node.GetDiskLatency())
 		}
 		next.ServeHTTP(writer, request)
 	})

@@ -24,14 +24,25 @@ func (s *server) observeOriginFailure(probe *pb.ProbeOriginRequest) {
 	}
 	s.tasks.Go(func() {
 		defer s.isProbingOrigin.Store(false)
-		successor := s.findPeerWithOriginAccess(probe)
-		// The own probe comes last, so that the end of an outage does not look like a local fault.
-		if successor != "" && s.probeOrigin(s.ctx, probe) != nil {
-			err := s.node.TransferLeadership(s.ctx, successor)
-			s.logger.Error("only this scheduler cannot use the origin, so it transfers leadership", "successor", successor, "transfer_error", err)
+		for isUnfinished := true; isUnfinished; {
+			err := s.transferToPeerWithOriginAccess(probe)
+			isRunning := ctxtime.Sleep(s.ctx, s.getSettings().HeartbeatInterval)
+			leader, _ := s.node.GetLeader()
+			isUnfinished = err != nil && isRunning && (leader == s.name || leader == "")
 		}
-		ctxtime.Sleep(s.ctx, s.getSettings().HeartbeatInterval)
 	})
+}
+
+// transferToPeerWithOriginAccess returns nil if no transfer is needed.
+func (s *server) transferToPeerWithOriginAccess(probe *pb.ProbeOriginRequest) error {
+	successor := s.findPeerWithOriginAccess(probe)
+	// The own probe comes last, so that the end of an outage does not look like a local fault.
+	if successor == "" || s.probeOrigin(s.ctx, probe) == nil {
+		return nil
+	}
+	err := s.node.TransferLeadership(s.ctx, successor)
+	s.logger.Error("only this scheduler cannot use the origin, so it transfers leadership", "successor", successor, "transfer_error", err)
+	return err
 }
 
 // handleUploadFailure returns the error for the client, which is transient if the origin

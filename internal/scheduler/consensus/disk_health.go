@@ -38,6 +38,19 @@ func (n *Node) getDiskTimeout() time.Duration {
 	return min(timeout, n.timeouts.maxDisk)
 }
 
+// GetDiskLatency returns the latency of the slowest disk that has not failed, without a query.
+func (n *Node) GetDiskLatency() (latency time.Duration) {
+	if !n.hasDiskFailed.Load() {
+		latency, _ = n.store.disk.getLatency()
+	}
+	for _, p := range n.peers {
+		if status := p.getStatus(); status != nil && status.State != StateDiskFailed {
+			latency = max(latency, status.DiskLatency)
+		}
+	}
+	return latency
+}
+
 // watchDisk maintains hasDiskFailed until Close.
 func (n *Node) watchDisk() {
 	for ctxtime.Sleep(n.ctx, n.timeouts.election/2) {

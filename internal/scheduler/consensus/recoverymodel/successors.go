@@ -128,11 +128,14 @@ func (e *expander) expandRestarts(index int) {
 		e.restart(&e.next, index, n.machine)
 		e.emit(index, "restarts with its disk")
 	}
-	isWaiting := n.role == asking && !n.hasProof
+	isWaiting := (n.role == asking || !n.isMarkActive) && !n.hasProof
 	isVouchTrue := !n.isDamaged || e.omission == omitSingleVouch
 	if e.current.budget.vouches > 0 && isWaiting && isVouchTrue {
 		e.next.budget.vouches--
-		e.next.nodes[index].beginIncarnation()
+		if n.role == asking {
+			e.next.nodes[index].beginIncarnation()
+		}
+		e.next.nodes[index].reported = [nodeCount]uint8{} // They are unused, and forgetting them merges equivalent states.
 		e.next.nodes[index].hasProof = true
 		e.emit(index, "is vouched for")
 	}
