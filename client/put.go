@@ -34,8 +34,9 @@ type PutOptions struct {
 
 // Put validates an object, uploads it to the origin and submits it: as an append,
 // or as a correction if a chunk has its range. Nothing is uploaded for a change
-// that the scheduler would refuse, or in a dry run. Bytes that the range had before a
-// later change are refused, unless options.Force is set.
+// that the scheduler would refuse, or in a dry run. Bytes that were submitted, or whose
+// upload began, before a later change of the range are refused, unless options.Force is
+// set or options.ExpectedVersions names the versions that they replace.
 //
 // If the object resembles the chunks that it replaces, Put also uploads a patch, from
 // which their holders build it. A failure to make the patch does not fail Put.
@@ -72,6 +73,9 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	}
 
 	request := &pb.CreateUploadRequest{Dataset: dataset, Size: chunk.Size, Sha256: chunk.Sha256}
+	if !options.DryRun {
+		request.Keys, request.Replaces = replaced.keys, len(options.Replace) > 0
+	}
 	upload, err := c.createUpload(ctx, request)
 	if err != nil {
 		return nil, err

@@ -31,7 +31,7 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 		return nil, err
 	}
 	response, err := s.origins.CreateUpload(ctx, request, func(contentURL string) (string, bool, error) {
-		return s.registerUpload(ctx, contentURL, request.GetSize())
+		return s.registerUpload(ctx, contentURL, request)
 	})
 	if err != nil {
 		return nil, s.handleUploadFailure(err)
@@ -40,12 +40,15 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 }
 
 // registerUpload implements origin.RegisterFunc.
-func (s apiService) registerUpload(ctx context.Context, contentURL string, size int64) (objectURL string, isNew bool, err error) {
+func (s apiService) registerUpload(ctx context.Context, contentURL string, request *pb.CreateUploadRequest) (objectURL string, isNew bool, err error) {
 	hasVersion2, err := readAsLeader(s.server, func(time.Duration) (bool, error) { return s.machine.State().HasVersion2(), nil })
 	if err != nil || !hasVersion2 {
 		return contentURL, true, err
 	}
-	registration := &pb.RegisterUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: size}
+	registration := &pb.RegisterUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: request.GetSize()}
+	if keys := request.GetKeys(); keys != nil {
+		registration.Target = &pb.UploadTarget{Dataset: request.GetDataset(), Sha256: request.GetSha256(), Keys: keys, Replaces: request.GetReplaces()}
+	}
 	result, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: registration}})
 	if err != nil {
 		return "", false, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
@@ -49,8 +50,7 @@ func getLargestSize(change *state.Change) int64 {
 }
 
 // startChanges starts waiting changes, oldest first, as far as their whole
-// footprints fit. It starts no more than the fleet can soon download, because an
-// unstarted change can still be superseded at no cost.
+// footprints fit. It starts no more than the fleet can soon download.
 func (p *Planner) startChanges() {
 	a := &p.admission
 	p.resynchronizeChanges()
@@ -121,7 +121,7 @@ func (p *Planner) startChange(current *changeTask) {
 // findStartBlocker returns why the change cannot start now, or "".
 func (p *Planner) findStartBlocker(current *changeTask) string {
 	a, change := &p.admission, current.change
-	if p.hasBlockedDependency(change) {
+	if p.hasBlockedDependency(change) && !p.state.CanSupersede(change, p.lacksCapacity) {
 		// It cannot use disk space now, so it must not keep others from it.
 		current.noSpaceSince = 0
 		a.clearStarved(current)
@@ -145,7 +145,7 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	if len(change.Adds) > 1 && !p.canSpreadOverOperators(change) {
 		current.noSpaceSince = 0
 		a.clearStarved(current)
-		return cmp.Or(p.explainNoCapacity(change), fmt.Sprintf("no capacity: %d copies of %s do not fit on distinct operators",
+		return cmp.Or(p.explainNoCapacity(change), fmt.Sprintf(noCapacityPrefix+"%d copies of %s do not fit on distinct operators",
 			change.Dataset.Replicas, units.FormatSize(change.AddedBytes)))
 	}
 	if a.starved != nil && a.starved.outranks(current) {
@@ -181,6 +181,19 @@ func (p *Planner) hasBlockedDependency(change *state.Change) bool {
 		dependency := p.admission.changes[other]
 		return !dependency.isStarted || dependency.noSpaceSince != 0 || (other.IsBulk() && !change.IsBulk())
 	})
+}
+
+// noCapacityPrefix begins the waiting reason of a change that cannot fit in the present fleet.
+const noCapacityPrefix = "no capacity: "
+
+func (p *Planner) lacksCapacity(change *state.Change) bool {
+	return strings.HasPrefix(p.admission.changes[change].waitingReason, noCapacityPrefix)
+}
+
+// isNextInOrder reports whether no dependency keeps a ready change from its publication.
+func (p *Planner) isNextInOrder(change *state.Change) bool {
+	isUnstarted := func(other *state.Change) bool { return !p.admission.changes[other].isStarted }
+	return change.FindPendingDependency() == nil || p.state.CanSupersede(change, isUnstarted)
 }
 
 // countHeldBytes returns the size of the copies that the change can adopt.
@@ -240,11 +253,11 @@ func (p *Planner) explainNoCapacity(change *state.Change) string {
 		return candidate.worker.Spec.GetCapacity()-candidate.worker.Usage.Bytes[state.Listed] >= largestSize
 	}
 	if count := p.countOperators(p.fleet.members, change, hasSpace); count < change.Dataset.Replicas {
-		return fmt.Sprintf("no capacity: a chunk of %s does not fit on workers of %d distinct operators, only of %d",
+		return fmt.Sprintf(noCapacityPrefix+"a chunk of %s does not fit on workers of %d distinct operators, only of %d",
 			units.FormatSize(largestSize), change.Dataset.Replicas, count)
 	}
 	if space := p.getSpaceForChanges(change); getFootprint(change) > space {
-		return fmt.Sprintf("no capacity: the change needs %s and does not fit in the %s that the fleet has for changes",
+		return fmt.Sprintf(noCapacityPrefix+"the change needs %s and does not fit in the %s that the fleet has for changes",
 			units.FormatSize(getFootprint(change)), units.FormatSize(space))
 	}
 	return ""

@@ -69,14 +69,14 @@ func (p *Planner) reviewUnready(current *changeTask) {
 	}
 }
 
-// findPendingBase returns the change that adds a base of the version's patch, or nil. The
+// findPendingBase returns the started change that adds a base of the version's patch, or nil. The
 // version cannot become visible before that change, and can be patched soon after it.
 func findPendingBase(version *state.Version) *state.Change {
 	if version.Patch == nil || version.Phase != state.Pending {
 		return nil
 	}
 	for _, removed := range state.FindOverlapping(version.Change.Removes, version.Start, version.End) {
-		isBase := removed.Phase == state.Pending && slices.Contains(version.Patch.Bases, removed.SHA256)
+		isBase := removed.Phase == state.Pending && removed.Change.Started && slices.Contains(version.Patch.Bases, removed.SHA256)
 		if isBase && removed.CountEligible(state.Confirmed) < removed.Floor() {
 			return removed.Change
 		}

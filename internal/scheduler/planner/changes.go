@@ -270,7 +270,7 @@ func (p *Planner) publishChanges() {
 	for a.publishable.Len() > 0 && !p.step.IsFull() {
 		_, current, _ := a.publishable.PopMin()
 		change := current.change
-		if !current.isStarted || current.readyCount < int64(len(change.Adds)) || change.FindPendingDependency() != nil {
+		if !current.isStarted || current.readyCount < int64(len(change.Adds)) || !p.isNextInOrder(change) {
 			continue
 		}
 		if current.readySince == 0 {

@@ -26,3 +26,18 @@ func TestSuccessorPublishesTheAdditionsThatItInherits(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeThatCannotFitIsSupersededWhenItsReplacementIsVisible(t *testing.T) {
+	h := newHarness(t)
+	h.addChunks(1, h.AddWorkers(6, 10*chunkSize))
+	first, second := h.Put(h.NewChunk(0, 10, 11*chunkSize)), h.Put(h.NewChunk(0, 10, 12*chunkSize))
+	failing := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runCycles(3)
+	h.RunCycle(&pb.Operation{Kind: state.OpFailChange, Change: failing.ID})
+	assert.True(t, first.IsPending() && second.IsPending())
+
+	h.runUntilVisible(20, h.Put(h.NewChunk(0, 10, chunkSize)))
+	for _, change := range []*state.Change{first, second} {
+		assert.Equal(t, pb.ChangeState_CHANGE_STATE_SUPERSEDED, change.State)
+	}
+}

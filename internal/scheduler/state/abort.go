@@ -28,6 +28,14 @@ type abortedSet struct {
 	dependents btree.Map[uint64, *Change]
 }
 
+func newAbortedSet() *abortedSet {
+	return &abortedSet{isAborted: map[*Change]bool{}, isRemoved: map[*Version]bool{}}
+}
+
+func (a *abortedSet) restoresProtectedVersion(successor *Change) bool {
+	return successor.firstProtectedID != 0 && a.lastRestoredID >= successor.firstProtectedID
+}
+
 func (a *abortedSet) addChange(change *Change) {
 	a.changes, a.isAborted[change] = append(a.changes, change), true
 	for _, version := range change.Removes {
@@ -51,9 +59,8 @@ func (a *abortedSet) findSuccessor(invalidVersion *Version) *Change {
 		_, change, _ := a.dependents.PopMin()
 		keepsInvalidVersion := invalidVersion != nil && !a.isRemoved[invalidVersion] &&
 			!slices.Contains(FindOverlapping(change.Removes, invalidVersion.Start, invalidVersion.End), invalidVersion)
-		undoesLaterChange := change.firstProtectedID != 0 && a.lastRestoredID >= change.firstProtectedID
 		altersOtherKeys := func(aborted *Change) bool { return !change.requestedKeys.containsAll(aborted.alteredKeys) }
-		if !change.isConditional && !keepsInvalidVersion && !undoesLaterChange && !slices.ContainsFunc(a.changes, altersOtherKeys) {
+		if !change.isConditional && !keepsInvalidVersion && !a.restoresProtectedVersion(change) && !slices.ContainsFunc(a.changes, altersOtherKeys) {
 			return change
 		}
 		a.addChange(change)
@@ -88,13 +95,14 @@ func (s *State) abortWithDependents(root *Change, outcome *pb.Change, invalidVer
 		s.abortBeforeVersion3(root, outcome)
 		return
 	}
-	aborted := &abortedSet{isAborted: map[*Change]bool{}, isRemoved: map[*Version]bool{}}
+	aborted := newAbortedSet()
 	aborted.addChange(root)
 	successor := aborted.findSuccessor(invalidVersion)
 	alteredKeys, dependencies := aborted.summarizeChanges()
 	if successor != nil {
 		s.inheritChanges(successor, aborted, alteredKeys)
 		successor.addDependencies(dependencies)
+		successor.inheritAlteredKeys(alteredKeys, dependencies)
 	}
 	for _, change := range slices.Backward(aborted.changes) {
 		if successor == nil {
@@ -149,12 +157,23 @@ func (s *State) inheritChanges(successor *Change, aborted *abortedSet, alteredKe
 	successor.Removes = aborted.replaceRemovals(successor.Removes, alteredKeys)
 	s.inheritAdditions(successor, aborted)
 	successor.hasStaleRanges = true
-	if !successor.alteredKeys.containsAll(alteredKeys) {
-		successor.alteredKeys = joinRanges(slices.Concat(successor.alteredKeys, alteredKeys))
-	}
 	for dependent := range iterateValues(aborted.dependents.Scan) {
 		dependent.addDependencies([]*Change{successor})
 	}
+}
+
+// inheritAlteredKeys recomputes alteredKeys inside abortedKeys. It includes the keys that an
+// inherited dependency alters, because the later changes of those wait for it through c.
+func (c *Change) inheritAlteredKeys(abortedKeys keySet, dependencies []*Change) {
+	c.Dataset.writers.removeWriter(abortedKeys, c)
+	ranges := slices.Collect(c.alteredKeys.iterateIntersection(abortedKeys.getComplement()))
+	for _, keys := range abortedKeys {
+		ranges = append(ranges, newKeySet(nil, FindOverlapping(c.Adds, keys.start, keys.end), FindOverlapping(c.Removes, keys.start, keys.end))...)
+	}
+	for _, dependency := range dependencies {
+		ranges = slices.AppendSeq(ranges, abortedKeys.iterateIntersection(dependency.alteredKeys))
+	}
+	c.alteredKeys = joinRanges(ranges)
 }
 
 // replaceRemovals returns a copy of removes that has the restored versions inside alteredKeys.

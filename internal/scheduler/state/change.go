@@ -27,7 +27,7 @@ type Change struct {
 	// dependencies are the earlier changes that overlap this one. Some may have ended.
 	dependencies []*Change
 	// From command version 3 on, requestedKeys are those whose contents the request determines,
-	// and alteredKeys the part that Adds and Removes, or an inherited change, have ever covered.
+	// and alteredKeys the part that Adds and Removes cover, but see inheritAlteredKeys.
 	requestedKeys, alteredKeys keySet
 	// isConditional means that it fails with a dependency, even one that it wholly replaces.
 	isConditional bool
@@ -131,7 +131,7 @@ func (s *State) endChange(change *Change, outcome *pb.Change) {
 	s.recordDetails(change, status)
 	s.pendingChanges.Delete(change.ID)
 	change.Dataset.vacating.Delete(change.ID)
-	change.Dataset.writers.removeWriter(change)
+	change.Dataset.writers.removeWriter(change.alteredKeys, change)
 	change.Adds, change.Removes, change.dependencies = nil, nil, nil
 }
 

@@ -160,7 +160,7 @@ func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*p
 			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Receipt{Receipt: record}})
 		})
 		c.history.tombstones.Scan(func(entry tombstone) bool {
-			record := &pb.TombstoneRecord{Key: entry.key[:], Change: entry.change, Version: entry.version}
+			record := &pb.TombstoneRecord{Key: entry.key[:], Change: entry.change, Version: entry.version, Sequence: entry.sequence}
 			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Tombstone{Tombstone: record}})
 		})
 		c.history.deletions.Scan(func(changeID uint64, entry deletion) bool {

@@ -164,7 +164,7 @@ func (s *State) applyChangeOperation(operation *pb.Operation, change *Change) bo
 		for _, version := range change.Adds {
 			s.releaseReplicas(version)
 		}
-	case kind == OpPublishChange && s.canPublish(change):
+	case kind == OpPublishChange && s.canPublish(change) && s.trySupersession(change):
 		s.publishChange(change)
 	case kind == OpFailChange:
 		s.abortChange(change, pb.ChangeState_CHANGE_STATE_FAILED, operation.GetMessage())

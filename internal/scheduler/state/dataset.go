@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -116,6 +117,10 @@ func (s *State) applyCreateDataset(definition *pb.Dataset) error {
 		if existing.Replicas != dataset.Replicas || existing.KeyField != dataset.KeyField {
 			return Errorf(AlreadyExists, "dataset %q already exists, with %d replicas and key field %q", existing.Name, existing.Replicas, existing.KeyField)
 		}
+		if s.HasVersion3() && dataset.Format != formatUnknown && dataset.Format != existing.Format {
+			return Errorf(AlreadyExists, "dataset %q already exists, and does not have the format %s: use `dataset set --format`", existing.Name, chunkformat.GetName(dataset.Format))
+		}
+		existing.hasExplicitFormat = existing.hasExplicitFormat || dataset.Format != formatUnknown
 		return nil
 	}
 	if deleted, found := s.datasets.Get(dataset.Name); found {

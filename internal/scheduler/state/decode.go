@@ -170,7 +170,7 @@ func (s *State) loadRecord(record *pb.CheckpointRecord) error {
 		entry := record.Receipt
 		s.history.receipts.Set(receipt{entry.GetKeyHigh(), entry.GetKeyLow(), entry.GetRequestHash(), entry.GetChange()})
 	case *pb.CheckpointRecord_Tombstone:
-		entry := tombstone{change: record.Tombstone.GetChange(), version: record.Tombstone.GetVersion()}
+		entry := tombstone{change: record.Tombstone.GetChange(), version: record.Tombstone.GetVersion(), sequence: record.Tombstone.GetSequence()}
 		copy(entry.key[:], record.Tombstone.GetKey())
 		s.history.tombstones.Set(entry)
 	case *pb.CheckpointRecord_Deletion:

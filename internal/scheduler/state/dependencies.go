@@ -58,21 +58,26 @@ func (w *writerIndex) addWriter(keys keyRange, change *Change) {
 			start = segment.keys.end
 			continue
 		}
-		w.segments.Delete(segment.keys.end)
-		w.setSegment(segment.keys.start, keys.start, segment.change)
-		w.setSegment(keys.end, segment.keys.end, segment.change)
+		w.cutSegment(segment, keys)
 	}
 	w.setSegment(start, keys.end, change)
 }
 
-func (w *writerIndex) removeWriter(change *Change) {
-	for _, keys := range change.alteredKeys {
+func (w *writerIndex) removeWriter(ranges keySet, change *Change) {
+	for _, keys := range ranges {
 		for _, segment := range w.listSegments(keys) {
 			if segment.change == change {
-				w.segments.Delete(segment.keys.end)
+				w.cutSegment(segment, keys)
 			}
 		}
 	}
+}
+
+// cutSegment keeps the parts of segment outside keys.
+func (w *writerIndex) cutSegment(segment writerSegment, keys keyRange) {
+	w.segments.Delete(segment.keys.end)
+	w.setSegment(segment.keys.start, keys.start, segment.change)
+	w.setSegment(keys.end, segment.keys.end, segment.change)
 }
 
 func (c *Change) indexAlteredKeys() {

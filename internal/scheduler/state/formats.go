@@ -54,7 +54,9 @@ func (s *State) adoptPendingFormat(change *Change) {
 	if index := slices.IndexFunc(change.Adds, func(version *Version) bool { return version.Size > 0 && version.Format != formatUnknown }); index >= 0 {
 		s.setDatasetFormat(change.Dataset, change.Adds[index].Format)
 		for _, version := range change.Adds {
-			version.Format = version.resolveFormat()
+			if change.reverts == 0 {
+				version.Format = version.resolveFormat()
+			}
 		}
 	}
 }

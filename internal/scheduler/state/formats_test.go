@@ -46,3 +46,12 @@ func TestFirstChunkKeepsAnExplicitFormat(t *testing.T) {
 	f.recreateDataset(0)
 	assert.Equal(t, opaque, publishOpaque())
 }
+
+func TestCreationWithAnotherFormatIsRefused(t *testing.T) {
+	f := newRerunFixture(t)
+	f.recreateDataset(opaque)
+	for format, isRefused := range map[pb.ChunkFormat]bool{0: false, opaque: false, jsonLines: true} {
+		result := f.Run(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: statetest.DatasetName, Format: format}}})
+		assert.Equal(t, isRefused, result.Err != nil, format)
+	}
+}

@@ -70,6 +70,18 @@ func (k keySet) iterateIntersection(other keySet) iter.Seq[keyRange] {
 	}
 }
 
+func (k keySet) getComplement() keySet {
+	var complement keySet
+	start := int64(math.MinInt64)
+	for _, keys := range append(slices.Clip(k), keyRange{math.MaxInt64, math.MaxInt64}) {
+		if start < keys.start {
+			complement = append(complement, keyRange{start, keys.start})
+		}
+		start = keys.end
+	}
+	return complement
+}
+
 func (k keySet) overlapsSet(other keySet) bool {
 	for range k.iterateIntersection(other) {
 		return true

@@ -125,10 +125,10 @@ func (s *State) recordUnknownCopy(operation *pb.Operation, worker *Worker) bool 
 	return true
 }
 
-// canPublish checks the visibility rule: the change is next in order, and each
+// canPublish checks the visibility rule, apart from the order of changes: each
 // addition has its floor of confirmed replicas on eligible workers of distinct operators.
 func (s *State) canPublish(change *Change) bool {
-	if s.restoring || change.FindPendingDependency() != nil {
+	if s.restoring {
 		return false
 	}
 	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed && replica.Worker.IsEligible() }

@@ -29,6 +29,8 @@ type tombstone struct {
 	change uint64
 	// version is that of the contents, or the last one issued at the request.
 	version uint64
+	// sequence is set only for the beginning of an upload; see upload_order.go.
+	sequence uint64
 }
 
 func hashContents(kind string, dataset *Dataset, data []byte) contentKey {
@@ -157,10 +159,10 @@ func (s *State) addTombstone(dataset *Dataset, entry tombstone) {
 func (s *State) addVersionTombstones(version, successor *Version, change *Change) {
 	if s.HasVersion3() {
 		// Both keys are needed, because the same bytes can return with another URL or format.
-		s.addTombstone(change.Dataset, tombstone{s.getStoredObjectKey(version, version.Format), change.ID, version.ID})
+		s.addTombstone(change.Dataset, tombstone{key: s.getStoredObjectKey(version, version.Format), change: change.ID, version: version.ID})
 		successor = nil
 	}
-	s.addTombstone(change.Dataset, tombstone{s.getChunkKey(version, successor), change.ID, version.ID})
+	s.addTombstone(change.Dataset, tombstone{key: s.getChunkKey(version, successor), change: change.ID, version: version.ID})
 }
 
 func (s *State) addTombstones(removed []*Version, change *Change) {
@@ -176,11 +178,11 @@ func (s *State) recordRemovals(change *Change) {
 	for _, version := range change.skipped {
 		// Only its bytes may have been submitted before, and not its URL and format.
 		if s.HasVersion3() {
-			s.addTombstone(change.Dataset, tombstone{s.getStoredObjectKey(version, version.declaredFormat), 0, s.lastVersion})
+			s.addTombstone(change.Dataset, tombstone{key: s.getStoredObjectKey(version, version.declaredFormat), change: 0, version: s.lastVersion})
 		}
 	}
 	if change.replacementKey != nil {
-		s.addTombstone(change.Dataset, tombstone{*change.replacementKey, change.ID, s.lastVersion})
+		s.addTombstone(change.Dataset, tombstone{key: *change.replacementKey, change: change.ID, version: s.lastVersion})
 	}
 	// A checkpoint does not have these, so nothing may read them after the submission.
 	change.replacementKey, change.replacedRanges, change.skipped = nil, nil, nil
@@ -202,7 +204,10 @@ func (s *State) explainOutdated(version *Version) string {
 			}
 		}
 	}
-	return ""
+	if version.hasSameBytes(current) {
+		return ""
+	}
+	return s.explainChangeSinceUpload(version)
 }
 
 // explainLaterChange describes a change of the range of version after its submission as entry, or returns "".

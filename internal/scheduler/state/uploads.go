@@ -76,6 +76,7 @@ func (s *State) applyRegisterUpload(command *pb.RegisterUpload) {
 	}
 	entry.usedAt, entry.awaitsSubmission = s.elapsed, true
 	s.setUpload(entry)
+	s.recordUploadBeginning(command.GetTarget())
 	s.transaction.result.Objects = []*pb.OriginObject{entry.toObject()}
 }
 

@@ -766,7 +766,12 @@ type CreateUploadRequest struct {
 	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The MD5 of each part of an earlier response, for a bucket that refuses parts without
 	// a checksum, as with Object Lock.
-	PartMd5       [][]byte `protobuf:"bytes,5,rep,name=part_md5,json=partMd5,proto3" json:"part_md5,omitempty"`
+	PartMd5 [][]byte `protobuf:"bytes,5,rep,name=part_md5,json=partMd5,proto3" json:"part_md5,omitempty"`
+	// Optional: the range for which the object will be submitted. Its submission is then
+	// refused as outdated if a change that began later has altered the range.
+	Keys *KeyRange `protobuf:"bytes,6,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The submission will have ranges to replace.
+	Replaces      bool `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +839,20 @@ func (x *CreateUploadRequest) GetPartMd5() [][]byte {
 		return x.PartMd5
 	}
 	return nil
+}
+
+func (x *CreateUploadRequest) GetKeys() *KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *CreateUploadRequest) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
 }
 
 type CreateUploadResponse struct {
@@ -4167,7 +4186,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x03 \x01(\rR\x0einheritedCount\"4\n" +
 	"\fOriginObject\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\x96\x01\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\xdf\x01\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -4175,7 +4194,9 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x19\n" +
-	"\bpart_md5\x18\x05 \x03(\fR\apartMd5\"\xb9\x01\n" +
+	"\bpart_md5\x18\x05 \x03(\fR\apartMd5\x12+\n" +
+	"\x04keys\x18\x06 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x12\x1a\n" +
+	"\breplaces\x18\a \x01(\bR\breplaces\"\xb9\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
@@ -4546,8 +4567,8 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	nil,                            // 64: chunksched.v1.UploadPart.HeadersEntry
 	(*Dataset)(nil),                // 65: chunksched.v1.Dataset
 	(*Change)(nil),                 // 66: chunksched.v1.Change
-	(*ChangeRequest)(nil),          // 67: chunksched.v1.ChangeRequest
-	(*KeyRange)(nil),               // 68: chunksched.v1.KeyRange
+	(*KeyRange)(nil),               // 67: chunksched.v1.KeyRange
+	(*ChangeRequest)(nil),          // 68: chunksched.v1.ChangeRequest
 	(*ChunkSpec)(nil),              // 69: chunksched.v1.ChunkSpec
 	(Liveness)(0),                  // 70: chunksched.v1.Liveness
 	(ReplicaState)(0),              // 71: chunksched.v1.ReplicaState
@@ -4565,95 +4586,96 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	65, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
 	66, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
 	13, // 7: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
-	16, // 8: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	64, // 9: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	67, // 10: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	66, // 11: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	67, // 12: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	23, // 13: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	66, // 14: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	66, // 15: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	66, // 16: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	66, // 17: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	68, // 18: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	32, // 19: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	68, // 20: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	69, // 21: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	33, // 22: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	70, // 23: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	71, // 24: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	72, // 25: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	32, // 26: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	41, // 27: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	40, // 28: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	38, // 29: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	39, // 30: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	41, // 31: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	41, // 32: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	46, // 33: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	47, // 34: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	73, // 35: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	74, // 36: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	75, // 37: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	75, // 38: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	75, // 39: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 40: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 41: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 42: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 43: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	14, // 44: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	17, // 45: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	9,  // 46: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	11, // 47: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	19, // 48: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	21, // 49: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	24, // 50: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	26, // 51: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	28, // 52: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	30, // 53: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	34, // 54: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	36, // 55: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	42, // 56: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	44, // 57: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	48, // 58: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	50, // 59: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	52, // 60: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	54, // 61: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	56, // 62: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	58, // 63: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	60, // 64: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	62, // 65: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 66: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 67: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 68: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 69: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	15, // 70: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	18, // 71: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	10, // 72: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	12, // 73: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	20, // 74: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	22, // 75: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	25, // 76: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	27, // 77: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	29, // 78: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	31, // 79: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	35, // 80: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	37, // 81: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	43, // 82: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	45, // 83: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	49, // 84: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	51, // 85: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	53, // 86: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	55, // 87: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	57, // 88: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	59, // 89: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	61, // 90: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	63, // 91: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	66, // [66:92] is the sub-list for method output_type
-	40, // [40:66] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	67, // 8: chunksched.v1.CreateUploadRequest.keys:type_name -> chunksched.v1.KeyRange
+	16, // 9: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
+	64, // 10: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	68, // 11: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	66, // 12: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	68, // 13: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	23, // 14: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	66, // 15: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	66, // 16: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	66, // 17: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	66, // 18: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	67, // 19: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	32, // 20: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	67, // 21: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	69, // 22: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	33, // 23: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	70, // 24: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	71, // 25: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	72, // 26: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	32, // 27: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	41, // 28: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	40, // 29: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	38, // 30: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	39, // 31: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	41, // 32: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	41, // 33: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	46, // 34: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	47, // 35: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	73, // 36: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	74, // 37: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	75, // 38: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	75, // 39: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	75, // 40: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	0,  // 41: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 42: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 43: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 44: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	14, // 45: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	17, // 46: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	9,  // 47: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	11, // 48: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	19, // 49: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	21, // 50: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	24, // 51: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	26, // 52: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	28, // 53: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	30, // 54: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	34, // 55: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	36, // 56: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	42, // 57: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	44, // 58: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	48, // 59: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	50, // 60: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	52, // 61: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	54, // 62: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	56, // 63: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	58, // 64: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	60, // 65: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	62, // 66: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 67: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 68: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 69: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 70: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	15, // 71: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	18, // 72: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	10, // 73: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	12, // 74: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	20, // 75: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	22, // 76: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	25, // 77: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	27, // 78: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	29, // 79: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	31, // 80: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	35, // 81: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	37, // 82: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	43, // 83: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	45, // 84: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	49, // 85: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	51, // 86: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	53, // 87: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	55, // 88: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	57, // 89: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	59, // 90: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	61, // 91: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	63, // 92: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	67, // [67:93] is the sub-list for method output_type
+	41, // [41:67] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }

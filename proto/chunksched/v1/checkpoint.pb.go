@@ -1142,10 +1142,12 @@ func (x *PendingChangeRecord) GetFirstProtectedVersion() uint64 {
 
 // TombstoneRecord lets the state recognize a request that repeats earlier contents.
 type TombstoneRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Change        uint64                 `protobuf:"varint,2,opt,name=change,proto3" json:"change,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Change  uint64                 `protobuf:"varint,2,opt,name=change,proto3" json:"change,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Orders the beginnings of uploads.
+	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1197,6 +1199,13 @@ func (x *TombstoneRecord) GetChange() uint64 {
 func (x *TombstoneRecord) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *TombstoneRecord) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -1722,11 +1731,12 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x10requested_ranges\x18\x11 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\x0frequestedRanges\x12D\n" +
 	"\x0ealtered_ranges\x18\x12 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\ralteredRanges\x12&\n" +
 	"\vconditional\x18\x13 \x01(\bB\x04\x88\xb5\x18\x03R\vconditional\x12<\n" +
-	"\x17first_protected_version\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\x15firstProtectedVersion\"U\n" +
+	"\x17first_protected_version\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\x15firstProtectedVersion\"w\n" +
 	"\x0fTombstoneRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xd8\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12 \n" +
+	"\bsequence\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\bsequence\"\xd8\x01\n" +
 	"\x0eDeletionRecord\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\x04R\x06change\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12/\n" +

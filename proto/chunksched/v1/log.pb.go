@@ -1127,8 +1127,10 @@ type RegisterUpload struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ContentUrl string                 `protobuf:"bytes,1,opt,name=content_url,json=contentUrl,proto3" json:"content_url,omitempty"`
 	// Random.
-	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Size          int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Size  int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// Set if the CreateUploadRequest has keys.
+	Target        *UploadTarget `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1184,6 +1186,81 @@ func (x *RegisterUpload) GetSize() int64 {
 	return 0
 }
 
+func (x *RegisterUpload) GetTarget() *UploadTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+type UploadTarget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Sha256        string                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Keys          *KeyRange              `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	Replaces      bool                   `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadTarget) Reset() {
+	*x = UploadTarget{}
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadTarget) ProtoMessage() {}
+
+func (x *UploadTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadTarget.ProtoReflect.Descriptor instead.
+func (*UploadTarget) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UploadTarget) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *UploadTarget) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
+}
+
+func (x *UploadTarget) GetKeys() *KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *UploadTarget) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
+}
+
 // CollectUploads makes each of the uploads that is old enough unusable for ever.
 type CollectUploads struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1195,7 +1272,7 @@ type CollectUploads struct {
 
 func (x *CollectUploads) Reset() {
 	*x = CollectUploads{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	mi := &file_chunksched_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1284,7 @@ func (x *CollectUploads) String() string {
 func (*CollectUploads) ProtoMessage() {}
 
 func (x *CollectUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	mi := &file_chunksched_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1297,7 @@ func (x *CollectUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectUploads.ProtoReflect.Descriptor instead.
 func (*CollectUploads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CollectUploads) GetUrls() []string {
@@ -1246,7 +1323,7 @@ type CancelChange struct {
 
 func (x *CancelChange) Reset() {
 	*x = CancelChange{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
+	mi := &file_chunksched_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1335,7 @@ func (x *CancelChange) String() string {
 func (*CancelChange) ProtoMessage() {}
 
 func (x *CancelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
+	mi := &file_chunksched_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1348,7 @@ func (x *CancelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChange.ProtoReflect.Descriptor instead.
 func (*CancelChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelChange) GetId() uint64 {
@@ -1291,7 +1368,7 @@ type SetDraining struct {
 
 func (x *SetDraining) Reset() {
 	*x = SetDraining{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
+	mi := &file_chunksched_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1380,7 @@ func (x *SetDraining) String() string {
 func (*SetDraining) ProtoMessage() {}
 
 func (x *SetDraining) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
+	mi := &file_chunksched_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1393,7 @@ func (x *SetDraining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDraining.ProtoReflect.Descriptor instead.
 func (*SetDraining) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetDraining) GetName() string {
@@ -1344,7 +1421,7 @@ type MarkDead struct {
 
 func (x *MarkDead) Reset() {
 	*x = MarkDead{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[13]
+	mi := &file_chunksched_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1433,7 @@ func (x *MarkDead) String() string {
 func (*MarkDead) ProtoMessage() {}
 
 func (x *MarkDead) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[13]
+	mi := &file_chunksched_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1446,7 @@ func (x *MarkDead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDead.ProtoReflect.Descriptor instead.
 func (*MarkDead) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MarkDead) GetNames() []string {
@@ -1388,7 +1465,7 @@ type RevokeNode struct {
 
 func (x *RevokeNode) Reset() {
 	*x = RevokeNode{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[14]
+	mi := &file_chunksched_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1477,7 @@ func (x *RevokeNode) String() string {
 func (*RevokeNode) ProtoMessage() {}
 
 func (x *RevokeNode) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[14]
+	mi := &file_chunksched_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1490,7 @@ func (x *RevokeNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNode.ProtoReflect.Descriptor instead.
 func (*RevokeNode) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RevokeNode) GetName() string {
@@ -1439,7 +1516,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[15]
+	mi := &file_chunksched_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1528,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[15]
+	mi := &file_chunksched_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1541,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cycle) GetTerm() uint64 {
@@ -1520,7 +1597,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[16]
+	mi := &file_chunksched_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1609,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[16]
+	mi := &file_chunksched_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1622,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Operation) GetKind() OperationKind {
@@ -1665,7 +1742,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[17]
+	mi := &file_chunksched_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1754,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[17]
+	mi := &file_chunksched_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1767,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Registration) GetName() string {
@@ -1734,7 +1811,7 @@ type RestoreOptions struct {
 
 func (x *RestoreOptions) Reset() {
 	*x = RestoreOptions{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[18]
+	mi := &file_chunksched_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1823,7 @@ func (x *RestoreOptions) String() string {
 func (*RestoreOptions) ProtoMessage() {}
 
 func (x *RestoreOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[18]
+	mi := &file_chunksched_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1836,7 @@ func (x *RestoreOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreOptions.ProtoReflect.Descriptor instead.
 func (*RestoreOptions) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestoreOptions) GetUnixMilliseconds() int64 {
@@ -1786,7 +1863,7 @@ type CommitCommandResponse struct {
 
 func (x *CommitCommandResponse) Reset() {
 	*x = CommitCommandResponse{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[19]
+	mi := &file_chunksched_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1875,7 @@ func (x *CommitCommandResponse) String() string {
 func (*CommitCommandResponse) ProtoMessage() {}
 
 func (x *CommitCommandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[19]
+	mi := &file_chunksched_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1888,7 @@ func (x *CommitCommandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCommandResponse.ProtoReflect.Descriptor instead.
 func (*CommitCommandResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitCommandResponse) GetSubmissions() []*CommittedSubmission {
@@ -1832,7 +1909,7 @@ type CommittedSubmission struct {
 
 func (x *CommittedSubmission) Reset() {
 	*x = CommittedSubmission{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[20]
+	mi := &file_chunksched_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1921,7 @@ func (x *CommittedSubmission) String() string {
 func (*CommittedSubmission) ProtoMessage() {}
 
 func (x *CommittedSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[20]
+	mi := &file_chunksched_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1934,7 @@ func (x *CommittedSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedSubmission.ProtoReflect.Descriptor instead.
 func (*CommittedSubmission) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommittedSubmission) GetChange() *Change {
@@ -1955,12 +2032,18 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x126\n" +
 	"\x11previous_deletion\x18\x03 \x01(\x04B\x04\x88\xb5\x18\x03H\x00R\x10previousDeletion\x88\x01\x01B\x14\n" +
-	"\x12_previous_deletion\"[\n" +
+	"\x12_previous_deletion\"\x96\x01\n" +
 	"\x0eRegisterUpload\x12\x1f\n" +
 	"\vcontent_url\x18\x01 \x01(\tR\n" +
 	"contentUrl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"Z\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x129\n" +
+	"\x06target\x18\x04 \x01(\v2\x1b.chunksched.v1.UploadTargetB\x04\x88\xb5\x18\x03R\x06target\"\x89\x01\n" +
+	"\fUploadTarget\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12+\n" +
+	"\x04keys\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x12\x1a\n" +
+	"\breplaces\x18\x04 \x01(\bR\breplaces\"Z\n" +
 	"\x0eCollectUploads\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x124\n" +
 	"\x16older_than_nanoseconds\x18\x02 \x01(\x03R\x14olderThanNanoseconds\"\x1e\n" +
@@ -2059,7 +2142,7 @@ func file_chunksched_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_chunksched_v1_log_proto_goTypes = []any{
 	(OperationKind)(0),            // 0: chunksched.v1.OperationKind
 	(*Command)(nil),               // 1: chunksched.v1.Command
@@ -2072,72 +2155,76 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(*StageChunks)(nil),           // 8: chunksched.v1.StageChunks
 	(*DeleteDataset)(nil),         // 9: chunksched.v1.DeleteDataset
 	(*RegisterUpload)(nil),        // 10: chunksched.v1.RegisterUpload
-	(*CollectUploads)(nil),        // 11: chunksched.v1.CollectUploads
-	(*CancelChange)(nil),          // 12: chunksched.v1.CancelChange
-	(*SetDraining)(nil),           // 13: chunksched.v1.SetDraining
-	(*MarkDead)(nil),              // 14: chunksched.v1.MarkDead
-	(*RevokeNode)(nil),            // 15: chunksched.v1.RevokeNode
-	(*Cycle)(nil),                 // 16: chunksched.v1.Cycle
-	(*Operation)(nil),             // 17: chunksched.v1.Operation
-	(*Registration)(nil),          // 18: chunksched.v1.Registration
-	(*RestoreOptions)(nil),        // 19: chunksched.v1.RestoreOptions
-	(*CommitCommandResponse)(nil), // 20: chunksched.v1.CommitCommandResponse
-	(*CommittedSubmission)(nil),   // 21: chunksched.v1.CommittedSubmission
-	(*Dataset)(nil),               // 22: chunksched.v1.Dataset
-	(*Settings)(nil),              // 23: chunksched.v1.Settings
-	(*BatchID)(nil),               // 24: chunksched.v1.BatchID
-	(*LeaderTimers)(nil),          // 25: chunksched.v1.LeaderTimers
-	(*ChangeRequest)(nil),         // 26: chunksched.v1.ChangeRequest
-	(Reason)(0),                   // 27: chunksched.v1.Reason
-	(Liveness)(0),                 // 28: chunksched.v1.Liveness
-	(ChunkFormat)(0),              // 29: chunksched.v1.ChunkFormat
-	(ObjectState)(0),              // 30: chunksched.v1.ObjectState
-	(*WorkerSpec)(nil),            // 31: chunksched.v1.WorkerSpec
-	(*Change)(nil),                // 32: chunksched.v1.Change
+	(*UploadTarget)(nil),          // 11: chunksched.v1.UploadTarget
+	(*CollectUploads)(nil),        // 12: chunksched.v1.CollectUploads
+	(*CancelChange)(nil),          // 13: chunksched.v1.CancelChange
+	(*SetDraining)(nil),           // 14: chunksched.v1.SetDraining
+	(*MarkDead)(nil),              // 15: chunksched.v1.MarkDead
+	(*RevokeNode)(nil),            // 16: chunksched.v1.RevokeNode
+	(*Cycle)(nil),                 // 17: chunksched.v1.Cycle
+	(*Operation)(nil),             // 18: chunksched.v1.Operation
+	(*Registration)(nil),          // 19: chunksched.v1.Registration
+	(*RestoreOptions)(nil),        // 20: chunksched.v1.RestoreOptions
+	(*CommitCommandResponse)(nil), // 21: chunksched.v1.CommitCommandResponse
+	(*CommittedSubmission)(nil),   // 22: chunksched.v1.CommittedSubmission
+	(*Dataset)(nil),               // 23: chunksched.v1.Dataset
+	(*Settings)(nil),              // 24: chunksched.v1.Settings
+	(*BatchID)(nil),               // 25: chunksched.v1.BatchID
+	(*LeaderTimers)(nil),          // 26: chunksched.v1.LeaderTimers
+	(*ChangeRequest)(nil),         // 27: chunksched.v1.ChangeRequest
+	(*KeyRange)(nil),              // 28: chunksched.v1.KeyRange
+	(Reason)(0),                   // 29: chunksched.v1.Reason
+	(Liveness)(0),                 // 30: chunksched.v1.Liveness
+	(ChunkFormat)(0),              // 31: chunksched.v1.ChunkFormat
+	(ObjectState)(0),              // 32: chunksched.v1.ObjectState
+	(*WorkerSpec)(nil),            // 33: chunksched.v1.WorkerSpec
+	(*Change)(nil),                // 34: chunksched.v1.Change
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
-	16, // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
+	17, // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
 	5,  // 2: chunksched.v1.Command.barrier:type_name -> chunksched.v1.Barrier
 	7,  // 3: chunksched.v1.Command.submit_changes:type_name -> chunksched.v1.SubmitChanges
 	8,  // 4: chunksched.v1.Command.stage_chunks:type_name -> chunksched.v1.StageChunks
-	12, // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
-	22, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
-	22, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
-	23, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
-	13, // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
-	14, // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
-	15, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
+	13, // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
+	23, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
+	23, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
+	24, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
+	14, // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
+	15, // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
+	16, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
 	9,  // 12: chunksched.v1.Command.delete_dataset:type_name -> chunksched.v1.DeleteDataset
 	10, // 13: chunksched.v1.Command.register_upload:type_name -> chunksched.v1.RegisterUpload
-	11, // 14: chunksched.v1.Command.collect_uploads:type_name -> chunksched.v1.CollectUploads
+	12, // 14: chunksched.v1.Command.collect_uploads:type_name -> chunksched.v1.CollectUploads
 	6,  // 15: chunksched.v1.Command.forget_uploads:type_name -> chunksched.v1.NameList
 	3,  // 16: chunksched.v1.Command.record_outcome:type_name -> chunksched.v1.CallOutcome
 	2,  // 17: chunksched.v1.Command.call:type_name -> chunksched.v1.Call
-	23, // 18: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	24, // 19: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
+	24, // 18: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	25, // 19: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
 	6,  // 20: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
-	25, // 21: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
-	26, // 22: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
-	26, // 23: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
-	17, // 24: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 25: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	27, // 26: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	28, // 27: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	18, // 28: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	29, // 29: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	30, // 30: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	31, // 31: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	21, // 32: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	32, // 33: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	3,  // 34: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 35: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	20, // 36: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	36, // [36:37] is the sub-list for method output_type
-	35, // [35:36] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	26, // 21: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
+	27, // 22: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
+	27, // 23: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
+	11, // 24: chunksched.v1.RegisterUpload.target:type_name -> chunksched.v1.UploadTarget
+	28, // 25: chunksched.v1.UploadTarget.keys:type_name -> chunksched.v1.KeyRange
+	18, // 26: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 27: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	29, // 28: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	30, // 29: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	19, // 30: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	31, // 31: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	32, // 32: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	33, // 33: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	22, // 34: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	34, // 35: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	3,  // 36: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 37: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	21, // 38: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	38, // [38:39] is the sub-list for method output_type
+	37, // [37:38] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }
@@ -2173,7 +2260,7 @@ func file_chunksched_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_log_proto_rawDesc), len(file_chunksched_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -448,7 +448,7 @@ const (
 	ChangeState_CHANGE_STATE_UNSPECIFIED ChangeState = 0
 	ChangeState_CHANGE_STATE_PENDING     ChangeState = 1
 	ChangeState_CHANGE_STATE_VISIBLE     ChangeState = 2
-	// Replaced before it became visible. No change ends so from command version 3 on.
+	// It never became visible, because a later change that wholly replaces it did so first.
 	ChangeState_CHANGE_STATE_SUPERSEDED ChangeState = 3
 	ChangeState_CHANGE_STATE_CANCELLED  ChangeState = 4
 	ChangeState_CHANGE_STATE_FAILED     ChangeState = 5
