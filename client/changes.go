@@ -77,7 +77,7 @@ func (c *Client) GetChange(ctx context.Context, id uint64) (*pb.Change, error) {
 	return response.GetChange(), err
 }
 
-// CancelChange cancels a pending change, which fails those that depend on it.
+// CancelChange cancels a pending change, which fails those that depend on it and do not wholly replace it.
 func (c *Client) CancelChange(ctx context.Context, id uint64) (*pb.Change, error) {
 	response, err := callScheduler(ctx, c, schedulerService.CancelChange, &pb.CancelChangeRequest{Id: id})
 	return response.GetChange(), err

@@ -16,7 +16,7 @@ import (
 
 // changeHistory remembers ended changes. Receipts, outcomes, tombstones and deletions are never
 // removed, because a retry may come at any time. The first two take about 100 bytes
-// a change, and a tombstone has 32 bytes.
+// a change, and a tombstone has 40 bytes.
 type changeHistory struct {
 	receipts   *btree.BTreeG[receipt]
 	outcomes   *btree.Map[uint64, outcome]
