@@ -85,6 +85,9 @@ func (s *server) authorizeCaller(next connect.ServerFunc) connect.ServerFunc {
 			return connect.Errorf(connect.CodePermissionDenied, "%s may not call %s", caller, spec.Procedure)
 		case spec.Schema == nil:
 			return connect.Errorf(connect.CodeUnimplemented, "unknown procedure %.200q", spec.Procedure)
+		case caller.Role == pki.RolePublisher && s.isRestoring():
+			// The caller may have been revoked after the backup.
+			return connect.NewError(connect.CodeUnavailable, "a restore is in progress")
 		}
 		return next(context.WithValue(ctx, callerKey{}, caller), spec, stream)
 	}

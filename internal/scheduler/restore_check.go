@@ -95,3 +95,9 @@ func (s *server) checkRestoredObject(ctx context.Context, version *state.Version
 		}
 	}
 }
+
+func (s *server) isRestoring() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.State().IsRestoring()
+}

@@ -76,9 +76,15 @@ func (s *State) raiseEpoch(reported uint64) bool {
 
 func (s *State) endRestore() {
 	s.restoring = false
-	if s.HasVersion3() {
-		// Gateways get no earlier number of this epoch.
-		s.historyStart = s.transaction.number
+	if !s.HasVersion3() {
+		return
+	}
+	// Gateways get no earlier number of this epoch.
+	s.historyStart = s.transaction.number
+	for _, version := range s.replaced.Values() {
+		if len(version.Replicas) == 0 {
+			s.expireVersion(version)
+		}
 	}
 }
 

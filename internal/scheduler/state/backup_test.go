@@ -96,3 +96,17 @@ func TestRetentionOfDiscardedCopiesStartsAtTheEndOfTheRestore(t *testing.T) {
 	f.ExpiredNumber = f.Number()
 	assert.True(t, f.TryCycle(f.NewOperation(state.OpDrop, f.Version(77), worker)))
 }
+
+func TestRestoreKeepsTheReplacedVersionsThatWorkersHold(t *testing.T) {
+	f := newPopulatedFixture(t)
+	workers := f.AddWorkers(3, 100)
+	dropped := f.AddVisible(20, 30, 1, workers...)
+	f.AddVisible(20, 30, 1, workers...)
+	restoreAt(f, encodeBackup(t, f.State), 0)
+	retained := f.Version(1)
+	require.NotNil(t, retained)
+	f.RunCycle(f.NewOperation(state.OpRecordUnknown, retained, f.AddWorkers(1, 100)[0]))
+	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+	assert.Equal(t, state.Replaced, retained.Phase)
+	assert.Nil(t, f.Version(dropped.ID), "its retention ended before the restore")
+}

@@ -55,7 +55,8 @@ func (c *Checkpoint) iterateVersionRecords(lock sync.Locker, isBackup bool) iter
 			for i := range batch.versions {
 				version := &batch.versions[i]
 				if isBackup {
-					if !version.IsLive() {
+					// Listed URLs of a replaced version stay valid through a restore.
+					if version.Phase == Expired || version.Phase == Replaced && c.commandVersion < 3 {
 						continue
 					}
 					version.Replicas = nil

@@ -109,11 +109,7 @@ func (s *State) enterEpoch(epoch, counter uint64) uint64 {
 func (s *State) applyVersionOperation(operation *pb.Operation, version *Version, expiredNumber uint64) bool {
 	switch kind, amount := operation.GetKind(), operation.GetAmount(); {
 	case kind == OpExpireVersion && version.Phase == Replaced && version.ReplacedAt <= expiredNumber:
-		s.touchVersion(version)
-		version.Phase = Expired
-		s.addUploadReferences(version, -1)
-		s.replaced.Delete(version.ID)
-		s.historyStart = max(s.historyStart, version.ReplacedAt)
+		s.expireVersion(version)
 	case kind == OpSetExtraReplicas && version.IsLive() && amount >= 0 && amount <= math.MaxUint16:
 		s.touchVersion(version)
 		version.ExtraReplicas = uint16(amount)
@@ -125,6 +121,14 @@ func (s *State) applyVersionOperation(operation *pb.Operation, version *Version,
 		return false
 	}
 	return true
+}
+
+func (s *State) expireVersion(version *Version) {
+	s.touchVersion(version)
+	version.Phase = Expired
+	s.addUploadReferences(version, -1)
+	s.replaced.Delete(version.ID)
+	s.historyStart = max(s.historyStart, version.ReplacedAt)
 }
 
 func (s *State) applyWorkerOperation(operation *pb.Operation, worker *Worker) bool {
