@@ -23,7 +23,14 @@ const (
 var defaultPorts = map[string]string{"http": ":80", "https": ":443"}
 
 // location is a URL in canonical form. key is decoded and has no leading slash.
-type location struct{ scheme, host, key string }
+type location struct {
+	scheme, host, key string
+	// escapedKey is the path of a request. It keeps each escape of the submitted URL,
+	// because a server may distinguish them: S3 reads "+" as a space, and "%2B" as "+".
+	escapedKey string
+}
+
+func escapePath(path string) string { return (&url.URL{Path: "/" + path}).EscapedPath()[1:] }
 
 // parseLocation does not validate the key. Its errors never quote the URL, which
 // may hold a password or a signature.
@@ -47,7 +54,7 @@ func parseLocation(text string) (location, error) {
 	}
 	if scheme == schemeS3 {
 		// By the convention of S3 tools, the key is literal and not percent-encoded.
-		return location{scheme, host, path}, nil
+		return location{scheme, host, path, strings.ReplaceAll(escapePath(path), "+", "%2B")}, nil
 	}
 	key, err := url.PathUnescape(path)
 	if err != nil {
@@ -56,7 +63,9 @@ func parseLocation(text string) (location, error) {
 	if strings.Count(key, "/") != strings.Count(path, "/") {
 		return location{}, errors.New("its path must not contain an encoded slash")
 	}
-	return location{scheme, strings.TrimSuffix(strings.ToLower(host), defaultPorts[scheme]), key}, nil
+	// Every percent sign of path starts a valid escape.
+	escapedKey := strings.ReplaceAll(escapePath(path), "%25", "%")
+	return location{scheme, strings.TrimSuffix(strings.ToLower(host), defaultPorts[scheme]), key, escapedKey}, nil
 }
 
 // validateKey refuses every key that a server or proxy might resolve to a path
@@ -91,8 +100,11 @@ func (l location) contains(other location) bool {
 	return l.scheme == other.scheme && l.host == other.host && (l.key == "" || strings.HasPrefix(other.key, l.key+"/"))
 }
 
-func (l location) join(key string) location {
+func (l location) join(key string) location { return l.joinEscaped(key, escapePath(key)) }
+
+func (l location) joinEscaped(key, escapedKey string) location {
 	l.key = strings.TrimPrefix(l.key+"/"+key, "/")
+	l.escapedKey = strings.TrimPrefix(l.escapedKey+"/"+escapedKey, "/")
 	return l
 }
 
@@ -100,7 +112,7 @@ func (l location) String() string {
 	if l.scheme == schemeS3 {
 		return schemeS3 + "://" + l.host + "/" + l.key
 	}
-	return l.scheme + "://" + l.host + (&url.URL{Path: "/" + l.key}).EscapedPath()
+	return l.scheme + "://" + l.host + "/" + l.escapedKey
 }
 
 // maxGeneration bounds the uploads of one content to an origin that damages each.

@@ -28,7 +28,9 @@ func newMovedOrigin(formerText, currentText string, config SetConfig) (configure
 }
 
 func (b movedBackend) relocate(object location) location {
-	return b.current.prefix.join(strings.TrimPrefix(strings.TrimPrefix(object.key, b.former.key), "/"))
+	key := strings.TrimPrefix(strings.TrimPrefix(object.key, b.former.key), "/")
+	segments := strings.Split(object.escapedKey, "/")
+	return b.current.prefix.joinEscaped(key, strings.Join(segments[len(segments)-1-strings.Count(key, "/"):], "/"))
 }
 
 func (b movedBackend) resolve(ctx context.Context, object location) (string, error) {

@@ -30,3 +30,16 @@ func TestLongestPrefixWinsInEitherOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestResolvedURLKeepsTheSubmittedEscapes(t *testing.T) {
+	const former, current = "https://old.invalid/a%2Bb/", "https://new.invalid/"
+	set, err := NewSet(SetConfig{URLs: []string{current, former + "=" + current, "s3://old=" + current}})
+	require.NoError(t, err)
+	for submitted, expected := range map[string]string{
+		current + "T00%2B00/a+b c%3D%2541": "T00%2B00/a+b%20c%3D%2541", former + "T00%2B00/a+b": "T00%2B00/a+b", "s3://old/a+b%41": "a%2Bb%2541",
+	} {
+		resolved, err := set.ResolveURL(t.Context(), submitted)
+		require.NoError(t, err)
+		assert.Equal(t, current+expected, resolved)
+	}
+}
