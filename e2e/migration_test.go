@@ -44,6 +44,24 @@ func TestMigrationAllowsWorkersToStartBeforeTheImport(t *testing.T) {
 	runMigration(newWorkspace(t), migration{objectCount: 40, heldCount: 38, workerCount: 4, replicaCount: 3, startsWorkersFirst: true})
 }
 
+func TestMigrationAdoptsForARepeatedImport(t *testing.T) {
+	w, m := newWorkspace(t), migration{objectCount: 8, heldCount: 8, workerCount: 1, replicaCount: 1}
+	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		http.ServeFile(writer, request, w.getPath("old", "0", strings.TrimSuffix(request.URL.Path, ".jsonl")+".data"))
+	}))
+	t.Cleanup(origin.Close)
+	heldBytes := m.writeInputs(w, origin.URL)
+	cluster, _ := w.openCluster(localcluster.Config{OriginURL: origin.URL, Settings: map[string]string{"cycle": "100ms", "heartbeat_interval": "1s"}})
+	worker := addNode(t, cluster, newWorkerSpec("--adopt", w.getPath("old", "0"), "--capacity", fmt.Sprint(heldBytes*4/3, "B")))
+	w.runCommand("dataset create misspelled --replicas 1")
+	w.runCommand("chunk import misspelled manifest.csv --priority bulk --wait")
+	w.runCommand("dataset delete misspelled --wait")
+	w.runCommand("dataset create events --replicas 1")
+	w.runCommand("chunk import events manifest.csv --priority bulk --wait")
+	assert.Equal(t, buildRows(0, m.objectCount, 0), w.runCommand("query events"))
+	assert.Zero(t, sumMetric(t, worker, "worker_downloaded_bytes_total"))
+}
+
 func TestMigrationCannotFinishBeforeAdoption(t *testing.T) {
 	w := newWorkspace(t)
 	w.startDev("--workers", "1", "--gateways", "1")

@@ -31,27 +31,40 @@ func (w *worker) adoptFile(version uint64, order *pb.DownloadOrder) error {
 	return nil
 }
 
+// localOffers records which of the local files' hashes, and which versions, have been offered.
+type localOffers struct {
+	byHash    map[string]bool
+	byVersion map[uint64]bool
+}
+
+func (o localOffers) listHashes(includesOffered bool) []string {
+	hashes := slices.DeleteFunc(slices.Collect(maps.Keys(o.byHash)), func(hash string) bool { return o.byHash[hash] && !includesOffered })
+	slices.Sort(hashes)
+	return hashes
+}
+
 // offerLocalFiles hashes the adopt directory, and turns the files that belong to
 // a version into copies without an entry, which the planner prefers to downloads.
-// It offers a file once, so that a copy that the scheduler drops stays dropped.
+// It offers a file once for each version, so that a copy that the scheduler drops stays
+// dropped. Only a migration, whose import may be repeated, searches for a file's further versions.
 func (w *worker) offerLocalFiles() {
 	listing := w.adopter.GetListing()
 	if listing.UnreadableCount > 0 {
 		w.logger.Warn("cannot read part of the adopt directory; its chunks will be downloaded", "unreadable", listing.UnreadableCount, "first_error", listing.FirstError)
 	}
-	unoffered := map[string]bool{}
+	offers := localOffers{byHash: map[string]bool{}, byVersion: map[uint64]bool{}}
 	lastOfferAt := time.Now()
 	w.adopter.HashFiles(w.ctx, func(sha256 string) {
-		unoffered[sha256] = true
+		offers.byHash[sha256] = false
 		if time.Since(lastOfferAt) >= w.settings.Load().HeartbeatInterval {
-			w.offerHashes(unoffered)
+			w.offerHashes(offers, offers.listHashes(false))
 			lastOfferAt = time.Now()
 		}
 	})
 	w.logger.Info("hashed the adopt directory", "directory", w.config.AdoptDirectory, "files", listing.ReadableFileCount, "unreadable", listing.UnreadableCount)
-	for heartbeatCount := 1; len(unoffered) > 0; {
+	for heartbeatCount := 1; len(offers.byHash) > 0; {
 		delay := w.settings.Load().Cycle
-		offeredBelow, canOffer := w.offerHashes(unoffered)
+		offeredBelow, canOffer := w.offerHashes(offers, offers.listHashes(w.settings.Load().Migrating))
 		if offeredBelow > 0 {
 			w.runEvent(func(time.Duration) { w.core.SetOfferedBelow(offeredBelow) })
 		}
@@ -66,14 +79,17 @@ func (w *worker) offerLocalFiles() {
 	w.runEvent(func(time.Duration) { w.core.SetOfferedBelow(math.MaxUint64) })
 }
 
-// offerHashes removes the hashes that it has offered. Its search covers the versions
-// below offeredBelow. canOffer is false while the worker is out of contact or draining.
-func (w *worker) offerHashes(unoffered map[string]bool) (offeredBelow uint64, canOffer bool) {
+// offerHashes records in offers what it has offered. Its search covers the versions
+// below offeredBelow. canOffer is false without hashes, and while the worker is out of contact or draining.
+func (w *worker) offerHashes(offers localOffers, allHashes []string) (offeredBelow uint64, canOffer bool) {
+	if len(allHashes) == 0 {
+		return 0, false
+	}
 	if status := w.getStatus(false); !status.InContact || status.Leaving || status.Draining {
 		return 0, false
 	}
 	offeredBelow = math.MaxUint64
-	for hashes := range slices.Chunk(slices.Sorted(maps.Keys(unoffered)), nodeprotocol.MaxReportEntries) {
+	for hashes := range slices.Chunk(allHashes, nodeprotocol.MaxReportEntries) {
 		response, err := w.schedulers.FindVersionsByHash(w.ctx, hashes)
 		if err != nil {
 			w.logger.Warn("cannot look up the files of the adopt directory; retrying", "error", err)
@@ -81,12 +97,12 @@ func (w *worker) offerHashes(unoffered map[string]bool) (offeredBelow uint64, ca
 		}
 		offeredBelow = min(offeredBelow, response.LastVersion+1)
 		for _, found := range response.Versions {
-			if found.Order.GetChunk() == nil {
+			if found.Order.GetChunk() == nil || offers.byVersion[found.Version] {
 				continue
 			}
 			w.runEvent(func(now time.Duration) {
 				if w.store.HasCopy(found.Version) || w.core.AdoptLocalFile(found.Version, found.Order, now) {
-					delete(unoffered, strings.ToLower(found.Order.Chunk.Sha256))
+					offers.byHash[strings.ToLower(found.Order.Chunk.Sha256)], offers.byVersion[found.Version] = true, true
 				}
 			})
 		}

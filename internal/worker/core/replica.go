@@ -143,10 +143,11 @@ func (c *Core) CopyCorrupted(version uint64, now time.Duration) bool {
 
 // AdoptLocalFile makes a file of the adopt directory a copy of version, without
 // an entry. It returns false if the version has a file or an entry already, or
-// if the copy does not fit.
+// if the copy does not fit. A second link to the same bytes occupies no space, and always fits.
 func (c *Core) AdoptLocalFile(version uint64, order *pb.DownloadOrder, now time.Duration) bool {
 	_, known := c.replicas[version]
-	if known || c.session.incarnation == 0 || order.Chunk.Size > c.spec.Capacity-c.usedBytes {
+	_, hasSameBytes := c.findCopy(order.Chunk.Sha256)
+	if known || c.session.incarnation == 0 || !hasSameBytes && order.Chunk.Size > c.spec.Capacity-c.usedBytes {
 		return false
 	}
 	held := replica{file: filePartial}
