@@ -40,7 +40,10 @@ func (s *server) CheckObject(check schedulercore.ObjectCheck) {
 	s.tasks.Go(func() {
 		report := s.checkObject(check)
 		for attempt := 1; attempt < wrongObjectAttempts && report.GetState() == state.ObjectWrong; attempt++ {
-			ctxtime.Sleep(s.ctx, s.getSettings().Cycle)
+			// The core spreads the checks of a pending version's refusal over time, without holding a slot.
+			if report.GetContentsWrong() || check.IsBackground {
+				ctxtime.Sleep(s.ctx, s.getSettings().Cycle)
+			}
 			report = s.checkObject(check)
 		}
 		if s.ctx.Err() == nil {
@@ -136,14 +139,14 @@ func (s *server) readObject(check schedulercore.ObjectCheck, report *pb.ObjectRe
 }
 
 // verifyContents sets the root and the format of report.
-func verifyContents(object originObject, check schedulercore.ObjectCheck, progress io.Writer, report *pb.ObjectReport) (err error) {
+func verifyContents(object originObject, check schedulercore.ObjectCheck, progress io.Writer, report *pb.ObjectReport) error {
 	spec, hash := check.Spec, sha256.New()
 	tree, validator := &proof.Builder{}, format.NewValidator(spec, check.KeyField)
 	// Workers have validated bytes with this hash against a known root and format.
 	isDescribed := spec.GetRoot() != "" && spec.GetFormat() != format.Unspecified
-	outputs := []io.Writer{progress, hash}
+	outputs := []io.Writer{progress, hash, tree}
 	if !isDescribed {
-		outputs = append(outputs, tree, validator)
+		outputs = append(outputs, validator)
 	}
 	if err := object.copyRange(io.MultiWriter(outputs...), 0, object.size); err != nil {
 		return err
@@ -152,14 +155,13 @@ func verifyContents(object originObject, check schedulercore.ObjectCheck, progre
 	if actual != spec.GetSha256() {
 		return fmt.Errorf("%w: the SHA-256 of %s is %s, expected %s", errOtherContents, spec.GetUrl(), actual, spec.GetSha256())
 	}
-	if isDescribed {
-		report.Format = spec.GetFormat()
-		report.Root, err = hex.DecodeString(spec.GetRoot())
-		return err
-	}
 	root, _ := tree.Finish()
 	if spec.GetRoot() != "" && root.String() != spec.GetRoot() {
 		return fmt.Errorf("%w: the root of %s is %s, expected %s", errOtherContents, spec.GetUrl(), root, spec.GetRoot())
+	}
+	if isDescribed {
+		report.Root, report.Format = root[:], spec.GetFormat()
+		return nil
 	}
 	result, err := validator.Finish(object)
 	report.Root, report.Format = root[:], result.Format

@@ -121,8 +121,8 @@ func TestRefusalWithoutAReadableObjectFailsNoChange(t *testing.T) {
 	c.createDatasets(m, "blocks")
 	c.startWorker(m.address, "worker")
 	ids := []uint64{c.submitChange(m, c.writeRowObject(0)).Id, c.submitChange(m, c.writeRowObject(1)).Id}
-	// Probes count too. The delays between the checks add up to over 100 cycles.
-	c.waitUntil("the scheduler has checked repeatedly", func() bool { return checkCounts[0].Load() >= 8 && checkCounts[1].Load() >= 12 })
+	// Probes count too. The delays between the checks add up to over 60 cycles.
+	c.waitUntil("the scheduler has checked repeatedly", func() bool { return checkCounts[0].Load() >= 10 && checkCounts[1].Load() >= 10 })
 	for _, id := range ids {
 		response, err := m.admin.GetChange(t.Context(), &pb.GetChangeRequest{Id: id})
 		require.NoError(t, err)

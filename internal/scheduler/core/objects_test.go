@@ -33,8 +33,8 @@ func TestWrongHashFailsAPatchedChangeAtOnce(t *testing.T) {
 
 func TestAdoptedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
 	for _, isOffered := range []bool{true, false} {
-		h := newHarness(t, 3)
-		h.submitChunk(2, nil)
+		h := newHarness(t, 4)
+		h.submitChunk(3, nil)
 		fingerprint := nodeprotocol.ComputeFingerprint(h.getVersion().ToSpec().GetSha256())
 		for _, worker := range h.workers {
 			if isOffered {
@@ -45,7 +45,7 @@ func TestAdoptedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
 			}
 		}
 		h.runFor(5 * time.Second)
-		h.completeChunk(trueRoot, trueRoot, trueRoot)
+		h.completeChunk(trueRoot, trueRoot, trueRoot, trueRoot)
 		h.runFor(time.Second)
 		require.Equal(t, state.Pending, h.getVersion().Phase, "isOffered=%t", isOffered)
 		assert.False(t, h.answerCheck(state.ObjectPresent, "").ReadsContents)
@@ -96,9 +96,9 @@ func TestCheckOfAPatchedObjectSuppliesItsRoot(t *testing.T) {
 }
 
 func TestObjectThatARepairHasAvoidedIsChecked(t *testing.T) {
-	h := newHarness(t, 2)
-	h.submitChunk(2, nil)
-	h.completeChunk(trueRoot, trueRoot)
+	h := newHarness(t, 3)
+	h.submitChunk(3, nil)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
 	h.workers[0].findings.SuspectObjects = []uint64{1, 99}
 	h.runFor(3 * time.Second)
 	require.Len(t, h.checks, 1)

@@ -12,11 +12,16 @@ import (
 )
 
 // This file finds the root and the format of a version whose publisher named none. They
-// are committed once holders of two operators agree and none disagrees. Otherwise the
+// are committed once holders of enough operators agree and none disagrees. Otherwise the
 // origin's object decides; see objects.go. Holders repeat their votes in every report,
 // so a failover or a rejected cycle loses none.
 
-const minAgreeingOperators = 2
+const (
+	minAgreeingOperators = 2
+	// minVotersForPublication applies outside a migration, which cannot wait for the origin.
+	// A false root makes a version unreadable, so two operators are not enough.
+	minVotersForPublication = 3
+)
 
 type rootTable struct {
 	tallies map[*state.Version]*rootTally
@@ -152,10 +157,18 @@ func (l *leader) reviewTally(step *planner.Step, tally *rootTally) {
 	canVote := func(replica *state.Replica) bool {
 		return tally.hasVoted(replica) || replica.State == state.Assigned || isCompleteCopy(replica)
 	}
+	quorum := minAgreeingOperators
+	if version.Phase == state.Pending && l.state.AreProofsRequired() {
+		// A holder's dissent may have gone to an earlier leader.
+		quorum = max(quorum, version.Floor())
+		if !l.state.IsAdoptionOnly(version.Change) {
+			quorum = max(quorum, minVotersForPublication)
+		}
+	}
 	switch {
-	case tally.hasConflict() || version.CountOperators(canVote) < minAgreeingOperators:
+	case tally.hasConflict() || version.CountOperators(canVote) < quorum:
 		l.requestRoot(version)
-	case version.CountOperators(tally.hasVoted) >= minAgreeingOperators:
+	case version.CountOperators(tally.hasVoted) >= quorum:
 		l.addRoot(step, version, tally.votes[0].root, tally.votes[0].format)
 	case version.Phase != state.Pending || !l.state.AreProofsRequired():
 		// No change waits for this root. Its timeout is in upgrade.go.

@@ -59,7 +59,7 @@ func TestAgreedRootIsCommittedWithTheConfirmations(t *testing.T) {
 	require.True(t, h.getStatus().GetProofsRequired())
 	h.submitChunk(3, nil)
 	number := h.machine.State().Number()
-	h.completeChunk(trueRoot, trueRoot, nil)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
 	assert.Equal(t, number+1, h.getVersion().VisibleFrom)
 	assert.Equal(t, trueRoot, h.getVersion().Root[:])
 	assert.Empty(t, h.checks)
@@ -69,6 +69,8 @@ func TestOriginDecidesARootWithoutAgreement(t *testing.T) {
 	for name, roots := range map[string][][]byte{
 		"a majority lies": {falseRoot, falseRoot, trueRoot},
 		"one votes":       {falseRoot, nil, nil},
+		"two vote":        {falseRoot, falseRoot, nil},
+		"floor of two":    {falseRoot, falseRoot},
 		"none votes":      {nil, nil, nil},
 		"floor of one":    {trueRoot},
 	} {
