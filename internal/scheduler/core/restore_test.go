@@ -16,14 +16,18 @@ import (
 )
 
 // restoreOnEmptySchedulers restores a backup of the current state, in epoch 1.
-func (h *harness) restoreOnEmptySchedulers() { h.restoreWithOptions(nil) }
+func (h *harness) restoreOnEmptySchedulers() { h.restoreBackup(h.encodeBackup(), state.New(), nil) }
 
-func (h *harness) restoreWithOptions(options *pb.RestoreOptions) {
+func (h *harness) encodeBackup() *bytes.Buffer {
 	var backup bytes.Buffer
 	checkpoint := h.machine.State().BeginCheckpoint()
 	require.NoError(h.t, checkpoint.EncodeBackup(&backup, &sync.Mutex{}))
 	checkpoint.Release()
-	restored, err := state.DecodeBackupWithOptions(&backup, state.New(), options)
+	return &backup
+}
+
+func (h *harness) restoreBackup(backup *bytes.Buffer, current *state.State, options *pb.RestoreOptions) {
+	restored, err := state.DecodeBackupWithOptions(backup, current, options)
 	require.NoError(h.t, err)
 	h.machine, h.proposals = schedulercore.NewMachine(restored), nil
 	h.core.ReplaceMachine(h.machine, h.now)
@@ -180,7 +184,7 @@ func TestWorkerWithManyOrphansDeletesThemAll(t *testing.T) {
 // startClockRestore restores a backup on empty schedulers, as the API does, and restarts the workers.
 func startClockRestore(t *testing.T, workerCount int) *harness {
 	h := newHarness(t, workerCount)
-	h.restoreWithOptions(&pb.RestoreOptions{UnixMilliseconds: restoreTime.UnixMilli()})
+	h.restoreBackup(h.encodeBackup(), state.New(), &pb.RestoreOptions{UnixMilliseconds: restoreTime.UnixMilli()})
 	for index := range h.workers {
 		h.restartInEpoch(index, 0)
 	}

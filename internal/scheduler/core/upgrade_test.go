@@ -82,3 +82,16 @@ func TestOutdatedGatewayDelaysProofs(t *testing.T) {
 	h.runFor(20 * time.Second)
 	assert.True(t, h.getStatus().GetProofsRequired())
 }
+
+func TestSpecOfABackupQuarantinesNoWorker(t *testing.T) {
+	h := newUpgradedHarness(t)
+	backup := h.encodeBackup()
+	for index := range h.workers {
+		h.restartWorker(index, false)
+	}
+	require.True(t, h.getStatus().GetProofsRequired())
+	h.restoreBackup(backup, h.machine.State(), nil)
+	h.runFor(3 * time.Second)
+	require.True(t, h.getStatus().GetProofsRequired())
+	assert.Empty(t, h.getStatus().GetFaultyWorkers())
+}

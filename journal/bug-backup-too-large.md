@@ -1,0 +1,13 @@
+# A confirmed backup was too large to restore
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** `backup` wrote 1.1 GB, and `restore` refused it.
+
+**Cause.** Only `restore` had a limit, of 1 GiB, because it buffered its input before decoding it.
+
+**Fix.** The leader decodes the stream as it arrives, so other data is refused at once, and a valid backup needs no limit.
+
+**Cost.** During a restore, each scheduler holds the backup in memory beside the state.
+
+**Tests.** `TestRestoreRefusesOtherDataBeforeItsEnd`.
