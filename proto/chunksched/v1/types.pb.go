@@ -1235,7 +1235,8 @@ type Change struct {
 	Dataset  string                 `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	State    ChangeState            `protobuf:"varint,3,opt,name=state,proto3,enum=chunksched.v1.ChangeState" json:"state,omitempty"`
 	Priority ChangePriority         `protobuf:"varint,4,opt,name=priority,proto3,enum=chunksched.v1.ChangePriority" json:"priority,omitempty"`
-	// Additions have consecutive version IDs in key order, from this one.
+	// Additions have consecutive version IDs in key order, from this one. It is zero
+	// if they do not, after the change has inherited some from an aborted one.
 	FirstVersion uint64 `protobuf:"varint,5,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	AddedCount   uint32 `protobuf:"varint,6,opt,name=added_count,json=addedCount,proto3" json:"added_count,omitempty"`
 	RemovedCount uint32 `protobuf:"varint,7,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
