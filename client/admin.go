@@ -5,6 +5,8 @@ import (
 	"iter"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -53,8 +55,14 @@ func (c *Client) RevokeNode(ctx context.Context, name string) error {
 // TransferLeader hands leadership to the named scheduler, or to the most
 // up-to-date follower if name is empty, and returns the new leader.
 func (c *Client) TransferLeader(ctx context.Context, name string) (string, error) {
-	response, err := callScheduler(ctx, c, schedulerService.TransferLeader, &pb.TransferLeaderRequest{Name: name})
-	return response.GetLeader(), err
+	// A call ID is valid for one term, and an election can end that term with another leader.
+	const maxCallCount = 5
+	for callCount := 1; ; callCount++ {
+		response, err := callScheduler(ctx, c, schedulerService.TransferLeader, &pb.TransferLeaderRequest{Name: name})
+		if !hasRefusalCode(err, connect.CodeAlreadyExists) || callCount == maxCallCount {
+			return response.GetLeader(), err
+		}
+	}
 }
 
 // GetSettings returns the cluster settings by key.

@@ -76,9 +76,12 @@ func (c *Client) ForceRestore(ctx context.Context, backup io.Reader) (uint64, er
 }
 
 func (c *Client) restoreBackup(ctx context.Context, backup io.Reader, isForced bool) (uint64, error) {
-	if _, err := c.GetStatus(ctx); err != nil {
+	status, err := c.GetStatus(ctx)
+	if err != nil {
 		return 0, err
 	}
+	message := &pb.RestoreRequest{ObservedClusterId: status.GetClusterId(), ObservedSnapshot: status.GetSnapshot()}
+	c.identifyRequest(message)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addresses := c.schedulers.GetAll()
@@ -92,12 +95,13 @@ func (c *Client) restoreBackup(ctx context.Context, backup io.Reader, isForced b
 			return 0, fmt.Errorf("read the backup: %w", err)
 		}
 		// CloseAndReceive returns the reason for a failed Send.
-		if length > 0 && stream.Send(&pb.RestoreRequest{Data: buffer[:length]}) != nil {
+		if message.Data = buffer[:length]; length > 0 && stream.Send(message) != nil {
 			break
 		}
 		if err != nil {
 			// An empty message tells the complete backup from an interrupted one.
-			_ = stream.Send(&pb.RestoreRequest{Force: isForced})
+			message.Data, message.Force = nil, isForced
+			_ = stream.Send(message)
 			break
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -26,7 +27,18 @@ func (c *Client) UpdateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Da
 // DeleteDataset cancels a dataset's pending changes and removes it. It returns the
 // change that removed its chunks, for Wait.
 func (c *Client) DeleteDataset(ctx context.Context, name string) (*pb.Change, error) {
-	response, err := callScheduler(ctx, c, schedulerService.DeleteDataset, &pb.DeleteDatasetRequest{Name: name})
+	request := &pb.DeleteDatasetRequest{Name: name}
+	response, err := callScheduler(ctx, c, schedulerService.DeleteDataset, request)
+	if !hasRefusalCode(err, connect.CodeFailedPrecondition) {
+		return response.GetChange(), err
+	}
+	// A name that has been deleted before needs its PreviousDeletion.
+	info, lookupErr := c.getDatasetInfo(ctx, name)
+	if info.GetPreviousDeletion() == 0 {
+		return nil, cmp.Or(lookupErr, err)
+	}
+	request.PreviousDeletion = info.GetPreviousDeletion()
+	response, err = callScheduler(ctx, c, schedulerService.DeleteDataset, request)
 	return response.GetChange(), err
 }
 
@@ -45,6 +57,11 @@ func (c *Client) ListDatasets(ctx context.Context) ([]*pb.DatasetInfo, error) {
 
 // GetDataset returns the definition of a dataset.
 func (c *Client) GetDataset(ctx context.Context, name string) (*pb.Dataset, error) {
+	info, err := c.getDatasetInfo(ctx, name)
+	return info.GetDataset(), err
+}
+
+func (c *Client) getDatasetInfo(ctx context.Context, name string) (*pb.DatasetInfo, error) {
 	datasets, err := c.ListDatasets(ctx)
 	if err != nil {
 		return nil, err
@@ -53,7 +70,7 @@ func (c *Client) GetDataset(ctx context.Context, name string) (*pb.Dataset, erro
 	if index < 0 {
 		return nil, &RefusalError{Code: connect.CodeNotFound, Message: fmt.Sprintf("dataset %q does not exist, or these credentials do not cover it", name)}
 	}
-	return datasets[index].Dataset, nil
+	return datasets[index], nil
 }
 
 // ListChunks yields the visible chunks that overlap keys, in key order; nil selects

@@ -2,8 +2,8 @@
 // and administers it.
 //
 // A call fails over between the schedulers, or between the gateways, and is
-// retried until Config.RetryTimeout or the end of its context. A change keeps one
-// idempotency key through those retries, so it is applied once. A Client never
+// retried until Config.RetryTimeout or the end of its context. A call keeps one
+// ID through those retries, so it takes effect once. A Client never
 // reads a snapshot older than one that it has already seen.
 package client
 
@@ -56,6 +56,10 @@ type Config struct {
 	// after each timeout, so that a slow call completes too. A request to a scheduler
 	// gets it once more for each 256 KiB.
 	AttemptTimeout time.Duration
+	// ClusterID is the Change.ClusterId of the change IDs that the caller passes. Empty selects
+	// that of the first change that the client sees. Schedulers that have lost all disks run
+	// another cluster until a restore, and refuse the client's calls that concern changes.
+	ClusterID string
 
 	// credentials is set by LoadConfig, for renewal and for uploads to a file origin.
 	credentials *pki.Credentials
@@ -70,6 +74,8 @@ type Client struct {
 	schedulerHTTP, originHTTP, gatewayHTTP *http.Client
 	// The indexes of the nodes to try first.
 	schedulerIndex, gatewayIndex atomic.Int64
+	// clusterID is nil until it is known.
+	clusterID atomic.Pointer[string]
 	// lastAttemptAnswered means that the last attempt on a scheduler got a response.
 	lastAttemptAnswered atomic.Bool
 	// minSnapshot is the highest snapshot number seen.
@@ -106,6 +112,9 @@ func New(config Config) (*Client, error) {
 		schedulers:     openSchedulerList(config),
 		originHTTP:     origin.NewHTTPClient(config.credentials),
 		gatewayHTTP:    &http.Client{Transport: newTransport(config.GatewayTLS)},
+	}
+	if config.ClusterID != "" {
+		c.clusterID.Store(&config.ClusterID)
 	}
 	schedulerTransport := newTransport(config.SchedulerTLS)
 	schedulerTransport.DialContext = c.schedulerTraffic.dialAddress

@@ -46,6 +46,11 @@ type RefusalError struct {
 
 func (e *RefusalError) Error() string { return e.Message }
 
+func hasRefusalCode(err error, code connect.Code) bool {
+	refusal, isRefusal := errors.AsType[*RefusalError](err)
+	return isRefusal && refusal.Code == code
+}
+
 // transientError marks a failure that another attempt may not have.
 type transientError struct {
 	error
@@ -148,7 +153,7 @@ func (c *Client) renewCertificate(ctx context.Context) {
 	}
 }
 
-// callScheduler makes a unary call that is safe to repeat.
+// callScheduler makes a unary call. All its attempts have one call ID, so it takes effect once.
 func callScheduler[Request proto.Message, Response any](ctx context.Context, c *Client,
 	method func(schedulerService, context.Context, Request) (*Response, error), request Request,
 ) (*Response, error) {
@@ -159,6 +164,7 @@ func callScheduler[Request proto.Message, Response any](ctx context.Context, c *
 func callSchedulerWithTimeoutFactor[Request proto.Message, Response any](ctx context.Context, c *Client, timeoutFactor int,
 	method func(schedulerService, context.Context, Request) (*Response, error), request Request,
 ) (response *Response, err error) {
+	c.identifyRequest(request)
 	requestBytes := proto.Size(request)
 	timeoutFactor += requestBytes / requestBytesPerTimeout
 	probeFactor := 1 + requestBytes/requestBytesPerProbeTimeout
@@ -170,7 +176,10 @@ func callSchedulerWithTimeoutFactor[Request proto.Message, Response any](ctx con
 			return err
 		})
 	})
-	return response, err
+	if err != nil {
+		return response, err
+	}
+	return response, c.bindCluster(response)
 }
 
 // classifyError turns a Connect error into a transientError or a RefusalError.

@@ -156,7 +156,7 @@ func (c *cluster) drainWorker(worker *node) {
 		return true
 	})
 	// A drained worker that dies is removed, and cannot be undrained. It rejoins by itself.
-	c.callUntilAnswered("DrainNode", object{"name": worker.Name, "undrain": true}, &struct{}{})
+	c.callUntilAnswered("DrainNode", object{"name": worker.Name, "undrain": true, "callId": time.Now().String()}, &struct{}{})
 }
 
 // loseChangeBehindIsolatedGateway makes a change that the backup lacks, and waits until the

@@ -17,7 +17,14 @@ import (
 
 func newChangeCommand() *cobra.Command {
 	return newParentCommand("change", "List, inspect, cancel and revert changes",
-		newChangeListCommand(), newChangeStatusCommand(), newChangeCancelCommand(), newChangeRevertCommand())
+		newChangeListCommand(), addClusterIDFlag(newChangeStatusCommand()), addClusterIDFlag(newChangeCancelCommand()), addClusterIDFlag(newChangeRevertCommand()))
+}
+
+const clusterIDFlag = "cluster-id"
+
+func addClusterIDFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().String(clusterIDFlag, "", "fail unless the schedulers run the cluster with this `ID`, which --json prints with each change")
+	return command
 }
 
 func newChangeListCommand() *cobra.Command {

@@ -45,6 +45,7 @@ func bindClientCommand(command *cobra.Command, run func(call invocation) error) 
 		if err != nil {
 			return err
 		}
+		config.ClusterID, _ = command.Flags().GetString(clusterIDFlag) // Only the commands that take a change ID have it.
 		connected, err := client.New(config)
 		if err != nil {
 			return err

@@ -21,6 +21,14 @@ func (s *server) commitCommand(ctx context.Context, command *pb.Command) (*state
 	if err := state.CheckKnownFields(command); err != nil {
 		return nil, err
 	}
+	return s.proposeCommand(ctx, command)
+}
+
+// proposeCommand is commitCommand for a command that has passed state.CheckKnownFields.
+func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*state.Result, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	s.mutex.Lock()
 	s.stampCommand(command)
 	s.mutex.Unlock()
@@ -76,7 +84,7 @@ func readLinearizable[Response any](ctx context.Context, s *server, read func(no
 }
 
 func (s apiService) CreateDataset(ctx context.Context, request *pb.CreateDatasetRequest) (*pb.CreateDatasetResponse, error) {
-	if _, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: request.GetDataset()}}); err != nil {
+	if _, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: request.GetDataset()}}); err != nil {
 		return nil, err
 	}
 	dataset, err := s.getDataset(request.GetDataset().GetName())
@@ -84,16 +92,17 @@ func (s apiService) CreateDataset(ctx context.Context, request *pb.CreateDataset
 }
 
 func (s apiService) UpdateDataset(ctx context.Context, request *pb.UpdateDatasetRequest) (*pb.UpdateDatasetResponse, error) {
-	if _, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: request.GetDataset()}}); err != nil {
+	if _, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: request.GetDataset()}}); err != nil {
 		return nil, err
 	}
 	dataset, err := s.getDataset(request.GetDataset().GetName())
 	return &pb.UpdateDatasetResponse{Dataset: dataset}, err
 }
 
+// getDataset also finds a dataset that has been deleted since the call's first attempt.
 func (s *server) getDataset(name string) (*pb.Dataset, error) {
 	return readLocal(s, func(time.Duration) (*pb.Dataset, error) {
-		dataset, err := s.machine.State().RequireDataset(name)
+		dataset, err := s.machine.State().RequireDatasetRecord(name)
 		if err != nil {
 			return nil, err
 		}
@@ -111,11 +120,10 @@ func (s apiService) ListDatasets(ctx context.Context, _ *pb.ListDatasetsRequest)
 }
 
 func (s apiService) DeleteDataset(ctx context.Context, request *pb.DeleteDatasetRequest) (*pb.DeleteDatasetResponse, error) {
-	if err := s.requireVersion(2, "deleting a dataset"); err != nil {
-		return nil, err
-	}
-	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: getCaller(ctx).Name}
-	result, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_DeleteDataset{DeleteDataset: deletion}})
+	// A deletion cannot be undone, and below version 3 a late attempt would repeat it.
+	err := s.requireVersion(3, "deleting a dataset")
+	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: getCaller(ctx).Name, PreviousDeletion: new(request.GetPreviousDeletion())}
+	result, err := s.commitCheckedCall(ctx, request, &pb.Command{Command: &pb.Command_DeleteDataset{DeleteDataset: deletion}}, err)
 	if err != nil {
 		return nil, err
 	}

@@ -59,12 +59,12 @@ func convertMembers(members []consensus.Member) []*pb.SchedulerInfo {
 }
 
 func (s apiService) DrainNode(ctx context.Context, request *pb.DrainNodeRequest) (*pb.DrainNodeResponse, error) {
-	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: request.GetName(), Draining: !request.GetUndrain()}}})
+	_, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: request.GetName(), Draining: !request.GetUndrain()}}})
 	return &pb.DrainNodeResponse{}, err
 }
 
 func (s apiService) MarkNodesDead(ctx context.Context, request *pb.MarkNodesDeadRequest) (*pb.MarkNodesDeadResponse, error) {
-	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_MarkDead{MarkDead: &pb.MarkDead{Names: request.GetNames()}}})
+	_, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_MarkDead{MarkDead: &pb.MarkDead{Names: request.GetNames()}}})
 	return &pb.MarkNodesDeadResponse{}, err
 }
 
@@ -80,11 +80,14 @@ func (s apiService) RevokeNode(ctx context.Context, request *pb.RevokeNodeReques
 	if name == getCaller(ctx).Name {
 		return nil, connect.Errorf(connect.CodeFailedPrecondition, "cannot revoke %q with its own credentials: use those of another administrator", name)
 	}
-	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: name}}})
+	_, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: name}}})
 	return &pb.RevokeNodeResponse{}, err
 }
 
 func (s apiService) TransferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.TransferLeaderResponse, error) {
+	if isDone, err := s.claimTransfer(ctx, request); isDone || err != nil {
+		return &pb.TransferLeaderResponse{Leader: s.name}, err
+	}
 	err := s.node.TransferLeadership(ctx, request.GetName())
 	if errors.Is(err, consensus.ErrNotLeader) || errors.Is(err, consensus.ErrLeadershipLost) || errors.Is(err, consensus.ErrTransferTimeout) {
 		return nil, err
@@ -102,6 +105,6 @@ func (s apiService) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (
 }
 
 func (s apiService) UpdateSettings(ctx context.Context, request *pb.UpdateSettingsRequest) (*pb.UpdateSettingsResponse, error) {
-	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: request.GetSettings()}})
+	_, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: request.GetSettings()}})
 	return &pb.UpdateSettingsResponse{Settings: s.getSettings().ToProto()}, err
 }

@@ -63,9 +63,17 @@ func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.Sche
 	if err := s.awaitRestoreVersion(ctx); err != nil {
 		return nil, err
 	}
+	upload := &backupReader{stream: stream}
+	first := upload.receiveMessage()
+	if upload.err != nil {
+		return nil, upload.err
+	}
+	checkOrder, err := s.claimRestore(ctx, first)
+	if err != nil {
+		return nil, err
+	}
 	// A trial load keeps a damaged backup out of the log, which every start replays. It
 	// reads the stream, so that the size of a valid backup needs no limit.
-	upload := &backupReader{stream: stream}
 	backup, err := state.InspectBackup(upload)
 	if err != nil {
 		return nil, cmp.Or(upload.err, err)
@@ -77,6 +85,9 @@ func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.Sche
 	}
 	header := bytes.NewBufferString(optionsPrefix)
 	if _, err := protodelim.MarshalTo(header, &pb.RestoreOptions{UnixMilliseconds: time.Now().UnixMilli(), MissingVersions: missingVersions}); err != nil {
+		return nil, err
+	}
+	if err := checkOrder(); err != nil {
 		return nil, err
 	}
 	if err := s.node.Restore(ctx, io.MultiReader(header, &upload.parts)); err != nil {
@@ -123,8 +134,9 @@ func (r *backupReader) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-func (r *backupReader) receiveMessage() {
-	switch message, err := r.stream.Receive(); {
+func (r *backupReader) receiveMessage() *pb.RestoreRequest {
+	message, err := r.stream.Receive()
+	switch {
 	case errors.Is(err, io.EOF):
 		// A relay or client that fails can still close its stream cleanly.
 		r.err = connect.Errorf(connect.CodeInvalidArgument, "the backup was interrupted after %d messages: expected an empty message at its end", len(r.parts))
@@ -135,4 +147,5 @@ func (r *backupReader) receiveMessage() {
 	default:
 		r.unread, r.parts = message.GetData(), append(r.parts, message.GetData())
 	}
+	return message
 }

@@ -24,7 +24,7 @@ func TestRestoreThatEndsEarlyIsRefused(t *testing.T) {
 	for _, m := range []*member{leader, follower} {
 		stream, err := m.admin.Restore(t.Context())
 		require.NoError(t, err)
-		require.NoError(t, stream.Send(&pb.RestoreRequest{Data: backup.Data}))
+		require.NoError(t, stream.Send(&pb.RestoreRequest{Data: backup.Data, CallId: m.name}))
 		_, err = stream.CloseAndReceive()
 		assertCode(t, connect.CodeInvalidArgument, err, "the backup was interrupted")
 	}

@@ -30,7 +30,7 @@ func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRe
 	if request.GetChange() == nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, "the request has no change")
 	}
-	submissions, err := s.submitChanges(ctx, []*pb.ChangeRequest{request.GetChange()}, request.GetDryRun())
+	submissions, err := s.submitChanges(ctx, request, []*pb.ChangeRequest{request.GetChange()})
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +38,7 @@ func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRe
 }
 
 func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
-	submissions, err := s.submitChanges(ctx, request.GetChanges(), request.GetDryRun())
+	submissions, err := s.submitChanges(ctx, request, request.GetChanges())
 	if err != nil {
 		return nil, err
 	}
@@ -59,22 +59,24 @@ func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChanges
 }
 
 // submitChanges answers each request, in order.
-func (s apiService) submitChanges(ctx context.Context, requests []*pb.ChangeRequest, isDryRun bool) ([]state.Submission, error) {
+func (s apiService) submitChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest) ([]state.Submission, error) {
 	if len(requests) > maxBatchChanges {
 		return nil, connect.Errorf(connect.CodeResourceExhausted, "the request has %d changes, above the limit of %d", len(requests), maxBatchChanges)
 	}
 	submissions := make([]state.Submission, len(requests))
 	var admitted []*pb.ChangeRequest
 	for index, request := range requests {
-		if submissions[index].Err = s.admitChange(ctx, request); submissions[index].Err == nil {
+		if submissions[index].Err = s.admitChange(ctx, submission.GetClusterId(), request); submissions[index].Err == nil {
 			admitted = append(admitted, request)
+		} else if errors.Is(submissions[index].Err, consensus.ErrNotLeader) {
+			return nil, consensus.ErrNotLeader
 		}
 	}
 	process := s.commitChanges
-	if isDryRun {
+	if submission.GetDryRun() {
 		process = s.validateChanges
 	}
-	answers, err := process(ctx, admitted)
+	answers, err := process(ctx, submission, admitted)
 	if err != nil {
 		return nil, err
 	}
@@ -88,15 +90,18 @@ func (s apiService) submitChanges(ctx context.Context, requests []*pb.ChangeRequ
 
 // admitChange makes the checks that depend on the caller or on this scheduler's
 // configuration, which the state machine therefore cannot make.
-func (s apiService) admitChange(ctx context.Context, request *pb.ChangeRequest) error {
+func (s apiService) admitChange(ctx context.Context, clusterID string, request *pb.ChangeRequest) error {
 	if err := authorizeDataset(ctx, request.GetDataset()); err != nil {
 		return err
 	}
 	if err := s.authorizeAdditions(getCaller(ctx), request.GetAdd()); err != nil {
 		return err
 	}
-	if request.GetRevertChange() != 0 {
-		return s.requireVersion(2, "a revert")
+	if id := request.GetRevertChange(); id != 0 {
+		_, err := readAsLeader(s.server, func(time.Duration) (any, error) {
+			return nil, cmp.Or(s.machine.State().RequireVersion(2, "a revert"), s.machine.State().CheckChangeID(clusterID, id))
+		})
+		return err
 	}
 	return nil
 }
@@ -114,33 +119,11 @@ func (s apiService) authorizeAdditions(caller pki.Identity, chunks []*pb.ChunkSp
 	return nil
 }
 
-func (s apiService) commitChanges(ctx context.Context, requests []*pb.ChangeRequest) ([]state.Submission, error) {
-	return s.submissions.commitOnce(requests, func() ([]state.Submission, error) { return s.proposeChanges(ctx, requests) })
-}
-
-// proposeChanges proposes one entry at a time, so that cycles commit in between.
-func (s apiService) proposeChanges(ctx context.Context, requests []*pb.ChangeRequest) ([]state.Submission, error) {
-	// An abandoned staging would hold memory on every scheduler until the term ends.
-	ctx = context.WithoutCancel(ctx)
-	var submissions []state.Submission
-	for _, command := range state.BuildSubmitCommands(requests, newRandomID()) {
-		if submit := command.GetSubmitChanges(); submit != nil {
-			submit.Author = getCaller(ctx).Name
-		}
-		result, err := s.commitCommand(ctx, command)
-		if errors.Is(err, consensus.ErrNotLeader) && len(submissions) > 0 {
-			return nil, consensus.ErrLeadershipLost
-		}
-		if err != nil {
-			return nil, err
-		}
-		submissions = append(submissions, result.Submissions...)
+func (s apiService) validateChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest) ([]state.Submission, error) {
+	checkCluster := func(time.Duration) (any, error) {
+		return nil, s.machine.State().CheckClusterID(submission.GetClusterId())
 	}
-	return submissions, nil
-}
-
-func (s apiService) validateChanges(ctx context.Context, requests []*pb.ChangeRequest) ([]state.Submission, error) {
-	if err := s.node.Barrier(ctx); err != nil {
+	if _, err := readLinearizable(ctx, s.server, checkCluster); err != nil {
 		return nil, err
 	}
 	var submissions []state.Submission
@@ -153,7 +136,10 @@ func (s apiService) validateChanges(ctx context.Context, requests []*pb.ChangeRe
 }
 
 // getChange requires the mutex. A refusal does not name another publisher's dataset.
-func (s apiService) getChange(ctx context.Context, id uint64, now time.Duration) (*pb.Change, error) {
+func (s apiService) getChange(ctx context.Context, clusterID string, id uint64, now time.Duration) (*pb.Change, error) {
+	if err := s.machine.State().CheckChangeID(clusterID, id); err != nil {
+		return nil, err
+	}
 	change, err := s.core.GetChange(id, now)
 	if caller := getCaller(ctx); err == nil && !caller.CanPublish(change.GetDataset()) {
 		return nil, connect.Errorf(connect.CodePermissionDenied, "%s has no access to the dataset of change %d", caller, id)
@@ -167,7 +153,7 @@ func (s apiService) GetChange(ctx context.Context, request *pb.GetChangeRequest)
 	var progress <-chan struct{}
 	read := func(now time.Duration) (*pb.Change, error) {
 		progress = s.watchProgress()
-		return s.getChange(ctx, request.GetId(), now)
+		return s.getChange(ctx, request.GetClusterId(), request.GetId(), now)
 	}
 	// Later reads need no barrier: each is at least as new as the first.
 	change, err := readLinearizable(ctx, s.server, read)
@@ -225,14 +211,17 @@ func (s *server) listOldestChanges(request *pb.ListChangesRequest, isAllowed fun
 }
 
 func (s apiService) CancelChange(ctx context.Context, request *pb.CancelChangeRequest) (*pb.CancelChangeResponse, error) {
-	id := request.GetId()
+	id, clusterID := request.GetId(), request.GetClusterId()
 	// A change never moves to another dataset, so this check still holds at the commit.
-	if _, err := readLinearizable(ctx, s.server, func(now time.Duration) (*pb.Change, error) { return s.getChange(ctx, id, now) }); err != nil {
+	_, err := readLinearizable(ctx, s.server, func(now time.Duration) (*pb.Change, error) { return s.getChange(ctx, clusterID, id, now) })
+	if _, err := s.commitCheckedCall(ctx, request, &pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: id}}}, err); err != nil {
 		return nil, err
 	}
-	if _, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: id}}}); err != nil {
-		return nil, err
-	}
-	change, err := readLocal(s.server, func(time.Duration) (*pb.Change, error) { return s.machine.State().GetChange(id) })
-	return &pb.CancelChangeResponse{Change: change}, err
+	return readLocal(s.server, func(time.Duration) (*pb.CancelChangeResponse, error) {
+		change, err := s.machine.State().GetChange(id)
+		if err == nil {
+			change.ClusterId = s.machine.State().ClusterID()
+		}
+		return &pb.CancelChangeResponse{Change: change}, err
+	})
 }

@@ -119,11 +119,11 @@ func (s apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigin
 		}
 		return page, s.machine.State().RequireVersion(2, "origin gc")
 	})
-	if err != nil || request.GetDryRun() || len(response.GetObjects()) == 0 {
+	if err != nil || request.GetDryRun() {
 		return response, err
 	}
 	collection := &pb.CollectUploads{Urls: listObjectURLs(response.GetObjects()), OlderThanNanoseconds: int64(minAge)}
-	result, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_CollectUploads{CollectUploads: collection}})
+	result, err := s.commitCollection(ctx, request, collection)
 	if err != nil {
 		return nil, err
 	}
@@ -134,8 +134,8 @@ func (s apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigin
 	for _, objectURL := range urls {
 		deletions.Go(func() error { return s.origins.DeleteObject(ctx, objectURL) })
 	}
-	if err := deletions.Wait(); err != nil {
-		return nil, err
+	if err := deletions.Wait(); err != nil || len(urls) == 0 {
+		return response, err
 	}
 	_, err = s.commitCommand(ctx, &pb.Command{Command: &pb.Command_ForgetUploads{ForgetUploads: &pb.NameList{Names: urls}}})
 	return response, err

@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -79,9 +80,9 @@ func TestJSONAndSizeLimits(t *testing.T) {
 	status, body := c.sendHTTP(client, follower, api.SchedulerServiceCreateDatasetProcedure, `{"dataset": {"name": "blocks"}}`)
 	assert.Equal(t, http.StatusOK, status)
 	assert.JSONEq(t, `{"dataset": {"name": "blocks", "replicas": 3, "keyField": "key"}}`, body)
-	_, body = c.sendHTTP(client, follower, api.SchedulerServiceUpdateSettingsProcedure, `{"settings": {"values": {"cycle": "soon"}}}`)
+	_, body = c.sendHTTP(client, follower, api.SchedulerServiceUpdateSettingsProcedure, `{"callId": "1", "settings": {"values": {"cycle": "soon"}}}`)
 	assert.Contains(t, body, "soon")
-	_, body = c.sendHTTP(client, follower, api.SchedulerServiceUpdateSettingsProcedure, `{"settings": {"values": {"grace_window": "77s"}}}`)
+	_, body = c.sendHTTP(client, follower, api.SchedulerServiceUpdateSettingsProcedure, `{"callId": "2", "settings": {"values": {"grace_window": "77s"}}}`)
 	assert.Contains(t, body, "1m17s")
 	_, body = c.sendHTTP(client, follower, "/"+api.SchedulerServiceName+"/Unknown", `{}`)
 	assert.Contains(t, body, "unimplemented")
@@ -228,7 +229,7 @@ func (c *cluster) restoreBackup(m *member, backup []byte) (uint64, error) {
 	stream, err := m.admin.Restore(c.t.Context())
 	require.NoError(c.t, err)
 	for part := range slices.Chunk(backup, 100_000) {
-		require.NoError(c.t, stream.Send(&pb.RestoreRequest{Data: part}))
+		require.NoError(c.t, stream.Send(&pb.RestoreRequest{Data: part, CallId: rand.Text()}))
 	}
 	require.NoError(c.t, stream.Send(&pb.RestoreRequest{}))
 	response, err := stream.CloseAndReceive()

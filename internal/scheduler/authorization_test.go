@@ -70,7 +70,7 @@ func TestEveryMethodChecksRole(t *testing.T) {
 	allowedMethods := map[pki.Role][]protoreflect.Name{
 		pki.RoleWorker:    {"StreamWorker", "GetChunkSources", "FindVersions"},
 		pki.RoleGateway:   {"StreamGateway"},
-		pki.RoleScheduler: {"ForwardReports", "ProbeOrigin", "InspectWorker"},
+		pki.RoleScheduler: {"ForwardReports", "ProbeOrigin", "InspectWorker", "CommitCommand"},
 		pki.RoleOrigin:    {},
 		pki.RolePublisher: {
 			"ListDatasets", "CreateUpload", "CompleteUpload", "SubmitChange", "SubmitChanges",
@@ -80,7 +80,7 @@ func TestEveryMethodChecksRole(t *testing.T) {
 	for _, method := range listMethods(pb.File_chunksched_v1_api_proto) {
 		allowedMethods[pki.RoleAdmin] = append(allowedMethods[pki.RoleAdmin], method.Name())
 	}
-	methods := listMethods(pb.File_chunksched_v1_api_proto, pb.File_chunksched_v1_node_proto)
+	methods := listMethods(pb.File_chunksched_v1_api_proto, pb.File_chunksched_v1_node_proto, pb.File_chunksched_v1_log_proto)
 	for _, m := range []*member{leader, follower} {
 		for role, allowed := range allowedMethods {
 			credentials := c.pki.Issue(role, "caller")

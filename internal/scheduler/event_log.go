@@ -24,7 +24,7 @@ type event struct {
 // logCommit queues what an operator would look for after an incident. Only the
 // leader calls it, so each event is logged once, and a replayed log logs nothing.
 func (s *server) logCommit(commit *schedulercore.Commit) {
-	if commit.Err != nil {
+	if commit.Err != nil || commit.IsRepeated {
 		return
 	}
 	addEvent := func(level slog.Level, message string, attributes ...any) {

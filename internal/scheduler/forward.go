@@ -71,11 +71,7 @@ func newMessage(descriptor protoreflect.MessageDescriptor) proto.Message {
 func (s *server) routeToLeader(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		if isForwarded(ctx) || apiRules[spec.Procedure].isLocal {
-			err := next(ctx, spec, stream)
-			if errors.Is(err, consensus.ErrNotLeader) {
-				return connect.NewError(codeNotLeader, err.Error())
-			}
-			return err
+			return markNotLeader(next(ctx, spec, stream))
 		}
 		replay := &replayStream{ServerStream: stream, first: newMessage(spec.Schema.(protoreflect.MethodDescriptor).Input())}
 		if err := stream.Receive(replay.first); errors.Is(err, io.EOF) {
@@ -83,34 +79,62 @@ func (s *server) routeToLeader(next connect.ServerFunc) connect.ServerFunc {
 		} else if err != nil {
 			return err
 		}
-		var deadline time.Time
-		for {
-			err := consensus.ErrNotLeader
-			replay.hasDeliveredFirst = false
-			if route := s.getLeaderRoute(); route != nil && route.name == s.name {
-				err = next(ctx, spec, replay)
-			} else if route != nil {
-				err = relayCall(ctx, route, spec, replay)
-			}
-			isRepeatable := errors.Is(err, consensus.ErrNotLeader) || apiRules[spec.Procedure].isReadOnly && errors.Is(err, consensus.ErrLeadershipLost)
-			if !isRepeatable || replay.isConsumed {
+		if isLargeSubmission(replay.first) && s.hasVersion3() {
+			// See submission.go.
+			if err := next(ctx, spec, replay); !errors.Is(err, consensus.ErrNotLeader) {
 				return err
 			}
-			if deadline.IsZero() {
-				deadline = time.Now().Add(max(minElectionWait, s.getSettings().HeartbeatInterval))
+		}
+		return s.retryOnLeader(ctx, func(route *leaderRoute) error {
+			replay.hasDeliveredFirst = false
+			if route.name == s.name {
+				return next(ctx, spec, replay)
 			}
-			if time.Now().After(deadline) || s.ctx.Err() != nil || !ctxtime.Sleep(ctx, leaderPollInterval) {
-				return connect.Errorf(connect.CodeUnavailable, "scheduler %q cannot reach a leader", s.name)
+			return relayCall(ctx, route, spec, replay)
+		}, func(err error) bool {
+			isRepeatable := errors.Is(err, consensus.ErrNotLeader) || apiRules[spec.Procedure].isReadOnly && errors.Is(err, consensus.ErrLeadershipLost)
+			return isRepeatable && !replay.isConsumed
+		})
+	}
+}
+
+// retryOnLeader calls attempt with the current leader until its error is not repeatable, for about one election.
+func (s *server) retryOnLeader(ctx context.Context, attempt func(*leaderRoute) error, isRepeatable func(error) bool) error {
+	var deadline time.Time
+	for {
+		if route := s.getLeaderRoute(); route != nil {
+			if err := attempt(route); !isRepeatable(err) {
+				return err
 			}
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(max(minElectionWait, s.getSettings().HeartbeatInterval))
+		}
+		if time.Now().After(deadline) || s.ctx.Err() != nil || !ctxtime.Sleep(ctx, leaderPollInterval) {
+			return connect.Errorf(connect.CodeUnavailable, "scheduler %q cannot reach a leader", s.name)
 		}
 	}
 }
 
+// markNotLeader is the inverse of convertRelayError.
+func markNotLeader(err error) error {
+	if errors.Is(err, consensus.ErrNotLeader) {
+		return connect.NewError(codeNotLeader, err.Error())
+	}
+	return err
+}
+
+// newRelayContext ends formerLeaderTimeout after the route.
+func (r *leaderRoute) newRelayContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	stop := context.AfterFunc(r.ctx, func() { time.AfterFunc(formerLeaderTimeout, cancel) })
+	return ctx, func() { stop(); cancel() }
+}
+
 // relayCall makes a call on the leader in the name of the original caller.
 func relayCall(parent context.Context, route *leaderRoute, spec connect.Spec, stream connect.ServerStream) error {
-	ctx, cancel := context.WithCancel(parent)
+	ctx, cancel := route.newRelayContext(parent)
 	defer cancel()
-	defer context.AfterFunc(route.ctx, func() { time.AfterFunc(formerLeaderTimeout, cancel) })()
 	ctx, call := connect.NewClientContext(ctx)
 	caller, err := json.Marshal(getCaller(ctx))
 	if err != nil {

@@ -6,11 +6,13 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"connectrpc.com/connect/v2/connectinprocess"
+	"connectrpc.com/connect/v2/connectproto"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/dashboard"
@@ -47,18 +49,25 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	api.RegisterNodeServiceHandler(nodeServer, nodeService{s})
 	peerServer := connect.NewServer()
 	api.RegisterPeerServiceHandler(peerServer, peerService{s})
+	api.RegisterCommandServiceHandler(peerServer, commandService{s})
 	nodeHandler := attachMessageReader(newConnectHandler(nodeServer))
 
 	services := http.NewServeMux()
 	identityMux := http.NewServeMux()
 	s.credentials.MountIdentityService(identityMux)
 	services.Handle("/"+api.IdentityServiceName+"/", limitIdentityCalls(identityMux))
-	apiHandler := require(httpserver.LimitStalls(stallTimeout, attachMessageReader(newConnectHandler(apiServer))), pki.RoleAdmin, pki.RolePublisher, pki.RoleScheduler)
+	// Ignoring a misspelled field could turn a request into one that its caller did not intend.
+	strictJSON := connectproto.NewJSONCodec()
+	strictJSON.UnmarshalOptions.DiscardUnknown = false
+	apiCodecs := connecthttp.WithCodecs(connectproto.NewBinaryCodec(), strictJSON)
+	apiHandler := require(httpserver.LimitStalls(stallTimeout, attachMessageReader(newConnectHandler(apiServer, apiCodecs))), pki.RoleAdmin, pki.RolePublisher, pki.RoleScheduler)
 	services.Handle("/"+api.SchedulerServiceName+"/", apiHandler)
 	// The dashboard's calls pass the same authorization and routing as the client's own.
 	localAPI := api.NewSchedulerServiceClient(connect.NewClient(connectinprocess.New(apiServer)))
 	services.Handle(dashboard.PathPrefix, require(httpserver.LimitStalls(stallTimeout, dashboard.NewHandler(localAPI)), pki.RoleAdmin))
-	services.Handle("/"+api.PeerServiceName+"/", require(newConnectHandler(peerServer), pki.RoleScheduler))
+	peerHandler := require(newConnectHandler(peerServer), pki.RoleScheduler)
+	services.Handle("/"+api.PeerServiceName+"/", peerHandler)
+	services.Handle("/"+api.CommandServiceName+"/", peerHandler)
 	services.Handle("/"+api.NodeServiceName+"/", require(httpserver.LimitStalls(stallTimeout, nodeHandler), pki.RoleWorker))
 	services.Handle(api.NodeServiceStreamWorkerProcedure, require(exposeController(nodeHandler), pki.RoleWorker))
 	services.Handle(api.NodeServiceStreamGatewayProcedure, require(exposeController(nodeHandler), pki.RoleGateway))
@@ -76,9 +85,9 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	return mux
 }
 
-func newConnectHandler(server *connect.Server) http.Handler {
+func newConnectHandler(server *connect.Server, extraOptions ...connecthttp.Option) http.Handler {
 	mux := http.NewServeMux()
-	connecthttp.Mount(mux, server, append(httpserver.ConnectOptions(), connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
+	connecthttp.Mount(mux, server, append(slices.Concat(httpserver.ConnectOptions(), extraOptions), connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
 		options := []connecthttp.Option{connecthttp.WithReadMaxBytes(getMessageLimit(spec.Procedure))}
 		switch spec.Procedure {
 		case api.NodeServiceStreamGatewayProcedure, api.NodeServiceStreamWorkerProcedure, api.SchedulerServiceBackupProcedure:
@@ -102,7 +111,8 @@ func newConnectHandler(server *connect.Server) http.Handler {
 
 func getMessageLimit(procedure string) int {
 	switch procedure {
-	case api.SchedulerServiceSubmitChangeProcedure, api.SchedulerServiceSubmitChangesProcedure, api.PeerServiceForwardReportsProcedure:
+	case api.SchedulerServiceSubmitChangeProcedure, api.SchedulerServiceSubmitChangesProcedure, api.PeerServiceForwardReportsProcedure,
+		api.CommandServiceCommitCommandProcedure:
 		return maxSubmitBytes
 	default:
 		return httpserver.MaxMessageBytes

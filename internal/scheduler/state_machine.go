@@ -61,6 +61,11 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 			m.metrics.cycleSeconds.Observe((m.planDuration + time.Since(m.startTime) - now).Seconds())
 		}
 	})
+	for _, submission := range commit.Submissions {
+		if submission.Change != nil {
+			submission.Change.ClusterId = m.machine.State().ClusterID()
+		}
+	}
 	if commit.SettingsChanged {
 		m.publishSettings()
 	}

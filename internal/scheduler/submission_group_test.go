@@ -34,7 +34,7 @@ func TestOnlyARetrySharesACommitInProgress(t *testing.T) {
 				ids := make([]uint64, len(test.requests))
 				for index, request := range test.requests {
 					go func() {
-						submissions, err := group.commitOnce([]*pb.ChangeRequest{request}, commit)
+						submissions, err := group.commitOnce(listReceiptKeys("caller", "", []*pb.ChangeRequest{request}), commit)
 						assert.NoError(t, err)
 						ids[index] = submissions[0].Change.Id
 					}()

@@ -15,7 +15,9 @@ import (
 func (c *Core) ListDatasets() *pb.ListDatasetsResponse {
 	response := &pb.ListDatasetsResponse{}
 	for dataset := range c.state.Datasets() {
-		response.Datasets = append(response.Datasets, &pb.DatasetInfo{Dataset: dataset.ToProto(), VisibleChunks: dataset.VisibleChunks, VisibleBytes: dataset.VisibleBytes})
+		response.Datasets = append(response.Datasets, &pb.DatasetInfo{
+			Dataset: dataset.ToProto(), VisibleChunks: dataset.VisibleChunks, VisibleBytes: dataset.VisibleBytes, PreviousDeletion: dataset.PreviousDeletion(),
+		})
 	}
 	return response
 }

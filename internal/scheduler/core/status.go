@@ -93,6 +93,7 @@ func (c *Core) GetChange(id uint64, now time.Duration) (*pb.Change, error) {
 	if err != nil {
 		return nil, err
 	}
+	status.ClusterId = c.state.ClusterID()
 	if change := c.state.PendingChange(id); change != nil {
 		readyCount, reason := c.leader.planner.ExplainChange(change)
 		status.ReadyCount, status.WaitingReason = uint32(readyCount), joinReasons(reason, c.leader.explainObjects(change))

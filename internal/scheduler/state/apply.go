@@ -15,6 +15,10 @@ type Result struct {
 	Submissions []Submission
 	// Objects answers RegisterUpload and CollectUploads.
 	Objects []*pb.OriginObject
+	// IsRepeated means that an earlier attempt of the command's call determined Err and Submissions.
+	IsRepeated bool
+	// Claim is the message of the call's first record_outcome.
+	Claim string
 	// Skipped holds the operations of a Cycle whose preconditions did not hold.
 	Skipped []*pb.Operation
 
@@ -44,13 +48,13 @@ type WorkerAssignment struct {
 func (s *State) Apply(term uint64, command *pb.Command) *Result {
 	if term != s.term {
 		s.term = term
-		s.staged.Clear()
+		s.expireStagings(true)
 	}
 	result := s.beginTransaction()
 	s.raiseCommandVersion(command.GetCommandVersion())
 	command = restrictToVersion(command, s.commandVersion)
 	s.transaction.unixMilliseconds = command.GetUnixMilliseconds()
-	result.Err = s.dispatchCommand(command)
+	result.Err = s.dispatchCall(command)
 	s.commitTransaction()
 	return result
 }
@@ -129,6 +133,7 @@ func (s *State) applyBarrier(barrier *pb.Barrier) {
 	}
 	s.watermark = max(s.watermark, min(barrier.GetWatermark(), s.number))
 	s.addElapsedTime(time.Duration(barrier.GetElapsedNanoseconds()), barrier.GetElapsedSince())
+	s.expireStagings(false)
 	if barrier.GetGateways() != nil {
 		s.setGateways(barrier.GetGateways().GetNames())
 	}

@@ -38,7 +38,8 @@ type Checkpoint struct {
 	changes   []Change
 	history   changeHistory
 	uploads   *btree.Map[string, upload]
-	staged    *btree.Map[uint64, []*pb.ChangeRequest]
+	staged    *btree.Map[uint64, staging]
+	calls     *btree.BTreeG[*callReceipt]
 }
 
 // BeginCheckpoint takes time in proportion to the workers and pending changes, not
@@ -52,13 +53,15 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 			LastVersion: s.lastVersion, LastChange: s.lastChange, LastWorker: s.lastWorker, HistoryStart: s.historyStart,
 			Settings: s.encodeSettings(), HeldRetentionNanoseconds: int64(s.heldRetention), HeldSince: s.heldSince,
 			Restoring: s.restoring, LostNumber: s.lostNumber, RevokedNodes: s.revoked, Gateways: s.gateways, SilentGateways: s.silentGateways,
-			ProofsRequired: s.proofsRequired, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
+			LastAmbiguousChange: s.lastAmbiguousChange,
+			ProofsRequired:      s.proofsRequired, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
 		},
 		versions:  s.versions.ordered.Copy(),
 		preserved: map[*Version]*Version{},
 		history:   s.history.clone(),
 		uploads:   s.uploads.Copy(),
 		staged:    s.staged.Copy(),
+		calls:     s.calls.byAge.Copy(),
 	}
 	for dataset := range iterateValues(s.datasets.Scan) {
 		checkpoint.header.DatasetDeletions = append(checkpoint.header.DatasetDeletions, dataset.deletedBy)
@@ -166,9 +169,10 @@ func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*p
 		c.history.deletions.Scan(func(changeID uint64, entry deletion) bool {
 			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Deletion{Deletion: entry.toRecord(changeID)}})
 		})
-		c.staged.Scan(func(id uint64, parts []*pb.ChangeRequest) bool {
-			for _, part := range parts {
-				emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Staged{Staged: &pb.StageChunks{StagingId: id, Part: part}}})
+		iterateCallReceiptRecords(c.calls)(emit)
+		c.staged.Scan(func(id uint64, entry staging) bool {
+			for index := range entry.parts {
+				emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Staged{Staged: entry.toRecord(id, index)}})
 			}
 			return active
 		})

@@ -57,6 +57,9 @@ func (d *Dataset) ToProto() *pb.Dataset {
 	return &pb.Dataset{Name: d.Name, Replicas: uint32(d.Replicas), KeyField: d.KeyField, Format: d.Format, Deleted: d.isDeleted}
 }
 
+// PreviousDeletion returns the change that deleted the last dataset of this name, or zero.
+func (d *Dataset) PreviousDeletion() uint64 { return d.deletedBy }
+
 // iterateHead yields the head versions that overlap [start, end), in key order.
 func (d *Dataset) iterateHead(start, end int64) iter.Seq[*Version] {
 	return func(yield func(*Version) bool) {
@@ -171,6 +174,9 @@ func (s *State) applyDeleteDataset(command *pb.DeleteDataset) error {
 	}
 	if s.restoring {
 		return Errorf(Unavailable, "a restore is in progress")
+	}
+	if !dataset.isDeleted && command.PreviousDeletion != nil && command.GetPreviousDeletion() != dataset.deletedBy {
+		return Errorf(Conflict, "dataset %q was deleted by change %d and created again: to delete the new one, set previous_deletion to %[2]d", dataset.Name, dataset.deletedBy)
 	}
 	if !dataset.isDeleted {
 		s.deleteDataset(dataset, command.GetAuthor())

@@ -54,6 +54,7 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired && !isOtherCluster
 	s.usesSecondReleaseRules = current.usesSecondReleaseRules
 	s.staged.Clear()
+	s.inheritCalls(current)
 	s.restartUploadAges(current)
 	s.markCollectedObjects()
 	if current.HasVersion3() {
@@ -175,6 +176,9 @@ func (s *State) loadRecord(record *pb.CheckpointRecord) error {
 		s.history.tombstones.Set(entry)
 	case *pb.CheckpointRecord_Deletion:
 		return s.loadDeletion(record.Deletion)
+	case *pb.CheckpointRecord_CallReceipt:
+		call := record.CallReceipt.GetCall()
+		s.calls.addReceipt(newCallReceipt(call.GetReceiptKey(), call, record.CallReceipt.GetOutcome()))
 	case *pb.CheckpointRecord_Staged:
 		s.applyStageChunks(record.Staged)
 	default:
@@ -190,6 +194,7 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.historyStart, s.restoring, s.lostNumber = header.GetHistoryStart(), header.GetRestoring(), header.GetLostNumber()
 	s.revoked, s.gateways, s.silentGateways = header.GetRevokedNodes(), header.GetGateways(), header.GetSilentGateways()
 	s.proofsRequired, s.elapsed, s.commitTimes = header.GetProofsRequired(), time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
+	s.lastAmbiguousChange = header.GetLastAmbiguousChange()
 	for index, dataset := range header.GetDatasets() {
 		if err := validateReplicas(dataset.GetReplicas()); err != nil {
 			return err

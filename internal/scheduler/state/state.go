@@ -67,7 +67,11 @@ type State struct {
 	pendingChanges btree.Map[uint64, *Change]
 	history        changeHistory
 	lastChange     uint64
-	staged         btree.Map[uint64, []*pb.ChangeRequest]
+	staged         btree.Map[uint64, staging]
+
+	// See calls.go.
+	calls               callReceipts
+	lastAmbiguousChange uint64
 
 	// uploads is by the last segment of the URL; see uploads.go.
 	uploads btree.Map[string, upload]
@@ -92,6 +96,7 @@ func New() *State {
 		former:         newFormerIndex(),
 		settings:       settings.Default(),
 		history:        newChangeHistory(),
+		calls:          newCallReceipts(),
 		workersByName:  map[string]*Worker{},
 	}
 }

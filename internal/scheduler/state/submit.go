@@ -73,15 +73,11 @@ func buildStagedCommands(request *pb.ChangeRequest, stagingID uint64) []*pb.Comm
 	return append(commands, &pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: submit}, RecordsDeletions: len(request.GetReplace()) > 0})
 }
 
-func (s *State) applyStageChunks(command *pb.StageChunks) {
-	parts, _ := s.staged.Get(command.GetStagingId())
-	s.staged.Set(command.GetStagingId(), append(parts, command.GetPart()))
-}
-
 func (s *State) applySubmitChanges(command *pb.SubmitChanges, recordsDeletions bool) error {
 	requests := command.GetRequests()
 	if command.GetStagingId() != 0 {
-		parts, _ := s.staged.Delete(command.GetStagingId())
+		staged, _ := s.staged.Delete(command.GetStagingId())
+		parts := staged.parts
 		if len(requests) != 1 || len(parts) != int(command.GetStagedPartCount()) {
 			return Errorf(Unavailable, "the leader changed while the change was being staged")
 		}

@@ -369,9 +369,9 @@ type DeleteDatasetRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Required; see SchedulerService.
 	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
-	// If set, it must equal DatasetInfo.previous_deletion, so that a late call cannot delete
+	// It must equal DatasetInfo.previous_deletion, so that a late call cannot delete
 	// a later dataset of this name.
-	PreviousDeletion *uint64 `protobuf:"varint,3,opt,name=previous_deletion,json=previousDeletion,proto3,oneof" json:"previous_deletion,omitempty"`
+	PreviousDeletion uint64 `protobuf:"varint,3,opt,name=previous_deletion,json=previousDeletion,proto3" json:"previous_deletion,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -421,8 +421,8 @@ func (x *DeleteDatasetRequest) GetCallId() string {
 }
 
 func (x *DeleteDatasetRequest) GetPreviousDeletion() uint64 {
-	if x != nil && x.PreviousDeletion != nil {
-		return *x.PreviousDeletion
+	if x != nil {
+		return x.PreviousDeletion
 	}
 	return 0
 }
@@ -4160,12 +4160,11 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
 	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\x12+\n" +
-	"\x11previous_deletion\x18\x04 \x01(\x04R\x10previousDeletion\"\x8b\x01\n" +
+	"\x11previous_deletion\x18\x04 \x01(\x04R\x10previousDeletion\"p\n" +
 	"\x14DeleteDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\tR\x06callId\x120\n" +
-	"\x11previous_deletion\x18\x03 \x01(\x04H\x00R\x10previousDeletion\x88\x01\x01B\x14\n" +
-	"\x12_previous_deletion\"F\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\x12+\n" +
+	"\x11previous_deletion\x18\x03 \x01(\x04R\x10previousDeletion\"F\n" +
 	"\x15DeleteDatasetResponse\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\".\n" +
 	"\x12GetChunkURLRequest\x12\x18\n" +
@@ -4684,7 +4683,6 @@ func file_chunksched_v1_api_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
-	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}

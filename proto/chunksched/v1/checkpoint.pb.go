@@ -332,8 +332,10 @@ type CheckpointHeader struct {
 	DatasetKeyGenerations []uint64 `protobuf:"varint,30,rep,packed,name=dataset_key_generations,json=datasetKeyGenerations,proto3" json:"dataset_key_generations,omitempty"`
 	// For each of datasets, whether an administrator set its format.
 	DatasetExplicitFormats []bool `protobuf:"varint,31,rep,packed,name=dataset_explicit_formats,json=datasetExplicitFormats,proto3" json:"dataset_explicit_formats,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The last change ID of any other cluster that a restore has replaced.
+	LastAmbiguousChange uint64 `protobuf:"varint,40,opt,name=last_ambiguous_change,json=lastAmbiguousChange,proto3" json:"last_ambiguous_change,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -525,6 +527,13 @@ func (x *CheckpointHeader) GetDatasetExplicitFormats() []bool {
 		return x.DatasetExplicitFormats
 	}
 	return nil
+}
+
+func (x *CheckpointHeader) GetLastAmbiguousChange() uint64 {
+	if x != nil {
+		return x.LastAmbiguousChange
+	}
+	return 0
 }
 
 // CommitTime states that a number had been applied at an elapsed time.
@@ -1636,7 +1645,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0echange_details\x18\f \x01(\fH\x00R\rchangeDetails\x125\n" +
 	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06upload\x12K\n" +
 	"\fcall_receipt\x18\x0f \x01(\v2 .chunksched.v1.CallReceiptRecordB\x04\x88\xb5\x18\x03H\x00R\vcallReceiptB\b\n" +
-	"\x06record\"\xbd\a\n" +
+	"\x06record\"\xf7\a\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1666,7 +1675,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\vlost_number\x18\x1d \x01(\x04B\x04\x88\xb5\x18\x03R\n" +
 	"lostNumber\x12<\n" +
 	"\x17dataset_key_generations\x18\x1e \x03(\x04B\x04\x88\xb5\x18\x03R\x15datasetKeyGenerations\x12>\n" +
-	"\x18dataset_explicit_formats\x18\x1f \x03(\bB\x04\x88\xb5\x18\x03R\x16datasetExplicitFormats\"U\n" +
+	"\x18dataset_explicit_formats\x18\x1f \x03(\bB\x04\x88\xb5\x18\x03R\x16datasetExplicitFormats\x128\n" +
+	"\x15last_ambiguous_change\x18( \x01(\x04B\x04\x88\xb5\x18\x03R\x13lastAmbiguousChange\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +

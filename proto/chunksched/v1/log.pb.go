@@ -550,7 +550,8 @@ func (*Command_RecordOutcome) isCommand_Command() {}
 // Call identifies an API call across its attempts.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A hash of the caller's name and the call_id. Empty without one, and for submit_changes.
+	// A hash of the caller's name and the call_id. Empty without one. The requests of
+	// submit_changes have their own keys.
 	ReceiptKey  []byte `protobuf:"bytes,1,opt,name=receipt_key,json=receiptKey,proto3" json:"receipt_key,omitempty"`
 	RequestHash uint64 `protobuf:"fixed64,2,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
 	// The name whose limit the call's receipts count toward. Administrative calls share the empty one.
@@ -1064,7 +1065,7 @@ type DeleteDataset struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Author string                 `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
-	// As in DeleteDatasetRequest.
+	// If set, as in DeleteDatasetRequest.
 	PreviousDeletion *uint64 `protobuf:"varint,3,opt,name=previous_deletion,json=previousDeletion,proto3,oneof" json:"previous_deletion,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -1,0 +1,128 @@
+package state
+
+import (
+	"cmp"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file gives every attempt of an API call the outcome of the first, so that one
+// which arrives late has no effect.
+
+// CheckClusterID refuses a call that expects another cluster. An empty ID expects none.
+func (s *State) CheckClusterID(expected string) error {
+	if expected != "" && expected != s.clusterID {
+		return Errorf(Conflict, "the call is for cluster %q, but the schedulers now run cluster %q, whose change IDs name other changes: "+
+			"restore a backup if their disks were lost", expected, s.clusterID)
+	}
+	return nil
+}
+
+// CheckChangeID is CheckClusterID that also refuses an ID without its cluster, if two clusters have issued it.
+func (s *State) CheckChangeID(clusterID string, id uint64) error {
+	if clusterID == "" && id != 0 && id <= s.lastAmbiguousChange {
+		return Errorf(Conflict, "change ID %d is ambiguous, because a cluster that a restore replaced had it too: for this cluster's change, set cluster_id (--cluster-id) to %s", id, s.clusterID)
+	}
+	return s.CheckClusterID(clusterID)
+}
+
+// inheritCalls follows a restore.
+func (s *State) inheritCalls(replaced *State) {
+	s.calls.inheritReceipts(&replaced.calls)
+	s.lastAmbiguousChange = max(s.lastAmbiguousChange, replaced.lastAmbiguousChange)
+	if replaced.HasVersion3() && replaced.clusterID != s.clusterID {
+		s.lastAmbiguousChange = max(s.lastAmbiguousChange, replaced.lastChange)
+	}
+}
+
+// dispatchCall is dispatchCommand for the first attempt of a call.
+func (s *State) dispatchCall(command *pb.Command) error {
+	call, result := command.GetCall(), s.transaction.result
+	if call == nil || s.clusterID == "" {
+		return s.dispatchCommand(command)
+	}
+	if err := s.CheckClusterID(call.GetClusterId()); err != nil {
+		s.staged.Delete(command.GetSubmitChanges().GetStagingId())
+		return err
+	}
+	if command.GetSubmitChanges() != nil {
+		return s.dispatchSubmissionCall(command)
+	}
+	if earlier := s.calls.findReceipt(call.GetReceiptKey()); earlier != nil {
+		if earlier.requestHash != call.GetRequestHash() {
+			return Errorf(AlreadyExists, "the call_id was used for another request: use a new one for each call")
+		}
+		first := s.repeatOutcome(earlier)
+		result.IsRepeated, result.Claim, result.Submissions = true, earlier.message, []Submission{first}
+		return first.Err
+	}
+	if outcome := command.GetRecordOutcome(); outcome != nil {
+		s.calls.addReceipt(newCallReceipt(call.GetReceiptKey(), call, outcome))
+		result.Claim = outcome.GetMessage()
+		return DecodeRefusal(outcome)
+	}
+	if dataset, found := s.datasets.Get(command.GetCreateDataset().GetName()); found && dataset.isDeleted && len(call.GetReceiptKey()) == 0 {
+		// It could be a late attempt of the call that created the deleted dataset.
+		return Errorf(Invalid, "creating the deleted dataset %q again needs a call_id: set callId to a unique value, or upgrade the client", dataset.Name)
+	}
+	first := Submission{Err: s.dispatchCommand(command)}
+	if len(result.Submissions) > 0 {
+		first.Change = result.Submissions[0].Change
+	}
+	s.recordCallOutcome(call.GetReceiptKey(), call, first)
+	return first.Err
+}
+
+// dispatchSubmissionCall has a receipt for each request, because a call can span several log entries.
+func (s *State) dispatchSubmissionCall(command *pb.Command) error {
+	call, submit := command.GetCall(), command.GetSubmitChanges()
+	keys, hasCallID := submit.GetReceiptKeys(), len(call.GetReceiptKey()) > 0
+	if len(keys) != len(submit.GetRequests()) {
+		return Errorf(Invalid, "the command has %d receipt keys for %d requests", len(keys), len(submit.GetRequests()))
+	}
+	submissions := make([]Submission, len(keys))
+	remaining := &pb.SubmitChanges{StagingId: submit.GetStagingId(), StagedPartCount: submit.GetStagedPartCount(), Author: submit.GetAuthor()}
+	var remainingIndexes []int
+	for index, request := range submit.GetRequests() {
+		earlier := s.calls.findReceipt(keys[index])
+		switch {
+		case earlier == nil:
+			remaining.Requests, remainingIndexes = append(remaining.Requests, request), append(remainingIndexes, index)
+		case hasCallID:
+			submissions[index] = s.repeatOutcome(earlier)
+		default:
+			submissions[index].Err = Errorf(earlier.errorCode,
+				"%s (the first outcome of this request; to have it evaluated again, set a new call_id or idempotency key)", earlier.message)
+		}
+	}
+	if len(remainingIndexes) == 0 {
+		s.staged.Delete(submit.GetStagingId())
+	} else if err := s.applySubmitChanges(remaining, command.GetRecordsDeletions()); err != nil {
+		return err
+	}
+	for position, index := range remainingIndexes {
+		submissions[index] = s.transaction.result.Submissions[position]
+		// Without a call ID, the idempotency key's receipt covers a success, and a restore discards it with the change.
+		if hasCallID || submissions[index].Err != nil {
+			s.recordCallOutcome(keys[index], call, submissions[index])
+		}
+	}
+	s.transaction.result.Submissions = submissions
+	return nil
+}
+
+func (s *State) recordCallOutcome(key []byte, call *pb.Call, first Submission) {
+	outcome := cmp.Or(EncodeRefusal(first.Err), &pb.CallOutcome{Change: first.Change.GetId()})
+	if ErrorCode(outcome.GetErrorCode()) != Unavailable {
+		s.calls.addReceipt(newCallReceipt(key, call, outcome))
+	}
+}
+
+func (s *State) repeatOutcome(earlier *callReceipt) (first Submission) {
+	if earlier.errorCode != 0 {
+		first.Err = &Error{Code: earlier.errorCode, Message: earlier.message}
+	} else if earlier.change != 0 {
+		first.Change, first.Err = s.GetChange(earlier.change)
+	}
+	return first
+}

@@ -1,0 +1,75 @@
+package state_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func newCall(owner, key string) *pb.Call { return &pb.Call{Owner: owner, ReceiptKey: []byte(key)} }
+
+func TestLateAttemptAffectsNoLaterFailureOrDrain(t *testing.T) {
+	f := newRerunFixture(t)
+	worker := f.AddWorkers(1, 100)[0]
+	attempts := []*pb.Command{
+		{Call: newCall("", "dead"), Command: &pb.Command_MarkDead{MarkDead: &pb.MarkDead{}}},
+		{Call: newCall("", "drain"), Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: worker.Name, Draining: true}}},
+	}
+	for _, attempt := range attempts {
+		f.MustRun(attempt)
+	}
+	f.MustRun(&pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: worker.Name}}})
+	f.SetLiveness(worker, state.Suspect)
+	f.reloadCheckpoint()
+	for _, attempt := range attempts {
+		f.MustRun(attempt)
+	}
+	assert.Equal(t, state.Suspect, f.Worker(worker.ID).Liveness)
+	assert.False(t, f.Worker(worker.ID).Draining)
+}
+
+func TestReceiptsOfOneOwnerDisplaceNoOthers(t *testing.T) {
+	f := newRerunFixture(t)
+	recordRefusal := func(call *pb.Call, message string) error {
+		return f.Run(&pb.Command{Call: call, Command: &pb.Command_RecordOutcome{RecordOutcome: &pb.CallOutcome{ErrorCode: uint32(state.NotFound), Message: message}}}).Err
+	}
+	require.EqualError(t, recordRefusal(newCall("other", "kept"), "first"), "first")
+	message := strings.Repeat("x", 2000)
+	for index := range 30_000 {
+		require.Error(t, recordRefusal(newCall("flooding", fmt.Sprint(index)), message))
+	}
+	f.reloadCheckpoint()
+	assert.EqualError(t, recordRefusal(newCall("other", "kept"), "second"), "first")
+	assert.EqualError(t, recordRefusal(newCall("flooding", "0"), "second"), "second")
+	assert.EqualError(t, recordRefusal(newCall("flooding", "2000"), "second"), message[:1024])
+}
+
+func TestStagingOutlivesTermsUntilItExpires(t *testing.T) {
+	f := newRerunFixture(t)
+	stageParts := func(id uint64) *pb.Command {
+		for _, index := range []int64{0, 0, 1, 0, 1} {
+			part := &pb.ChangeRequest{Add: []*pb.ChunkSpec{f.NewChunk(index, index+1, 1)}}
+			stage := &pb.StageChunks{StagingId: id, Part: part, PartIndex: uint32(index), ExpiresAtNanoseconds: int64(time.Minute)}
+			require.NoError(t, f.Apply(uint64(100+index), &pb.Command{Command: &pb.Command_StageChunks{StageChunks: stage}}).Err)
+			f.reloadCheckpoint()
+		}
+		return &pb.Command{Call: newCall("", "import"), Command: &pb.Command_SubmitChanges{SubmitChanges: &pb.SubmitChanges{
+			Requests: []*pb.ChangeRequest{{Dataset: statetest.DatasetName}}, StagingId: id, StagedPartCount: 2, ReceiptKeys: [][]byte{{byte(id)}},
+		}}}
+	}
+	completed, abandoned := stageParts(1), stageParts(2)
+	for range 2 {
+		assert.EqualValues(t, 2, f.MustRun(completed).Submissions[0].Change.GetAddedCount())
+	}
+	commitInterval(f.Fixture, time.Minute, 0)
+	assert.ErrorContains(t, f.Run(abandoned).Err, "being staged")
+	assert.Equal(t, 1, f.PendingChangeCount())
+}
