@@ -97,6 +97,7 @@ func TestObjectThatNoWorkerReadsIsHashedBeforeVisibility(t *testing.T) {
 
 	// The worker links its retired copy.
 	request.Add[0].Url, request.Force = c.originURL+"/copy.jsonl", true
+	request.Add[0].Root = fmt.Sprintf("%x", blake3.Sum256([]byte(buildRow(1))))
 	c.writeObject("copy.jsonl", `{"key": 1}`)
 	require.Contains(t, c.waitForEnd(m, request).Error, "SHA-256")
 	require.Contains(t, c.waitForEnd(m, addPatch(request)).Error, "SHA-256")

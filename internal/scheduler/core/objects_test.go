@@ -64,6 +64,25 @@ func TestAdoptedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
 	}
 }
 
+func TestAdoptionDuringAnUpgradeWaitsForItsCheck(t *testing.T) {
+	commandVersion := uint32(2)
+	h := newHarnessAtVersion(t, 0, &commandVersion)
+	h.addWorkers(3, false)
+	h.submitChunk(3, nil)
+	for _, worker := range h.workers {
+		worker.session, worker.incarnation, worker.findings.Spec = 2, 0, &pb.WorkerSpec{Adopts: true}
+	}
+	h.runFor(5 * time.Second)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.runFor(5 * time.Second)
+	require.Contains(t, h.getChange().GetWaitingReason(), "every scheduler is upgraded")
+	commandVersion = state.CommandVersion
+	h.runFor(10 * time.Second)
+	require.Equal(t, state.Pending, h.getVersion().Phase)
+	h.answerCheck(state.ObjectPresent, "")
+	assert.Equal(t, state.Visible, h.getVersion().Phase)
+}
+
 // answerChecksFor gives every check the same answer for duration.
 func (h *harness) answerChecksFor(duration time.Duration, result pb.ObjectState, message string) {
 	for end := h.now + duration; h.now < end; h.runFor(100 * time.Millisecond) {

@@ -252,7 +252,7 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 		p.recordLoss(current)
 	}
 	// The state skips the publication if this step leaves the version unverified after all.
-	isVerified := task.verifiedIn == p.stepCount || p.state.ExplainUnverified(version) == ""
+	isVerified := task.verifiedIn == p.stepCount || p.state.ExplainWithheld(version) == ""
 	if task.verifiedIn == p.stepCount {
 		p.markDirty(task)
 	}

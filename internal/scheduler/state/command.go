@@ -91,6 +91,7 @@ func (s *State) migrateFromVersion(formerVersion uint32) {
 	}
 	if formerVersion < 3 && s.HasVersion3() {
 		s.migrateChanges()
+		s.migrateAdoptions()
 	}
 }
 

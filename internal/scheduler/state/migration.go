@@ -19,3 +19,28 @@ func (s *State) beginFirstMigration() {
 		s.touchSettings()
 	}
 }
+
+// ExplainWithheld extends ExplainUnverified by what only the leader enforces.
+func (s *State) ExplainWithheld(version *Version) string {
+	if !s.HasVersion3() && s.mayBeAdopted(version) {
+		return "the object of an adopted file is checked only once every scheduler is upgraded"
+	}
+	return s.ExplainUnverified(version)
+}
+
+func (s *State) mayBeAdopted(version *Version) bool {
+	return s.needsObjectRead(version) && !version.Change.NewObjects &&
+		version.count(func(replica *Replica) bool { return replica.Worker.Spec.GetAdopts() }) > 0
+}
+
+// migrateAdoptions follows the raise to command version 3.
+func (s *State) migrateAdoptions() {
+	for change := range s.PendingChanges() {
+		for _, version := range change.Adds {
+			if s.mayBeAdopted(version) {
+				s.touchVersion(version)
+				version.Object = ObjectAdopted
+			}
+		}
+	}
+}
