@@ -252,7 +252,8 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 		p.recordLoss(current)
 	}
 	// The state skips the publication if this step leaves the version unverified after all.
-	isVerified := task.verifiedIn == p.stepCount || p.state.ExplainWithheld(version) == ""
+	isVerified := task.verifiedIn == p.stepCount || p.state.ExplainUnverified(version) == ""
+	isVerified = isVerified && p.state.ExplainUncheckedAdoption(version) == ""
 	if task.verifiedIn == p.stepCount {
 		p.markDirty(task)
 	}

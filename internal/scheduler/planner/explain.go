@@ -127,7 +127,7 @@ func (p *Planner) ExplainVersion(version *state.Version) string {
 	case task.failureMessage != "" && p.now < task.retryAt:
 		return task.describeFailure()
 	case version.Phase == state.Pending:
-		return p.state.ExplainWithheld(version)
+		return cmp.Or(p.state.ExplainUnverified(version), p.state.ExplainUncheckedAdoption(version))
 	case task.isBelowFloor:
 		return "waiting for silent workers to return, or for repair_delay"
 	}

@@ -20,12 +20,12 @@ func (s *State) beginFirstMigration() {
 	}
 }
 
-// ExplainWithheld extends ExplainUnverified by what only the leader enforces.
-func (s *State) ExplainWithheld(version *Version) string {
+// ExplainUncheckedAdoption returns why the leader withholds a version that the state would publish, or "".
+func (s *State) ExplainUncheckedAdoption(version *Version) string {
 	if !s.HasVersion3() && s.mayBeAdopted(version) {
 		return "the object of an adopted file is checked only once every scheduler is upgraded"
 	}
-	return s.ExplainUnverified(version)
+	return ""
 }
 
 func (s *State) mayBeAdopted(version *Version) bool {
