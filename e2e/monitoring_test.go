@@ -121,7 +121,7 @@ func TestLeaderLogsFailedChangesAndSettings(t *testing.T) {
 	for _, pattern := range []string{
 		`msg="worker status changed" worker=worker-2 .* connected=true`,
 		`msg="settings changed" .*pause_rebalance:true`,
-		`level=WARN msg="change failed" change=1 dataset=events error=.*attempts`,
+		`level=WARN msg="change failed" change=1 dataset=events error=.*/missing: status 404`,
 	} {
 		waitUntil(t, "a scheduler logs "+pattern, func() bool {
 			var logs string
