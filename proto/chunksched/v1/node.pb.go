@@ -2051,8 +2051,11 @@ type GatewayReport struct {
 	UnansweredReads []*WorkerFault `protobuf:"bytes,11,rep,name=unanswered_reads,json=unansweredReads,proto3" json:"unanswered_reads,omitempty"`
 	// Until the stream has delivered a heartbeat: the revoked names of the gateway's snapshot, if it has one.
 	FormerRevocations *RevokedNames `protobuf:"bytes,12,opt,name=former_revocations,json=formerRevocations,proto3" json:"former_revocations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Workers whose engine output differed from that of two other operators. A nondeterministic
+	// query causes this too, so status only names them.
+	OutvotedWorkers []*WorkerFault `protobuf:"bytes,15,rep,name=outvoted_workers,json=outvotedWorkers,proto3" json:"outvoted_workers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
@@ -2165,6 +2168,13 @@ func (x *GatewayReport) GetUnansweredReads() []*WorkerFault {
 func (x *GatewayReport) GetFormerRevocations() *RevokedNames {
 	if x != nil {
 		return x.FormerRevocations
+	}
+	return nil
+}
+
+func (x *GatewayReport) GetOutvotedWorkers() []*WorkerFault {
+	if x != nil {
+		return x.OutvotedWorkers
 	}
 	return nil
 }
@@ -3498,7 +3508,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xbe\x04\n" +
+	"\x06update\"\x85\x05\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3513,7 +3523,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rfeature_level\x18\n" +
 	" \x01(\rR\ffeatureLevel\x12E\n" +
 	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\x12J\n" +
-	"\x12former_revocations\x18\f \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\"$\n" +
+	"\x12former_revocations\x18\f \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\x12E\n" +
+	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\"$\n" +
 	"\fRevokedNames\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
 	"\fVersionReads\x12\x18\n" +
@@ -3753,43 +3764,44 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	14, // 39: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	14, // 40: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
 	26, // 41: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
-	43, // 42: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	52, // 43: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	30, // 44: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	31, // 45: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	29, // 46: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	49, // 47: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	53, // 48: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	49, // 49: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	35, // 50: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	12, // 51: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	25, // 52: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	33, // 53: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	54, // 54: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	49, // 55: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	41, // 56: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	42, // 57: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	46, // 58: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	22, // 59: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 60: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	23, // 61: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	18, // 62: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	20, // 63: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	32, // 64: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	37, // 65: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	39, // 66: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 67: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	24, // 68: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	19, // 69: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	21, // 70: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	36, // 71: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	38, // 72: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	40, // 73: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	67, // [67:74] is the sub-list for method output_type
-	60, // [60:67] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	14, // 42: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	43, // 43: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	52, // 44: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	30, // 45: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	31, // 46: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	29, // 47: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	49, // 48: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	53, // 49: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	49, // 50: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	35, // 51: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	12, // 52: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	25, // 53: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	33, // 54: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	54, // 55: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	49, // 56: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	41, // 57: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	42, // 58: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	46, // 59: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	22, // 60: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 61: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	23, // 62: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	18, // 63: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	20, // 64: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	32, // 65: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	37, // 66: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	39, // 67: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 68: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	24, // 69: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	19, // 70: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	21, // 71: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	36, // 72: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	38, // 73: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	40, // 74: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	68, // [68:75] is the sub-list for method output_type
+	61, // [61:68] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
