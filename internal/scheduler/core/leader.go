@@ -141,7 +141,7 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 	l.barrierCount++
 	l.extraBarrierAt = timeline.Never
 	if isPeriodic {
-		l.nextBarrierAt = advanceDeadline(l.nextBarrierAt, l.settings.HeartbeatInterval, now)
+		l.nextBarrierAt = advanceDeadline(l.nextBarrierAt, l.getBarrierPeriod(), now)
 		barrier.Watermark = l.workers.computeWatermark()
 		l.expireSilentGateways(now)
 		l.commitTimers(barrier, now)

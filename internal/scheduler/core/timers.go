@@ -76,6 +76,12 @@ func resumeTimer(milliseconds int64, now time.Duration) time.Duration {
 	return now - time.Duration(milliseconds)*time.Millisecond
 }
 
+// getBarrierPeriod doubles from the start of a term up to heartbeat_interval. The time
+// after a term's last periodic barrier is lost, so a short term would otherwise count nothing.
+func (l *leader) getBarrierPeriod() time.Duration {
+	return min(max(l.nextBarrierAt-l.startedAt, l.settings.HeartbeatInterval/8), l.settings.HeartbeatInterval)
+}
+
 // commitTimers adds the time since the last periodic barrier, and the running timers, to barrier.
 func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 	barrier.ElapsedNanoseconds, barrier.ElapsedSince = int64(min(now-l.intervalStartedAt, l.getPauseThreshold())), l.intervalNumber

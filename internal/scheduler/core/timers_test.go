@@ -22,6 +22,10 @@ var disturbances = map[string]func(*harness){
 		h.core.BecomeLeader(1, h.now)
 		h.runFor(3 * time.Second)
 	},
+	"failover every 1.4 s": func(h *harness) {
+		h.core.BecomeLeader(1, h.now)
+		h.runFor(1400 * time.Millisecond)
+	},
 	"follower silent for 4 s in 10": func(h *harness) {
 		for range 6 {
 			h.reportFaults(nil, h.machine.State().Number(), "remote")

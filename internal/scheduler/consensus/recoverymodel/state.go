@@ -76,7 +76,7 @@ type disk struct {
 type node struct {
 	machine
 	role role
-	// incarnation numbers the node's recoveries from 1. peerIncarnations has 0 for an unknown one.
+	// incarnation identifies the node's recovery. peerIncarnations has 0 for an unknown one.
 	incarnation                           uint8
 	peerIncarnations                      [nodeCount]uint8
 	isUnconfirmed, hasProof, isMarkActive bool
