@@ -29,7 +29,7 @@ func newCSVReader(text string, separator rune) *csv.Reader {
 // and neither result for any other line.
 func detectLayout(line string) (*layout, error) {
 	var headerError error
-	for _, separator := range ",;\t|" {
+	for _, separator := range cellSeparators {
 		cells, err := newCSVReader(line, separator).Read()
 		if err != nil {
 			continue
@@ -74,6 +74,7 @@ func (l *layout) parseRecords(text string, firstLine int) ([]entry, error) {
 	reader := newCSVReader(text, l.separator)
 	var entries []entry
 	for {
+		offset := reader.InputOffset()
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return entries, nil
@@ -83,22 +84,21 @@ func (l *layout) parseRecords(text string, firstLine int) ([]entry, error) {
 		}
 		line, _ := reader.FieldPos(0)
 		line += firstLine - 1
+		isComment, err := l.detectComment(strings.TrimLeft(text[offset:reader.InputOffset()], " \n"), line)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
 		parsed, err := l.parseCells(cells)
 		switch {
-		case err == nil && !l.isComment(cells):
+		case isComment || areBlank(cells):
+		case err == nil:
 			parsed.line = line
 			entries = append(entries, parsed)
-		case areBlank(cells) || l.isComment(cells):
 		case slices.Equal(findColumns(cells), l.columns): // Concatenated files repeat the header.
 		default:
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
 	}
-}
-
-// isComment does not mistake a value such as "#12" in an ignored first column for a comment.
-func (l *layout) isComment(cells []string) bool {
-	return strings.HasPrefix(cells[0], "#") && isSkipped(strings.Join(cells, ",")) && (l.columns[0] >= 0 || len(cells) < len(l.columns))
 }
 
 func (l *layout) parseCells(cells []string) (entry, error) {

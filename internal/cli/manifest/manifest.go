@@ -4,7 +4,7 @@
 // format, blake3, and together patch_url, patch_size and base_sha256. Field names
 // ignore letter case, spaces, hyphens and underscores, and other fields are
 // ignored. A title above the records, blank lines and lines that
-// start with # are skipped. Every error names its line.
+// start with # are skipped, unless they may be records. Every error names its line.
 package manifest
 
 import (
@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -29,8 +28,6 @@ const (
 	// maxTitleLines is the number of lines that may precede the header or first record.
 	maxTitleLines = 100
 )
-
-var digestPattern = regexp.MustCompile(`[0-9A-Fa-f]{64}`)
 
 // entry is a chunk and the line that describes it.
 type entry struct {
@@ -60,6 +57,7 @@ func Read(source io.Reader) ([]*pb.ChunkSpec, error) {
 // parseText skips the title, and selects the format by the first line after it.
 func parseText(text string) ([]entry, error) {
 	var headerError error
+	var precedingLines []string
 	for number := 1; text != "" && number <= maxTitleLines; number++ {
 		line, rest, _ := strings.Cut(text, "\n")
 		trimmed := strings.TrimSpace(line)
@@ -69,6 +67,11 @@ func parseText(text string) ([]entry, error) {
 		layout, err := detectLayout(line)
 		switch {
 		case layout != nil:
+			if digestPattern.MatchString(line) { // There is no header.
+				if err := cmp.Or(headerError, layout.checkTitle(precedingLines)); err != nil {
+					return nil, err
+				}
+			}
 			return layout.parseRecords(text, number)
 		case isSkipped(trimmed):
 		case trimmed == "[" || strings.HasPrefix(trimmed, "[{"):
@@ -80,17 +83,12 @@ func parseText(text string) ([]entry, error) {
 		case digestPattern.MatchString(line):
 			// Skipping a record as if it were a title would lose a chunk.
 			return nil, cmp.Or(headerError, fmt.Errorf("line %d: found a record before a header with the columns %s", number, requiredFieldList))
+		case resemblesRecord(line):
+			return nil, cmp.Or(headerError, newAmbiguousTitleError(number))
 		}
-		text = rest
+		text, precedingLines = rest, append(precedingLines, line)
 	}
 	return nil, cmp.Or(headerError, errors.New("found no JSON object, and no CSV header with the columns "+requiredFieldList))
-}
-
-// isSkipped recognizes a blank line or a comment. A record whose first cell is a
-// spreadsheet error, such as #REF! or ####, is neither: skipping it would lose a chunk.
-func isSkipped(trimmedLine string) bool {
-	text, hasMarker := strings.CutPrefix(trimmedLine, "#")
-	return trimmedLine == "" || hasMarker && (!digestPattern.MatchString(text) || strings.ContainsAny(text[:1], " -{0123456789"))
 }
 
 func sortEntries(entries []entry) ([]*pb.ChunkSpec, error) {

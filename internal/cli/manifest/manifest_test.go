@@ -55,7 +55,9 @@ func TestReadGivesTheSameChunksForEverySpelling(t *testing.T) {
 		"comments":             "# made by etl\n" + header + "#0,1,c,1,HASH\n" + firstRow + secondRow,
 		"concatenated":         header + firstRow + header + secondRow + firstRow,
 		"upper case":           "Start,END, URL ,Size,SHA-256\n" + strings.ReplaceAll(firstRow+secondRow, "HASH", "UPPERHASH"),
-		"other columns":        "id,sha256,size,url,end,start,\n#1,HASH,10,a/é.jsonl,1000000,-5,\n#2,HASH,0,b.bin,9007199254740993,1000000,\n",
+		"other columns":        "id,sha256,size,url,end,start,\n\"#1\",HASH,10,a/é.jsonl,1000000,-5\n# March\n\"two\nlines\",HASH,0,b.bin,9007199254740993,1000000,\n",
+		"title without header": "sep=,\nBackfill of 2024,,,,\n" + firstRow + secondRow,
+		"title with numbers":   "Backfill, 2024, 3\n" + cleanCSV,
 		"spreadsheet integers": header + "-5.0,\"1,000,000\",a/é.jsonl,10.00,HASH\n1 000 000,9007199254740993,b.bin,0,HASH\n",
 		"JSON strings":         strings.NewReplacer(":-5,", `:"-5","note":[1],`, `"url"`, `"URL"`).Replace(cleanJSON),
 	} {
@@ -99,6 +101,30 @@ func TestReadNamesTheLineAndTheCause(t *testing.T) {
 	} {
 		_, err := Read(strings.NewReader(expandDigests(text)))
 		assert.ErrorContains(t, err, expected, "manifest %.200q", text)
+	}
+}
+
+func TestReadRefusesLinesThatMayBeRecords(t *testing.T) {
+	const ticketHeader = "ticket,start,end,url,size,sha256,note\n"
+	for text, expected := range map[string]string{
+		"0,5,a,1,\n" + secondRow:                                "line 1: found a title or an invalid record",
+		"Title\n0,5\n" + secondRow:                              "line 2: found a title or an invalid record",
+		",,a,,\n" + secondRow:                                   "line 1: found a title or an invalid record",
+		"0;5;a;1;abc\n" + secondRow:                             "line 1: found a title or an invalid record",
+		"#N/A,5,a,1,#N/A\n" + secondRow:                         "line 1: found a title or an invalid record",
+		"0,5,a,1,\n" + cleanCSV:                                 "line 1: found a title or an invalid record",
+		"size,end,url,start,hash\n0,5,a,1,HASH":                 "line 1: the header has no column sha256",
+		cleanCSV + "#REF!,5,a,1,#REF!":                          `line 4: start "#REF!"`,
+		cleanCSV + "#REF!,#REF!,#REF!,#REF!,#REF!":              `line 4: start "#REF!"`,
+		ticketHeader + "#42,0,5,a,1,HASH":                       "line 2: found a comment or a record",
+		ticketHeader + "#42,0,5,a,1,":                           "line 2: found a comment or a record",
+		ticketHeader + "# day-2,0,5,a,1,HASH,x":                 "line 2: found a comment or a record",
+		"url,start,end,size,sha256\n#1,0,5,1,HASH":              "line 2: found a comment or a record",
+		ticketHeader + "1,0,5,a,1,HASH,\"\n2,5,9,b,1,HASH,\"\n": "line 2: a quoted value includes line 3",
+		cleanCSV + "# a,\"\n5,9,b,1,HASH,\"\n":                  "line 4: a quoted value includes line 5",
+	} {
+		_, err := Read(strings.NewReader(expandDigests(text)))
+		assert.ErrorContains(t, err, expected, "manifest %q", text)
 	}
 }
 
