@@ -22,6 +22,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"golang.org/x/time/rate"
 
+	"github.com/fathom-archive/chunksched/internal/base/redact"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
@@ -54,7 +55,7 @@ type Config struct {
 	// AttemptTimeout is how long a node may take before the next one is tried. A
 	// scheduler that answers no probe is left after about a third of it. It doubles
 	// after each timeout, so that a slow call completes too. A request to a scheduler
-	// gets it once more for each 256 KiB.
+	// gets it once more for each 256 KiB. An answer that stalls for ten times as long is incomplete.
 	AttemptTimeout time.Duration
 	// ClusterID is the Change.ClusterId of the change IDs that the caller passes. Empty selects
 	// that of the first change that the client sees. Schedulers that have lost all disks run
@@ -79,9 +80,10 @@ type Client struct {
 	// lastAttemptAnswered means that the last attempt on a scheduler got a response.
 	lastAttemptAnswered atomic.Bool
 	// minSnapshot is the highest snapshot number seen.
-	minSnapshot    atomic.Uint64
-	renewal        rate.Sometimes
-	staleFailovers *rate.Limiter
+	minSnapshot atomic.Uint64
+	renewal     rate.Sometimes
+	// gatewayNames are the URLs of the gateways, without their passwords.
+	gatewayNames []string
 }
 
 // Open returns a client for the configuration file at path.
@@ -98,20 +100,22 @@ func New(config Config) (*Client, error) {
 	if len(config.Schedulers) == 0 && len(config.Gateways) == 0 {
 		return nil, errors.New("the client configuration names no scheduler and no gateway")
 	}
-	for _, gateway := range config.Gateways {
+	gatewayNames := make([]string, len(config.Gateways))
+	for index, gateway := range config.Gateways {
+		gatewayNames[index] = redact.RemovePassword(gateway)
 		if parsed, err := url.Parse(gateway); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-			return nil, fmt.Errorf("invalid gateway %q: expected a URL such as https://gateway.example.org", gateway)
+			return nil, fmt.Errorf("invalid gateway %q: expected a URL such as https://gateway.example.org", gatewayNames[index])
 		}
 	}
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, DefaultAttemptTimeout)
 	c := &Client{
-		config:         config,
-		renewal:        rate.Sometimes{Interval: time.Hour},
-		staleFailovers: rate.NewLimiter(rate.Every(staleFailoverInterval), 1),
-		schedulers:     openSchedulerList(config),
-		originHTTP:     origin.NewHTTPClient(config.credentials),
-		gatewayHTTP:    &http.Client{Transport: newTransport(config.GatewayTLS)},
+		config:       config,
+		renewal:      rate.Sometimes{Interval: time.Hour},
+		gatewayNames: gatewayNames,
+		schedulers:   openSchedulerList(config),
+		originHTTP:   origin.NewHTTPClient(config.credentials),
+		gatewayHTTP:  &http.Client{Transport: newTransport(config.GatewayTLS)},
 	}
 	if config.ClusterID != "" {
 		c.clusterID.Store(&config.ClusterID)

@@ -13,7 +13,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
@@ -21,10 +20,14 @@ import (
 
 const (
 	maxProblemBytes = 64 << 10
-	// staleFailoverInterval limits the searches for a gateway that is not stale. In an outage of
-	// the schedulers there is none, and each query would otherwise go to every gateway.
-	staleFailoverInterval = 10 * time.Second
+	// stallTimeoutFactor, times Config.AttemptTimeout, limits one Read of an answer. It
+	// lets a gateway try several replicas of a chunk.
+	stallTimeoutFactor = 10
 )
+
+// ErrStale means that only gateways without contact to the schedulers responded, and
+// that Query.AllowStale is not set.
+var ErrStale = errors.New("no current gateway responded, and a stale one may have rows that were corrected or deleted since; to accept them, set AllowStale (--allow-stale)")
 
 // ErrIncomplete means that an answer broke off. The rows read so far are a prefix
 // of the answer, and the last of them may be cut short.
@@ -43,6 +46,11 @@ type Query struct {
 	Dataset string
 	// From and To select the whole dataset if both are zero.
 	From, To int64
+	// IsFromLiteral and IsToLiteral make DatasetStart and DatasetEnd ordinary keys.
+	IsFromLiteral, IsToLiteral bool
+	// AllowStale accepts the response of a gateway that is out of contact with the
+	// schedulers, if no other gateway has a current one.
+	AllowStale bool
 	// AllowGaps accepts a range that visible chunks do not fully cover.
 	AllowGaps bool
 	// MinSnapshot raises the client's own lower bound on the snapshot number.
@@ -55,6 +63,8 @@ type QueryError struct {
 	// Code is stable, and meant for programs.
 	Code   string `json:"code"`
 	Detail string `json:"detail"`
+	// Stale is as in Answer.
+	Stale bool `json:"-"`
 }
 
 func (e *QueryError) Error() string { return e.Detail }
@@ -67,14 +77,19 @@ type Answer struct {
 	// client has found no other. The rows may have been corrected since.
 	Stale bool
 
-	body   io.ReadCloser
-	cancel context.CancelFunc
+	body         io.ReadCloser
+	cancel       context.CancelFunc
+	stallTimeout time.Duration
 	// isInsideRow means that the last byte read is no line feed.
 	isInsideRow bool
 }
 
 func (a *Answer) Read(buffer []byte) (int, error) {
+	stallTimer := time.AfterFunc(a.stallTimeout, a.cancel)
 	length, err := a.body.Read(buffer)
+	if !stallTimer.Stop() {
+		err = fmt.Errorf("the gateway has sent nothing for %s", a.stallTimeout)
+	}
 	if length > 0 {
 		a.isInsideRow = buffer[length-1] != '\n'
 	}
@@ -105,7 +120,8 @@ func (c *Client) QueryRows(ctx context.Context, query Query) (answer *Answer, er
 }
 
 // ReadRows returns a whole answer and its snapshot number. Unlike QueryRows, it
-// also starts again on another gateway when an answer breaks off, and it omits Answer.Stale.
+// also starts again on another gateway when an answer breaks off. With
+// Query.AllowStale, only QueryRows tells whether the answer is stale.
 func (c *Client) ReadRows(ctx context.Context, query Query) (rows []byte, snapshot uint64, err error) {
 	err = c.retryGateway(ctx, query, func(answer *Answer) error {
 		defer answer.Close()
@@ -123,90 +139,83 @@ func (c *Client) retryGateway(ctx context.Context, query Query, consumeAnswer fu
 	if len(c.config.Gateways) == 0 {
 		return errors.New("the client configuration names no gateway")
 	}
-	// retry would store the index that it chose, and not the one that replaced a stale answer.
-	var firstIndex atomic.Int64
-	firstIndex.Store(c.gatewayIndex.Load())
-	return c.retry(ctx, c.config.Gateways, &firstIndex, func(index int, timeout time.Duration) error {
-		answer, err := c.requestRows(ctx, c.config.Gateways[index], query, timeout)
-		if _, isTransient := errors.AsType[transientError](err); !isTransient {
-			// A concurrent query may have left this gateway meanwhile, because it is stale.
-			c.gatewayIndex.CompareAndSwap(firstIndex.Load(), int64(index))
+	if query.From > query.To {
+		return fmt.Errorf("invalid range: From %d exceeds To %d; for no upper bound, set To to DatasetEnd", query.From, query.To)
+	}
+	search := gatewaySearch{allowStale: query.AllowStale, untriedCount: len(c.config.Gateways)}
+	defer search.stale.closeAnswer()
+	var isTransient bool
+	err := c.retry(ctx, c.gatewayNames, &c.gatewayIndex, func(index int, timeout time.Duration) error {
+		response := search.selectResponse(c.requestRows(ctx, index, query, timeout))
+		if response.err == nil {
+			response.err = consumeAnswer(response.answer)
 		}
-		if err != nil {
-			return err
-		}
-		if answer.Stale {
-			answer = c.replaceStaleAnswer(ctx, answer, index, query)
-		}
-		return consumeAnswer(answer)
+		_, isTransient = errors.AsType[transientError](response.err)
+		return response.err
 	})
-}
-
-// replaceStaleAnswer makes one attempt on each other gateway. It returns stale if none is current.
-func (c *Client) replaceStaleAnswer(ctx context.Context, stale *Answer, staleIndex int, query Query) *Answer {
-	if !c.staleFailovers.Allow() {
-		return stale
+	if isTransient {
+		return search.explainFailure(err)
 	}
-	for offset := 1; offset < len(c.config.Gateways); offset++ {
-		index := (staleIndex + offset) % len(c.config.Gateways)
-		answer, err := c.requestRows(ctx, c.config.Gateways[index], query, c.config.AttemptTimeout)
-		if err != nil {
-			continue
-		}
-		if !answer.Stale {
-			c.gatewayIndex.Store(int64(index))
-			_ = stale.Close()
-			return answer
-		}
-		_ = answer.Close()
-	}
-	return stale
+	return err
 }
 
 // requestRows applies timeout to the response header only.
-func (c *Client) requestRows(ctx context.Context, gateway string, query Query, timeout time.Duration) (answer *Answer, err error) {
-	if query.From > query.To {
-		return nil, fmt.Errorf("invalid range: From %d exceeds To %d; for no upper bound, set To to DatasetEnd", query.From, query.To)
-	}
+func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query, timeout time.Duration) (result gatewayResponse) {
 	query.MinSnapshot = max(query.MinSnapshot, c.minSnapshot.Load())
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
-		if err != nil {
-			cancel()
+		if result.err != nil {
+			cancel() // That releases the body.
 		}
 	}()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, query.buildURL(gateway), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, query.buildURL(c.config.Gateways[gatewayIndex]), nil)
 	if err != nil {
-		return nil, err
+		return gatewayResponse{err: err}
 	}
 	headerTimer := time.AfterFunc(timeout, cancel)
 	defer headerTimer.Stop()
 	response, err := c.gatewayHTTP.Do(request)
+	var problem *QueryError
 	if err == nil && response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		return nil, readProblem(response)
+		problem = readProblem(response)
 	}
-	// Cancelling the context releases the body on the error paths below.
-	if !headerTimer.Stop() {
-		return nil, transientError{error: fmt.Errorf("no answer within %s", timeout), timedOut: true}
-	}
-	if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err); isUntrusted {
-		err = fmt.Errorf("%w: if the gateway's CA is private, set gateway_ca in the client configuration", err)
+	if !headerTimer.Stop() && problem == nil {
+		return gatewayResponse{err: transientError{error: fmt.Errorf("no answer within %s", timeout), timedOut: true}}
 	}
 	if err != nil {
-		_, isRejected := errors.AsType[*tls.CertificateVerificationError](err)
-		return nil, transientError{error: err, isNodeUnusable: isRejected}
+		return gatewayResponse{err: classifyTransportError(err)}
 	}
-	if httpserver.IsCloseDelimited(response) {
-		return nil, fmt.Errorf("the answer of %s has neither a Content-Length nor chunked encoding, so a truncation would go undetected: configure its proxy for HTTP/1.1", gateway)
+	if problem == nil && httpserver.IsCloseDelimited(response) {
+		return gatewayResponse{err: fmt.Errorf(
+			"the answer of %s has neither a Content-Length nor chunked encoding, so a truncation would go undetected: configure its proxy for HTTP/1.1", c.gatewayNames[gatewayIndex])}
 	}
 	header := response.Header.Get("Chunksched-Snapshot")
 	snapshot, err := strconv.ParseUint(header, 10, 64)
-	if err != nil || snapshot < query.MinSnapshot {
-		return nil, transientError{error: fmt.Errorf("header Chunksched-Snapshot is %q: expected at least %d", header, query.MinSnapshot)}
+	if err == nil && snapshot >= query.MinSnapshot {
+		c.observeSnapshot(snapshot)
+		result.isStale = response.Header.Get("Chunksched-Stale") == "true"
+		result.isCurrent = !result.isStale
+	} else if problem == nil || header != "" && !isTransientStatus(problem.Status) {
+		return gatewayResponse{err: transientError{error: fmt.Errorf("header Chunksched-Snapshot is %q: expected at least %d", header, query.MinSnapshot)}}
 	}
-	c.observeSnapshot(snapshot)
-	return &Answer{Snapshot: snapshot, Stale: response.Header.Get("Chunksched-Stale") == "true", body: response.Body, cancel: cancel}, nil
+	if problem == nil {
+		result.answer = &Answer{Snapshot: snapshot, Stale: result.isStale, body: response.Body, cancel: cancel, stallTimeout: stallTimeoutFactor * c.config.AttemptTimeout}
+		return result
+	}
+	problem.Stale, result.err = result.isStale, problem
+	if isTransientStatus(problem.Status) {
+		result.err = transientError{error: problem}
+	}
+	return result
+}
+
+func classifyTransportError(err error) transientError {
+	if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err); isUntrusted {
+		err = fmt.Errorf("%w: if the gateway's CA is private, set gateway_ca in the client configuration", err)
+	}
+	_, isRejected := errors.AsType[*tls.CertificateVerificationError](err)
+	return transientError{error: err, isNodeUnusable: isRejected}
 }
 
 func (q Query) buildURL(gateway string) string {
@@ -214,10 +223,10 @@ func (q Query) buildURL(gateway string) string {
 		q.From, q.To = DatasetStart, DatasetEnd
 	}
 	parameters := url.Values{}
-	if q.From != DatasetStart {
+	if q.From != DatasetStart || q.IsFromLiteral {
 		parameters.Set("from", strconv.FormatInt(q.From, 10))
 	}
-	if q.To != DatasetEnd {
+	if q.To != DatasetEnd || q.IsToLiteral {
 		parameters.Set("to", strconv.FormatInt(q.To, 10))
 	}
 	if q.AllowGaps {
@@ -229,15 +238,12 @@ func (q Query) buildURL(gateway string) string {
 	return strings.TrimRight(gateway, "/") + "/v1/datasets/" + url.PathEscape(q.Dataset) + "/rows?" + parameters.Encode()
 }
 
-func readProblem(response *http.Response) error {
+func readProblem(response *http.Response) *QueryError {
 	problem := &QueryError{}
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem); err != nil || problem.Detail == "" {
 		problem.Detail = "the gateway answered " + response.Status
 	}
 	problem.Status = response.StatusCode
-	if isTransientStatus(response.StatusCode) {
-		return transientError{error: problem}
-	}
 	return problem
 }
 

@@ -1,17 +1,18 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"sync/atomic"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 )
 
 var testQuery = Query{Dataset: "blocks", From: 0, To: 10}
@@ -75,24 +76,106 @@ func TestQueryLeavesAStaleGatewayForACurrentOne(t *testing.T) {
 	assert.EqualValues(t, 3, client.gatewayIndex.Load())
 }
 
-func TestStaleAnswerIsReturnedIfNoGatewayIsCurrent(t *testing.T) {
-	var requestCount atomic.Int64
-	countRequest := func(response http.ResponseWriter, request *http.Request) {
-		requestCount.Add(1)
-		serveStaleRows(response, request)
+func serveProblem(status int, snapshot string, isStale bool) http.HandlerFunc {
+	return func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Chunksched-Snapshot", snapshot)
+		if isStale {
+			response.Header().Set("Chunksched-Stale", "true")
+		}
+		http.Error(response, `{"detail":"problem in snapshot `+snapshot+`"}`, status)
 	}
-	client := newGatewayClient(t, countRequest, countRequest)
-	client.config.AttemptTimeout = time.Minute
-	client.staleFailovers.SetLimit(rate.Every(time.Hour))
+}
+
+func TestStaleResponseIsAnErrorByDefault(t *testing.T) {
+	for _, other := range []http.HandlerFunc{serveStaleRows, serveProblem(404, "5", true), serveProblem(502, "", false)} {
+		client := newGatewayClient(t, serveStaleRows, other)
+		client.config.AttemptTimeout, client.config.RetryTimeout = time.Minute, time.Nanosecond
+		_, _, err := client.ReadRows(t.Context(), testQuery)
+		assert.ErrorIs(t, err, ErrStale)
+		_, err = client.QueryRows(t.Context(), testQuery)
+		assert.ErrorIs(t, err, ErrStale)
+	}
+}
+
+func TestAllowedStaleAnswerIsReturnedIfNoGatewayIsCurrent(t *testing.T) {
+	client := newGatewayClient(t, serveStaleRows, serveStaleRows, serveProblem(503, "5", true), serveProblem(502, "", false))
+	client.config.AttemptTimeout, client.config.RetryTimeout = time.Minute, time.Nanosecond
 	for range 3 {
-		answer, err := client.QueryRows(t.Context(), testQuery)
+		answer, err := client.QueryRows(t.Context(), Query{AllowStale: true})
 		require.NoError(t, err)
 		rows, err := io.ReadAll(answer)
 		require.NoError(t, errors.Join(err, answer.Close()))
 		assert.Equal(t, sortedRows, string(rows))
 		assert.True(t, answer.Stale)
 	}
-	assert.EqualValues(t, 4, requestCount.Load(), "only the first query tries the other gateway")
+}
+
+func TestConcurrentQueriesPreferAnyCurrentResponse(t *testing.T) {
+	for name, test := range map[string]struct {
+		stale, current http.HandlerFunc
+		expectedStatus int
+	}{
+		"correction": {serveStaleRows, serveRows("6"), 200},
+		"append":     {serveProblem(404, "5", true), serveRows("6"), 200},
+		"deletion":   {serveStaleRows, serveProblem(404, "6", false), 404},
+		"outage":     {serveStaleRows, serveProblem(503, "6", false), 503},
+	} {
+		for _, allowStale := range []bool{false, true} {
+			client := newGatewayClient(t, test.stale, test.current)
+			client.config.AttemptTimeout, client.config.RetryTimeout = time.Minute, time.Nanosecond
+			var group sync.WaitGroup
+			for range 8 {
+				group.Go(func() {
+					_, snapshot, err := client.ReadRows(t.Context(), Query{AllowStale: allowStale})
+					if problem, isProblem := errors.AsType[*QueryError](err); isProblem {
+						assert.Equal(t, &QueryError{Status: test.expectedStatus, Detail: "problem in snapshot 6"}, problem, name)
+						return
+					}
+					assert.Equal(t, http.StatusOK, test.expectedStatus, name)
+					assert.EqualValues(t, 6, snapshot, name)
+				})
+			}
+			group.Wait()
+		}
+	}
+}
+
+func TestClientObservesTheSnapshotOfAnError(t *testing.T) {
+	for _, older := range []http.HandlerFunc{serveRows("8"), serveProblem(404, "8", false)} {
+		client := newGatewayClient(t, serveProblem(404, "9", false), older)
+		client.config.AttemptTimeout = time.Minute
+		for index := range int64(2) {
+			client.gatewayIndex.Store(index)
+			_, _, err := client.ReadRows(t.Context(), testQuery)
+			assert.EqualError(t, err, "problem in snapshot 9")
+		}
+	}
+}
+
+func TestReadRowsLeavesAGatewayThatStallsInMidAnswer(t *testing.T) {
+	client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
+		serveRows("5")(response, request)
+		_ = http.NewResponseController(response).Flush()
+		<-request.Context().Done()
+	}, serveRows("6"))
+	client.config.AttemptTimeout = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, snapshot, err := client.ReadRows(ctx, testQuery)
+	require.NoError(t, err)
+	assert.EqualValues(t, 6, snapshot)
+}
+
+func TestErrorsOmitTheGatewayPassword(t *testing.T) {
+	server := httptest.NewServer(serveProblem(502, "", false))
+	defer server.Close()
+	gateway := strings.Replace(server.URL, "//", "//user:secret@", 1)
+	_, _, outageError := newTestClient(t, Config{Gateways: []string{gateway}, RetryTimeout: time.Nanosecond}).ReadRows(t.Context(), testQuery)
+	_, configError := New(Config{Gateways: []string{strings.TrimPrefix(gateway, "http://")}})
+	for _, err := range []error{outageError, configError} {
+		require.ErrorContains(t, err, server.Listener.Addr().String())
+		assert.NotContains(t, err.Error(), "secret")
+	}
 }
 
 func TestUntrustedGatewayErrorNamesGatewayCA(t *testing.T) {
@@ -158,11 +241,12 @@ func TestQueryOmitsOpenBounds(t *testing.T) {
 		serveRows("0")(response, request)
 	})
 	for expected, query := range map[string]Query{
-		"":             {},
-		"from=0":       {To: DatasetEnd},
-		"to=0":         {From: DatasetStart},
-		"from=0&to=5":  {To: 5},
-		"from=-5&to=0": {From: -5},
+		"":                              {},
+		"from=0":                        {To: DatasetEnd},
+		"to=0":                          {From: DatasetStart},
+		"from=0&to=9223372036854775807": {To: DatasetEnd, IsToLiteral: true},
+		"from=0&to=5":                   {To: 5},
+		"from=-5&to=0":                  {From: -5},
 	} {
 		_, _, err := client.ReadRows(t.Context(), query)
 		require.NoError(t, err)

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -36,11 +37,13 @@ snapshot, stale and rows.`,
 	asJSON := addJSONFlag(command)
 	addKeyFlags(command, &query.From, &query.To)
 	command.Flags().BoolVar(&query.AllowGaps, "allow-gaps", false, "accept a range that chunks do not fully cover")
+	command.Flags().BoolVar(&query.AllowStale, "allow-stale", false, "if no gateway is current, accept rows that may have been corrected or deleted since")
 	addParsedFlag(command.Flags(), &query.MinSnapshot, parseID, "min-snapshot", "", "read snapshot `N` or a newer one")
 	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL`, instead of those of the configuration; repeatable")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		query.Dataset = arguments[0]
-		if err := checkKeyFlags(query.From, query.To); err != nil {
+		query.IsFromLiteral, query.IsToLiteral = command.Flags().Changed("from"), command.Flags().Changed("to")
+		if err := cmp.Or(checkEmptyFlags(command.Flags()), checkKeyFlags(query.From, query.To)); err != nil {
 			return err
 		}
 		gatewayClient, err := newGatewayClient(command, *gateways)
