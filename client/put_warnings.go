@@ -17,11 +17,7 @@ const minUnreportedSizeRatio = 0.5
 // warnOfUncheckedContent reports a check that was skipped without the caller's request.
 func warnOfUncheckedContent(object Object, dataset *pb.Dataset, inspection format.Result, onWarning func(string)) {
 	isDetected := cmp.Or(object.Format, dataset.Format) == format.Unspecified
-	switch {
-	case inspection.HasUncheckedKeys:
-		onWarning(fmt.Sprintf("the keys are not checked against the range %d:%d, because the file has no numeric column %q with statistics; a dataset names its key with --key-field",
-			object.Start, object.End, cmp.Or(dataset.KeyField, rows.DefaultKeyField)))
-	case inspection.Format == format.Opaque && isDetected:
+	if inspection.Format == format.Opaque && isDetected {
 		onWarning(fmt.Sprintf("the file is neither JSON Lines in UTF-8 nor Parquet, so dataset %q gets the format opaque, without checks or row queries", dataset.Name))
 	}
 }

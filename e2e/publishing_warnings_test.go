@@ -15,7 +15,7 @@ var warningPattern = regexp.MustCompile("warning: .*")
 func TestPutWarnsOfLikelyMistakes(t *testing.T) {
 	w := newWorkspace(t)
 	w.startDev("--workers", "1", "--gateways", "1")
-	for _, dataset := range []string{"events", "trades", "blocks --key-field height", "pages", "images --format opaque"} {
+	for _, dataset := range []string{"events", "trades", "pages", "images --format opaque"} {
 		w.runCommand("dataset create %s --replicas 1", dataset)
 	}
 	for _, step := range []struct{ arguments, content, expectedWarning string }{
@@ -23,7 +23,6 @@ func TestPutWarnsOfLikelyMistakes(t *testing.T) {
 		{"events --range 0:110 --replace 0:110 --dry-run", buildRows(100, 110, 0), "the file has only 250 B, and replaces all 2.4 kB"},
 		{"events --range 0:10 --replace 0:100", buildRows(0, 10, 0), "^$"},
 		{"trades --range 0:100", formattest.BuildParquet(t, 0, 100), "^$"},
-		{"blocks --range 0:100", formattest.BuildParquet(t, 7000, 8000), `no numeric column "height"`},
 		{"pages --range 0:100", "<html>", "gets the format opaque"},
 		{"images --range 0:100", "GIF89a", "^$"},
 	} {

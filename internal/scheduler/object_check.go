@@ -163,6 +163,7 @@ func verifyContents(object originObject, check schedulercore.ObjectCheck, progre
 		report.Root, report.Format = root[:], spec.GetFormat()
 		return nil
 	}
+	object.progress = progress
 	result, err := validator.Finish(object)
 	report.Root, report.Format = root[:], result.Format
 	if check.IsBackground && errors.Is(err, format.ErrInvalidParquet) {
@@ -182,6 +183,8 @@ type originObject struct {
 	client *origin.Client
 	url    string
 	size   int64
+	// progress receives the bytes of ReadAt.
+	progress io.Writer
 }
 
 func (o originObject) copyRange(output io.Writer, offset, length int64) error {
@@ -198,7 +201,7 @@ func (o originObject) ReadAt(buffer []byte, offset int64) (count int, err error)
 	if offset < o.size {
 		err = o.copyRange(writerFunc(func(data []byte) (int, error) {
 			count += copy(buffer[count:], data)
-			return len(data), nil
+			return o.progress.Write(data)
 		}), offset, min(int64(len(buffer)), o.size-offset))
 	}
 	if err == nil && count < len(buffer) {

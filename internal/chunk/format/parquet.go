@@ -2,14 +2,14 @@ package format
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
-	parquet "github.com/parquet-go/parquet-go/format"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -20,11 +20,16 @@ const (
 	// parquetTrailerSize covers the footer's length and the magic number.
 	parquetTrailerSize = 8
 	// maxFooterSize is enough for several hundred thousand column chunks.
-	maxFooterSize = 64 << 20
+	maxFooterSize            = 64 << 20
+	maxConcurrentFooterBytes = 2 << 20
 )
 
-// ErrInvalidParquet means that a Parquet file's footer is invalid, or that the
-// statistics of its key column contradict the chunk's range.
+// footerBytes limits the total size of the footers in memory, and thus of what is decoded
+// from them. A footer above maxConcurrentFooterBytes is validated alone.
+var footerBytes = semaphore.NewWeighted(maxConcurrentFooterBytes)
+
+// ErrInvalidParquet means that a Parquet file is invalid, or that its keys are missing
+// or outside the chunk's range.
 var ErrInvalidParquet = errors.New("invalid Parquet file")
 
 func newParquetError(message string, arguments ...any) error {
@@ -33,94 +38,78 @@ func newParquetError(message string, arguments ...any) error {
 
 // ParquetSummary describes a valid Parquet file.
 type ParquetSummary struct {
-	RowCount int64
-	// HasUncheckedKeys means that some rows have no numeric key column with statistics.
-	HasUncheckedKeys bool
+	// HasRows follows the row groups, as readers do. Some writers leave the file's own count at zero.
+	HasRows bool
 }
 
-// ValidateParquet checks a file against the range of chunk. It reads the footer only.
+// ValidateParquet checks a file against the range of chunk. It reads the footer, and the
+// key column of each row group whose statistics do not cover every key.
 func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string) (summary ParquetSummary, err error) {
-	footer, err := readFooter(file)
+	footerSize, err := readFooterSize(file)
 	if err != nil {
+		return summary, err
+	}
+	weight := min(footerSize, maxConcurrentFooterBytes)
+	_ = footerBytes.Acquire(context.Background(), weight) // Only its context can fail it.
+	defer footerBytes.Release(weight)
+	footer, dataEnd := make([]byte, footerSize), file.Size()-parquetTrailerSize-footerSize
+	if err := readSection(file, footer, dataEnd); err != nil {
 		return summary, err
 	}
 	metadata, err := decodeFooter(footer)
 	if err != nil {
 		return summary, newParquetError("its footer cannot be decoded: %.200v", err)
 	}
-	dataEnd := file.Size() - parquetTrailerSize - int64(len(footer))
 	if err := checkSingleFile(file, metadata.RowGroups, dataEnd); err != nil {
 		return summary, err
 	}
-	keyColumn := findKeyColumn(metadata.Schema, cmp.Or(keyField, rows.DefaultKeyField))
+	keyField = cmp.Or(keyField, rows.DefaultKeyField)
+	keyColumn, keyIndex := findKeyColumn(metadata.Schema, keyField)
+	keys := keyChecker{file: file, column: keyColumn, chunk: chunk}
 	for groupIndex, group := range metadata.RowGroups {
-		isChecked := group.NumRows == 0
-		for index := range group.Columns {
-			column := &group.Columns[index].MetaData
-			err := checkColumnExtent(column, dataEnd)
-			if err == nil && keyColumn != nil && slices.Equal(column.PathInSchema, []string{keyColumn.Name}) {
-				isChecked = hasBounds(&column.Statistics)
-				err = checkKeyStatistics(&column.Statistics, keyColumn, chunk)
-			}
-			if err != nil {
-				return summary, newParquetError("row group %d, column %.80q: %v", groupIndex, strings.Join(column.PathInSchema, "."), err)
+		for index, column := range group.Columns {
+			if err := checkColumnExtent(&column.MetaData, dataEnd); err != nil {
+				return summary, newParquetError("row group %d, column %d: %v", groupIndex, index, err)
 			}
 		}
-		summary.HasUncheckedKeys = summary.HasUncheckedKeys || !isChecked
+		if group.NumRows == 0 {
+			continue
+		}
+		summary.HasRows = true
+		if keyColumn == nil || keyIndex >= len(group.Columns) {
+			return summary, newParquetError("it has no numeric column %q to check against the range: a dataset names its key with --key-field, and the format opaque has no checks", keyField)
+		}
+		defect, err := keys.findDefect(&group.Columns[keyIndex].MetaData, group.NumRows)
+		if defect != nil {
+			err = newParquetError("row group %d, column %.80q: %.300v", groupIndex, keyColumn.Name, defect)
+		}
+		if err != nil {
+			return summary, err
+		}
 	}
-	summary.RowCount = metadata.NumRows
 	return summary, nil
 }
 
-// checkSingleFile detects concatenated files. Their last footer has the rows of the last
-// file only, and offsets that point into the first.
-func checkSingleFile(file io.ReaderAt, groups []parquet.RowGroup, dataEnd int64) error {
-	describedEnd := int64(len(parquetMagic))
-	for _, group := range groups {
-		for index := range group.Columns {
-			column := &group.Columns[index]
-			describedEnd = max(describedEnd,
-				getColumnStart(&column.MetaData)+column.MetaData.TotalCompressedSize,
-				column.MetaData.BloomFilterOffset+int64(column.MetaData.BloomFilterLength),
-				column.ColumnIndexOffset+int64(column.ColumnIndexLength),
-				column.OffsetIndexOffset+int64(column.OffsetIndexLength))
-		}
-	}
-	lastFileStart := dataEnd - describedEnd
-	if lastFileStart < parquetTrailerSize {
-		return nil
-	}
-	var boundary [2 * len(parquetMagic)]byte
-	if err := readSection(file, boundary[:], lastFileStart-int64(len(parquetMagic))); err != nil {
-		return err
-	}
-	if string(boundary[:]) == parquetMagic+parquetMagic {
-		return newParquetError("another file starts at offset %d: merge files with a Parquet writer, not by concatenation", lastFileStart)
-	}
-	return nil
-}
-
-func readFooter(file *io.SectionReader) ([]byte, error) {
+func readFooterSize(file *io.SectionReader) (int64, error) {
 	availableSize := file.Size() - parquetTrailerSize - int64(len(parquetMagic))
 	if availableSize <= 0 {
-		return nil, newParquetError("it has only %d bytes", file.Size())
+		return 0, newParquetError("it has only %d bytes", file.Size())
 	}
 	var header [len(parquetMagic)]byte
 	var trailer [parquetTrailerSize]byte
 	if err := errors.Join(readSection(file, header[:], 0), readSection(file, trailer[:], file.Size()-parquetTrailerSize)); err != nil {
-		return nil, err
+		return 0, err
 	}
 	footerSize := int64(binary.LittleEndian.Uint32(trailer[:]))
 	switch {
 	case string(header[:]) != parquetMagic:
-		return nil, newParquetError("it starts with %q, expected %q", header, parquetMagic)
+		return 0, newParquetError("it starts with %q, expected %q", header, parquetMagic)
 	case !strings.HasSuffix(string(trailer[:]), parquetMagic):
-		return nil, newParquetError("it does not end with %q: it is truncated, or its writer was not closed", parquetMagic)
+		return 0, newParquetError("it does not end with %q: it is truncated, or its writer was not closed", parquetMagic)
 	case footerSize > min(availableSize, maxFooterSize):
-		return nil, newParquetError("its footer has %d bytes, expected at most %d", footerSize, min(availableSize, maxFooterSize))
+		return 0, newParquetError("its footer has %d bytes, expected at most %d", footerSize, min(availableSize, maxFooterSize))
 	}
-	footer := make([]byte, footerSize)
-	return footer, readSection(file, footer, file.Size()-parquetTrailerSize-footerSize)
+	return footerSize, nil
 }
 
 func readSection(file io.ReaderAt, buffer []byte, offset int64) error {
@@ -128,7 +117,7 @@ func readSection(file io.ReaderAt, buffer []byte, offset int64) error {
 	return err
 }
 
-func getColumnStart(column *parquet.ColumnMetaData) int64 {
+func getColumnStart(column *columnMetadata) int64 {
 	if column.DictionaryPageOffset > 0 {
 		return min(column.DataPageOffset, column.DictionaryPageOffset)
 	}
@@ -136,7 +125,7 @@ func getColumnStart(column *parquet.ColumnMetaData) int64 {
 }
 
 // checkColumnExtent detects a file that has lost bytes before its footer.
-func checkColumnExtent(column *parquet.ColumnMetaData, dataEnd int64) error {
+func checkColumnExtent(column *columnMetadata, dataEnd int64) error {
 	start := getColumnStart(column)
 	if start < 0 || column.TotalCompressedSize < 0 || column.TotalCompressedSize > dataEnd-start {
 		return fmt.Errorf("%d bytes at offset %d exceed the data, which ends at offset %d", column.TotalCompressedSize, start, dataEnd)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	parquet "github.com/parquet-go/parquet-go/format"
 )
@@ -15,16 +16,68 @@ const (
 	maxFooterStructCount = 1 << 20
 )
 
-// decodeFooter first checks the limits that the library lacks. Its decoder recurses
-// without a bound, and a stack overflow would end the process.
-func decodeFooter(footer []byte) (*parquet.FileMetaData, error) {
+// fileMetadata and its parts have only the fields of parquet.FileMetaData that the checks
+// need. A whole column chunk takes about 600 bytes, which three bytes of a footer can demand.
+type fileMetadata struct {
+	Schema    []schemaElement `thrift:"2,required"`
+	RowGroups []rowGroup      `thrift:"4,required"`
+}
+
+type schemaElement struct {
+	Type           thrift.Null[parquet.Type]                `thrift:"1,optional"`
+	TypeLength     thrift.Null[int32]                       `thrift:"2,optional"`
+	RepetitionType thrift.Null[parquet.FieldRepetitionType] `thrift:"3,optional"`
+	Name           string                                   `thrift:"4,required"`
+	NumChildren    thrift.Null[int32]                       `thrift:"5,optional"`
+	ConvertedType  thrift.Null[deprecated.ConvertedType]    `thrift:"6,optional"`
+	Scale          thrift.Null[int32]                       `thrift:"7,optional"`
+}
+
+type rowGroup struct {
+	Columns []*columnChunk `thrift:"1,required"`
+	NumRows int64          `thrift:"3,required"`
+}
+
+type columnChunk struct {
+	MetaData          columnMetadata `thrift:"3,required"`
+	OffsetIndexOffset int64          `thrift:"4,optional"`
+	OffsetIndexLength int32          `thrift:"5,optional"`
+	ColumnIndexOffset int64          `thrift:"6,optional"`
+	ColumnIndexLength int32          `thrift:"7,optional"`
+}
+
+type columnMetadata struct {
+	Codec                parquet.CompressionCodec `thrift:"4,required"`
+	TotalCompressedSize  int64                    `thrift:"7,required"`
+	DataPageOffset       int64                    `thrift:"9,required"`
+	DictionaryPageOffset int64                    `thrift:"11,optional"`
+	Statistics           columnStatistics         `thrift:"12,optional"`
+	BloomFilterOffset    int64                    `thrift:"14,optional"`
+	BloomFilterLength    int32                    `thrift:"15,optional"`
+}
+
+type columnStatistics struct {
+	Max       string             `thrift:"1,optional"`
+	Min       string             `thrift:"2,optional"`
+	NullCount thrift.Null[int64] `thrift:"3,optional"`
+	MaxValue  string             `thrift:"5,optional"`
+	MinValue  string             `thrift:"6,optional"`
+}
+
+// decodeStruct decodes the start of data, and returns its size. It first checks the limits that the
+// library lacks. Its decoder recurses without a bound, and a stack overflow would end the process.
+func decodeStruct(data []byte, target any) (int, error) {
 	var protocol thrift.CompactProtocol
-	checker := limitChecker{reader: protocol.NewReaderFromBytes(footer)}
+	checker := limitChecker{reader: protocol.NewReaderFromBytes(data)}
 	if err := checker.skipStruct(0); err != nil {
-		return nil, err
+		return 0, err
 	}
-	metadata := &parquet.FileMetaData{}
-	if err := thrift.NewDecoder(protocol.NewReaderFromBytes(footer)).Decode(metadata); err != nil {
+	return checker.reader.BytesRead(), thrift.NewDecoder(protocol.NewReaderFromBytes(data)).Decode(target)
+}
+
+func decodeFooter(footer []byte) (*fileMetadata, error) {
+	metadata := &fileMetadata{}
+	if _, err := decodeStruct(footer, metadata); err != nil {
 		return nil, err
 	}
 	if len(metadata.Schema) == 0 {

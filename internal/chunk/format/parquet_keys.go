@@ -3,6 +3,7 @@ package format
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math"
 	"math/big"
 	"strings"
@@ -21,70 +22,105 @@ const (
 
 var plainSizes = map[parquet.Type]int{parquet.Int32: 4, parquet.Int64: 8, parquet.Float: 4, parquet.Double: 8}
 
-// findKeyColumn returns the top-level numeric column named keyField, or nil. Like SQL
-// engines, it ignores letter case if no name is equal.
-func findKeyColumn(schema []parquet.SchemaElement, keyField string) *parquet.SchemaElement {
-	var result *parquet.SchemaElement
+// findKeyColumn returns the top-level numeric column named keyField, or nil, and its index
+// in a row group. Like SQL engines, it ignores letter case if no name is equal.
+func findKeyColumn(schema []schemaElement, keyField string) (result *schemaElement, columnIndex int) {
 	// The schema is a tree in depth-first order, and starts with its root.
-	descendantCount := 0
+	descendantCount, leafCount := 0, 0
 	for index := 1; index < len(schema); index++ {
 		element := &schema[index]
 		switch {
 		case descendantCount > 0:
 			descendantCount--
 		case element.Name == keyField, result == nil && strings.EqualFold(element.Name, keyField):
-			result = element
+			result, columnIndex = element, leafCount
 		}
 		descendantCount += int(element.NumChildren.V)
+		if element.NumChildren.V == 0 && element.Type.Valid {
+			leafCount++
+		}
 	}
-	if result == nil || !isNumeric(result) {
-		return nil
+	if result == nil || !isNumeric(result) || result.RepetitionType.V == parquet.Repeated {
+		return nil, 0
 	}
-	return result
+	return result, columnIndex
 }
 
-func isDecimal(column *parquet.SchemaElement) bool {
+func isDecimal(column *schemaElement) bool {
 	return column.ConvertedType.Valid && column.ConvertedType.V == deprecated.Decimal
 }
 
-func isNumeric(column *parquet.SchemaElement) bool {
+func isNumeric(column *schemaElement) bool {
 	if isDecimal(column) {
 		return column.Scale.V >= 0 && column.Scale.V <= maxDecimalScale
 	}
 	return plainSizes[column.Type.V] > 0
 }
 
-func hasBounds(statistics *parquet.Statistics) bool {
-	return len(statistics.MinValue)+len(statistics.Min) > 0 && len(statistics.MaxValue)+len(statistics.Max) > 0
+func isUnsigned(column *schemaElement) bool {
+	return column.ConvertedType.Valid && column.ConvertedType.V >= deprecated.Uint8 && column.ConvertedType.V <= deprecated.Uint64
 }
 
-func checkKeyStatistics(statistics *parquet.Statistics, column *parquet.SchemaElement, chunk *pb.ChunkSpec) error {
-	if statistics.NullCount > 0 {
-		return fmt.Errorf("%d keys are null", statistics.NullCount)
-	}
-	start, end := big.NewRat(chunk.GetStart(), 1), big.NewRat(chunk.GetEnd(), 1)
+// keyChecker checks the key column of one file against the range of chunk.
+type keyChecker struct {
+	file   io.ReaderAt
+	column *schemaElement
+	chunk  *pb.ChunkSpec
+	// decodedBytes is the size of the pages read so far.
+	decodedBytes int64
+}
+
+// findDefect checks one row group. err is a failure to read the file.
+func (k *keyChecker) findDefect(metadata *columnMetadata, rowCount int64) (defect, err error) {
+	statistics := &metadata.Statistics
 	// Min and Max are the fields of older writers. They are values of the column too.
-	for _, bound := range [][]byte{statistics.MinValue, statistics.MaxValue, statistics.Min, statistics.Max} {
-		if len(bound) == 0 {
+	defect = k.checkKeys(statistics.NullCount.V, statistics.MinValue, statistics.MaxValue, statistics.Min, statistics.Max)
+	if defect != nil || k.coversEveryKey(statistics) {
+		return defect, nil
+	}
+	return k.findDefectInPages(metadata, rowCount)
+}
+
+func (k *keyChecker) coversEveryKey(statistics *columnStatistics) bool {
+	switch physicalType := k.column.Type.V; {
+	case physicalType == parquet.Float, physicalType == parquet.Double: // Bounds omit NaN.
+		return false
+	case k.column.RepetitionType.V != parquet.Required && !statistics.NullCount.Valid:
+		return false
+	case statistics.MinValue != "" && statistics.MaxValue != "":
+		return true
+	default: // Older writers order only signed integers correctly.
+		return statistics.Min != "" && statistics.Max != "" && plainSizes[physicalType] > 0 && !isUnsigned(k.column)
+	}
+}
+
+// checkKeys takes keys in the PLAIN encoding, and ignores empty ones.
+func (k *keyChecker) checkKeys(nullCount int64, encodedKeys ...string) error {
+	if nullCount > 0 {
+		return fmt.Errorf("%d keys are null", nullCount)
+	}
+	start, end := big.NewRat(k.chunk.GetStart(), 1), big.NewRat(k.chunk.GetEnd(), 1)
+	for _, encoded := range encodedKeys {
+		if encoded == "" {
 			continue
 		}
-		key, err := decodeKey(bound, column)
+		key, err := decodeKey([]byte(encoded), k.column)
 		if err != nil {
 			return err
 		}
 		if key.Cmp(start) < 0 || key.Cmp(end) >= 0 {
 			digitCount, _ := key.FloatPrec()
-			return fmt.Errorf("key %s is outside the chunk's range [%d, %d)", key.FloatString(digitCount), chunk.GetStart(), chunk.GetEnd())
+			return fmt.Errorf("key %s is outside the chunk's range [%d, %d)", key.FloatString(digitCount), k.chunk.GetStart(), k.chunk.GetEnd())
 		}
 	}
 	return nil
 }
 
 // decodeKey decodes a value of a numeric column in the PLAIN encoding.
-func decodeKey(encoded []byte, column *parquet.SchemaElement) (*big.Rat, error) {
+func decodeKey(encoded []byte, column *schemaElement) (*big.Rat, error) {
 	expectedSize, hasFixedSize := plainSizes[column.Type.V]
 	if len(encoded) > maxDecimalSize || hasFixedSize && len(encoded) != expectedSize {
-		return nil, fmt.Errorf("a bound in its statistics has %d bytes, which is invalid for a key of type %s", len(encoded), column.Type.V)
+		return nil, fmt.Errorf("a value has %d bytes, which is invalid for a key of type %s", len(encoded), column.Type.V)
 	}
 	key := decodeUnscaledKey(encoded, column)
 	if key == nil {
@@ -101,13 +137,12 @@ func decodeKey(encoded []byte, column *parquet.SchemaElement) (*big.Rat, error) 
 }
 
 // decodeUnscaledKey returns nil if the value is not finite.
-func decodeUnscaledKey(encoded []byte, column *parquet.SchemaElement) *big.Rat {
-	isUnsigned := column.ConvertedType.Valid && column.ConvertedType.V >= deprecated.Uint8 && column.ConvertedType.V <= deprecated.Uint64
+func decodeUnscaledKey(encoded []byte, column *schemaElement) *big.Rat {
 	var padded [8]byte
 	copy(padded[:], encoded)
 	key, bits := new(big.Rat), binary.LittleEndian.Uint64(padded[:])
 	switch {
-	case isUnsigned:
+	case isUnsigned(column):
 		return key.SetUint64(bits)
 	case column.Type.V == parquet.Int32:
 		return key.SetInt64(int64(int32(bits)))

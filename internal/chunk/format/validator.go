@@ -26,8 +26,6 @@ type Result struct {
 	Index *rows.Index
 	// IsEmpty means that the object has no bytes or no rows.
 	IsEmpty bool
-	// HasUncheckedKeys is that of ParquetSummary.
-	HasUncheckedKeys bool
 }
 
 // IsInvalid reports whether err is a defect of an object, and not a failure to read it.
@@ -73,7 +71,7 @@ func (v *Validator) addEncodingHint(err error) error {
 	return err
 }
 
-// Finish ends the object. It reads the prefix and a Parquet footer from object, which
+// Finish ends the object. It reads the prefix and parts of a Parquet file from object, which
 // holds the bytes that were written. The Result is also valid with ErrInvalidParquet.
 func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 	index, err := v.rows.Finish()
@@ -96,7 +94,7 @@ func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 	}
 	summary, err := ValidateParquet(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
 	if err == nil {
-		result.IsEmpty, result.HasUncheckedKeys = summary.RowCount == 0, summary.HasUncheckedKeys
+		result.IsEmpty = !summary.HasRows
 	}
 	return result, err
 }

@@ -72,7 +72,7 @@ func (p *Pin) isValidFor(order *pb.DownloadOrder) bool {
 		return index == nil
 	case chunk.Format == format.Parquet:
 		summary, err := format.ValidateParquet(io.NewSectionReader(p, 0, p.Size()), chunk, keyField)
-		return err == nil && (summary.RowCount > 0 || !order.NeedsRows)
+		return err == nil && (summary.HasRows || !order.NeedsRows)
 	case index == nil || index.KeyField != keyField:
 		return false
 	case index.RowCount == 0:
