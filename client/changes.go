@@ -30,6 +30,9 @@ type ChangeOptions struct {
 	Force bool
 	// AllowEmpty permits an added chunk without bytes or rows.
 	AllowEmpty bool
+	// AllowShrink lets Put and Import replace keys with under half their former bytes,
+	// and Import remove keys that none of its chunks covers.
+	AllowShrink bool
 	// DryRun validates and describes the change without committing it.
 	DryRun bool
 

@@ -45,6 +45,11 @@ type ImportOptions struct {
 // later change has replaced or deleted is counted in Change.SkippedCount. An atomic
 // import with such a chunk is refused, and so is any import of only such chunks.
 func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions) ([]*pb.Change, error) {
+	if !options.AllowShrink {
+		if err := c.refuseIncompleteImport(ctx, dataset, chunks, options); err != nil {
+			return nil, err
+		}
+	}
 	changes, err := c.submitImport(ctx, dataset, chunks, options)
 	skippedCount := 0
 	for _, change := range changes {

@@ -57,6 +57,10 @@ func (m mockScheduler) ListChunks(context.Context, *pb.ListChunksRequest) (*pb.L
 	return &pb.ListChunksResponse{Chunks: m.chunks}, nil
 }
 
+func (mockScheduler) ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+	return &pb.ListChangesResponse{}, nil
+}
+
 func (m mockScheduler) GetChunkURL(_ context.Context, request *pb.GetChunkURLRequest) (*pb.GetChunkURLResponse, error) {
 	return &pb.GetChunkURLResponse{Url: m.chunks[request.Version].Chunk.Url}, nil
 }

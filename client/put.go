@@ -96,11 +96,13 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 			return nil, err
 		}
 	}
+	if addsVersion && preview.RemovedCount > 0 && !inspection.IsEmpty && !options.AllowShrink {
+		if err := c.refuseSmallerObject(ctx, dataset, chunk); err != nil {
+			return nil, err
+		}
+	}
 	if addsVersion && options.OnWarning != nil {
 		warnOfUncheckedContent(object, definition, inspection, options.OnWarning)
-		if !inspection.IsEmpty {
-			warnOfSmallerContent(chunk.Size, replaced, options.OnWarning)
-		}
 	}
 	if options.DryRun {
 		return preview, nil

@@ -3,6 +3,7 @@ package e2e
 import (
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -38,7 +39,7 @@ func TestMistakenFilesDoNotReplaceRows(t *testing.T) {
 		assert.Equal(t, expected, w.runCommand("query events"), arguments)
 	}
 	w.writeFile("data.bin", "binary")
-	w.runCommand("chunk put events data.bin --range 0:100 --format opaque --wait")
+	w.runCommand("chunk put events data.bin --range 0:100 --format opaque --allow-shrink --wait")
 	assert.Equal(t, len("binary"), w.listChunks()[0].Size)
 }
 
@@ -47,7 +48,38 @@ func (w workspace) requireRefusedFile(dev *devCluster, name, content, putError, 
 	w.writeFile(name, content)
 	w.writeFile("manifest.csv", manifestHeader+w.storeObject(dev, name, 0, 100, content))
 	require.Contains(w.t, w.runFailingCommand("chunk put events %s --range 0:100 --wait", name), putError, name)
-	require.Contains(w.t, w.runFailingCommand("chunk import events manifest.csv --wait"), importError, name)
+	require.Contains(w.t, w.runFailingCommand("chunk import events manifest.csv --allow-shrink --wait"), importError, name)
+}
+
+func TestIncompleteInputDoesNotReplaceRows(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "1", "--gateways", "1")
+	w.runCommand("dataset create events --replicas 1")
+	w.putChunk(0, 100, 0)
+	w.putChunk(100, 200, 0)
+	w.writeFile("cut.jsonl", buildRows(0, 10, 1))
+	w.writeFile("cut.csv", manifestHeader+w.storeObject(dev, "cut", 0, 100, buildRows(0, 10, 1))+w.storeObject(dev, "next", 200, 300, buildRows(200, 300, 1)))
+	w.writeFile("first.csv", manifestHeader+w.storeObject(dev, "first", 0, 100, buildRows(0, 100, 2)))
+	for command, expected := range map[string]string{
+		"put events cut.jsonl --range 0:100":      "only 230 B would replace all 2.4 kB of the keys 0:100",
+		"import events cut.csv":                   "only 230 B would replace all 2.4 kB of the keys 0:100",
+		"import events first.csv --replace 0:200": "the keys 100:200 would be removed",
+	} {
+		assert.Contains(t, w.runFailingCommand("chunk %s --wait", command), expected)
+	}
+	require.Equal(t, buildRows(0, 200, 0), w.runCommand("query events"))
+
+	w.runCommand("chunk import events cut.csv --allow-shrink --wait")
+	w.runCommand("chunk import events first.csv --replace 0:200 --allow-shrink --wait")
+	assert.Contains(t, w.runCommand("chunk import events cut.csv --wait"), "skipped", "a rerun replaces nothing")
+	assert.Equal(t, buildRows(0, 100, 2)+buildRows(200, 300, 1), w.runCommand("query events --allow-gaps"))
+
+	w.runCommand("dataset create pending --replicas 1")
+	w.runCommand("pause downloads")
+	w.writeFile("rows.jsonl", buildRows(0, 100, 3))
+	w.runCommand("chunk put pending rows.jsonl --range 0:100")
+	assert.Contains(t, w.runFailingCommand("chunk put pending cut.jsonl --range 0:100"), "--allow-shrink")
+	w.runCommand("chunk put pending cut.jsonl --range 0:100 --allow-shrink")
 }
 
 func TestInvalidParquetIsNotPublished(t *testing.T) {
@@ -55,9 +87,11 @@ func TestInvalidParquetIsNotPublished(t *testing.T) {
 	dev := w.startDev("--workers", "3", "--gateways", "1")
 	w.runCommand("dataset create events")
 	valid := formattest.BuildParquet(t, 0, 100)
+	withoutBounds := formattest.EncodeParquet(t, []struct{ Key int64 }{{7000}}, parquet.SkipPageBounds("Key"))
 	for _, extension := range []string{".parquet", ""} {
 		w.requireRefusedFile(dev, "cut"+extension, valid[:len(valid)-10], "it is truncated", "it is truncated")
 		w.requireRefusedFile(dev, "other"+extension, formattest.BuildParquet(t, 7000, 8000), "key 7000 is outside", "key 7000 is outside")
+		w.requireRefusedFile(dev, "unbounded"+extension, withoutBounds, "key 7000 is outside", "key 7000 is outside")
 	}
 	require.Empty(t, w.listChunks())
 	w.writeFile("valid.parquet", valid)

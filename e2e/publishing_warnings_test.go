@@ -20,7 +20,6 @@ func TestPutWarnsOfLikelyMistakes(t *testing.T) {
 	}
 	for _, step := range []struct{ arguments, content, expectedWarning string }{
 		{"events --range 0:100", buildRows(0, 100, 0), "^$"},
-		{"events --range 0:110 --replace 0:110 --dry-run", buildRows(100, 110, 0), "the file has only 250 B, and replaces all 2.4 kB"},
 		{"events --range 0:10 --replace 0:100", buildRows(0, 10, 0), "^$"},
 		{"trades --range 0:100", formattest.BuildParquet(t, 0, 100), "^$"},
 		{"pages --range 0:100", "<html>", "gets the format opaque"},

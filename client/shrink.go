@@ -1,0 +1,122 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// minSizeRatio is the size of a replacement, over that of the keys that it replaces,
+	// below which it may be incomplete.
+	minSizeRatio = 0.5
+	// maxListingCount is the number of separate ranges above which one listing spans them all.
+	maxListingCount = 256
+)
+
+// ErrShrink means that a replacement may be incomplete, and that AllowShrink is not set.
+var ErrShrink = errors.New("the input may be incomplete. Nothing was changed; if this is intended, set AllowShrink (--allow-shrink)")
+
+// shrinkage is a key range that a replacement would leave with much less data.
+type shrinkage struct {
+	start, end            int64
+	formerBytes, newBytes float64
+	isUncovered           bool
+}
+
+func (s shrinkage) buildError() error {
+	if s.isUncovered {
+		return fmt.Errorf("the keys %d:%d would be removed, and no new chunk covers them, so %w", s.start, s.end, ErrShrink)
+	}
+	return fmt.Errorf("only %s would replace all %s of the keys %d:%d, so %w",
+		units.FormatSize(int64(s.newBytes)), units.FormatSize(int64(s.formerBytes)), s.start, s.end, ErrShrink)
+}
+
+// refuseSmallerObject detects the output of a producer that failed after a whole row, and
+// a file that has only the new or corrected rows of its range.
+func (c *Client) refuseSmallerObject(ctx context.Context, dataset string, chunk *pb.ChunkSpec) error {
+	shrinkages, err := c.findShrinkages(ctx, dataset, []*pb.ChunkSpec{chunk}, nil)
+	if len(shrinkages) > 0 {
+		return shrinkages[0].buildError()
+	}
+	return err
+}
+
+// refuseIncompleteImport detects truncated objects, and a manifest that has lost records.
+func (c *Client) refuseIncompleteImport(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions) error {
+	shrinkages, listingError := c.findShrinkages(ctx, dataset, chunks, options.Replace)
+	if _, isRefusal := errors.AsType[*RefusalError](listingError); !isRefusal && len(shrinkages) == 0 {
+		return listingError
+	}
+	// The scheduler's own refusal takes precedence, and a rerun removes nothing.
+	options.DryRun = true
+	previews, err := c.submitImport(ctx, dataset, chunks, options)
+	if err := cmp.Or(err, listingError); err != nil {
+		return err
+	}
+	var changed []*pb.KeyRange
+	for _, preview := range previews {
+		switch {
+		case preview.Id != 0 || preview.RemovedCount == 0:
+		case len(preview.Ranges) == 0: // b376605 reports none.
+			changed = append(changed, &pb.KeyRange{Start: DatasetStart, End: DatasetEnd})
+		default:
+			changed = append(changed, preview.Ranges...)
+		}
+	}
+	for _, found := range shrinkages {
+		isAllowedEmpty := options.AllowEmpty && !found.isUncovered && found.newBytes == 0
+		if !isAllowedEmpty && len(selectOverlapping(changed, found.start, found.end)) > 0 {
+			return found.buildError()
+		}
+	}
+	return nil
+}
+
+// findShrinkages compares additions with the visible chunks, and with each pending change.
+func (c *Client) findShrinkages(ctx context.Context, dataset string, additions []*pb.ChunkSpec, replaced []*pb.KeyRange) ([]shrinkage, error) {
+	comparison := newReplacement(additions, replaced)
+	listings := comparison.affected
+	if len(listings) > maxListingCount {
+		listings = []*pb.KeyRange{{Start: listings[0].Start, End: listings[len(listings)-1].End}}
+	}
+	// In this order, a change that becomes visible meanwhile is in one of the listings.
+	var shrinkages []shrinkage
+	for change, err := range c.ListChanges(ctx, dataset, true) {
+		if err != nil {
+			return nil, err
+		}
+		shrinkages = append(shrinkages, comparison.compareWith(estimateAdditions(change))...)
+	}
+	for _, keys := range listings {
+		var visible []*pb.ChunkSpec
+		for info, err := range c.ListChunks(ctx, dataset, keys) {
+			if err != nil {
+				return nil, err
+			}
+			visible = append(visible, info.Chunk)
+		}
+		shrinkages = append(shrinkages, comparison.compareWith(visible)...)
+	}
+	return shrinkages, nil
+}
+
+// estimateAdditions spreads the bytes of a change evenly over its keys.
+func estimateAdditions(change *pb.Change) (chunks []*pb.ChunkSpec) {
+	if change.AddedCount == 0 {
+		return nil
+	}
+	var keyCount float64
+	for _, keys := range change.Ranges {
+		keyCount += float64(uint64(keys.End - keys.Start))
+	}
+	for _, keys := range change.Ranges {
+		size := float64(change.AddedBytes) * float64(uint64(keys.End-keys.Start)) / keyCount
+		chunks = append(chunks, &pb.ChunkSpec{Start: keys.Start, End: keys.End, Size: int64(size)})
+	}
+	return chunks
+}
