@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -102,9 +103,9 @@ func New(config Config) (*Client, error) {
 	}
 	gatewayNames := make([]string, len(config.Gateways))
 	for index, gateway := range config.Gateways {
-		gatewayNames[index] = redact.RemovePassword(gateway)
+		gatewayNames[index] = redact.RemovePasswords(gateway)
 		if parsed, err := url.Parse(gateway); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-			return nil, fmt.Errorf("invalid gateway %q: expected a URL such as https://gateway.example.org", gatewayNames[index])
+			return nil, fmt.Errorf("invalid gateway %s: expected a URL such as https://gateway.example.org", redact.RemovePasswords(strconv.Quote(gateway)))
 		}
 	}
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)

@@ -50,7 +50,7 @@ The command needs no cluster.`,
 
 // writePatchFile takes the target from the last of inputPaths.
 func writePatchFile(command *cobra.Command, outputPath string, inputPaths []string) (*pb.ChunkSpec, error) {
-	inputs, err := openInputFiles(inputPaths, command.InOrStdin())
+	inputs, err := openInputFiles(command.Context(), inputPaths, command.InOrStdin())
 	if err != nil {
 		return nil, err
 	}

@@ -33,11 +33,11 @@ is skipped. The import is refused if that skips every chunk, or any with --atomi
 	flags.bindWithAdditions(command)
 	isAtomic := command.Flags().Bool("atomic", false, "make all chunks visible in one snapshot; --replace and --expect imply it")
 	return bindClientCommand(command, func(call invocation) error {
-		chunks, err := readManifest(call.arguments[1], call.InOrStdin())
-		if err != nil {
-			return err
-		}
 		changes, err := flags.submitChanges(call, func(ctx context.Context, progress *progressLine) ([]*pb.Change, error) {
+			chunks, err := readUntilCancelled(ctx, call.arguments[1], func(path string) ([]*pb.ChunkSpec, error) { return readManifest(path, call.InOrStdin()) })
+			if err != nil {
+				return nil, err
+			}
 			changes, err := call.client.Import(ctx, call.arguments[0], chunks, client.ImportOptions{
 				ChangeOptions: flags.options,
 				Atomic:        *isAtomic || len(flags.options.Replace) > 0 || len(flags.options.ExpectedVersions) > 0,

@@ -52,18 +52,18 @@ the rerun of a job cannot undo it. --force reverts to them.`,
 
 func (f *putFlags) putChunk(call invocation) error {
 	dataset, path := call.arguments[0], call.arguments[1]
-	inputs, err := openInputFiles(append([]string{path}, f.basePaths...), call.InOrStdin())
-	if err != nil {
-		return err
-	}
-	defer inputs.close()
-	content := inputs.contents[0]
-	object := client.Object{Start: f.keys.Start, End: f.keys.End, Content: content, Size: content.Size(), Format: f.format, Name: path}
-	if path == standardInputPath {
-		object.Name = "standard input"
-	}
 	var patch client.PatchResult
 	changes, err := f.submitChanges(call, func(ctx context.Context, progress *progressLine) ([]*pb.Change, error) {
+		inputs, err := openInputFiles(ctx, append([]string{path}, f.basePaths...), call.InOrStdin())
+		if err != nil {
+			return nil, err
+		}
+		defer inputs.close()
+		content := inputs.contents[0]
+		object := client.Object{Start: f.keys.Start, End: f.keys.End, Content: content, Size: content.Size(), Format: f.format, Name: path}
+		if path == standardInputPath {
+			object.Name = "standard input"
+		}
 		change, err := call.client.Put(ctx, dataset, object, client.PutOptions{
 			ChangeOptions: f.options,
 			Bases:         inputs.contents[1:],

@@ -58,6 +58,9 @@ func newDatasetSetCommand() *cobra.Command {
 		if call.Flags().Changed("replicas") && *replicas == 0 {
 			return errZeroReplicas
 		}
+		if call.Flags().Changed("format") && *format == chunkformat.Unspecified {
+			return errors.New("--format is auto, but a dataset's format cannot be unset: expected jsonl, parquet or opaque")
+		}
 		dataset, err := call.client.UpdateDataset(call.Context(), &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, Format: *format})
 		if err != nil {
 			return err

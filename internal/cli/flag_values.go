@@ -88,8 +88,8 @@ func addRangeFlag(command *cobra.Command, keys **pb.KeyRange, usage string) {
 // silently disable --expect or --idempotency-key, or make --config select the dev cluster.
 func checkEmptyFlags(flags *pflag.FlagSet) (err error) {
 	flags.Visit(func(flag *pflag.Flag) {
-		list, isRepeatable := flag.Value.(pflag.SliceValue)
-		if flag.Value.String() == "" || isRepeatable && len(list.GetSlice()) == 0 {
+		list, isRepeatable := flag.Value.(*listValue)
+		if flag.Value.String() == "" || isRepeatable && list.hasEmptyValue {
 			err = fmt.Errorf("--%s is empty: give it a value, or omit it", flag.Name)
 		}
 	})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,13 +21,17 @@ type inputFiles struct {
 	contents []client.File
 }
 
-func openInputFiles(paths []string, standardInput io.Reader) (inputs inputFiles, err error) {
+func openInputFiles(ctx context.Context, paths []string, standardInput io.Reader) (inputs inputFiles, err error) {
 	first := slices.Index(paths, standardInputPath)
 	if slices.Contains(paths[first+1:], standardInputPath) {
 		return inputFiles{}, errors.New("only one file can be standard input (-)")
 	}
 	for _, path := range paths {
-		file, size, err := openSeekable(path, standardInput)
+		var size int64
+		file, err := readUntilCancelled(ctx, path, func(path string) (file *os.File, err error) {
+			file, size, err = openSeekable(path, standardInput)
+			return file, err
+		})
 		if err != nil {
 			inputs.close()
 			return inputFiles{}, err
@@ -68,4 +73,22 @@ func openSeekable(path string, standardInput io.Reader) (*os.File, int64, error)
 		return nil, 0, fmt.Errorf("%s is not a readable file", path)
 	}
 	return tempfile.CreateFrom(file)
+}
+
+// readUntilCancelled abandons read when ctx ends, because nothing interrupts a blocked open
+// or read of a pipe. The command then exits, which releases what read holds.
+func readUntilCancelled[T any](ctx context.Context, path string, read func(path string) (T, error)) (T, error) {
+	var result, zero T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = read(path)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return zero, fmt.Errorf("the input %s has not ended, and nothing was changed: %w", path, ctx.Err())
+	}
 }

@@ -10,12 +10,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/fathom-archive/chunksched/internal/base/redact"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 // Main runs a command line and returns the exit status.
@@ -32,13 +36,17 @@ func Main(arguments []string) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	if err := root.ExecuteContext(ctx); err != nil {
-		// An error can quote text that a worker supplied.
-		for line := range strings.SplitSeq("chunksched: "+err.Error(), "\n") {
-			fmt.Fprintln(os.Stderr, replaceControlCharacters(line))
-		}
+		printError(os.Stderr, err)
 		return 1
 	}
 	return 0
+}
+
+// printError allows for an error that quotes a misplaced secret, or text that a worker supplied.
+func printError(output io.Writer, err error) {
+	for line := range strings.SplitSeq("chunksched: "+pki.RedactTokens(redact.RemovePasswords(err.Error())), "\n") {
+		fmt.Fprintln(output, replaceControlCharacters(line))
+	}
 }
 
 func newRootCommand() *cobra.Command {
@@ -74,6 +82,7 @@ func newRootCommand() *cobra.Command {
 		newPauseCommand(), newResumeCommand(), newMigrationCommand(), newBackupCommand(), newRestoreCommand(),
 	)
 	addCompletionCommand(root)
+	wrapFlagValues(root)
 	return root
 }
 

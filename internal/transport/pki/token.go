@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/base/redact"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -146,4 +148,11 @@ func validateAddresses(schedulers []string) error {
 		}
 	}
 	return nil
+}
+
+var tokenPattern = regexp.MustCompile(regexp.QuoteMeta(tokenPrefix) + `[\w-]{32}[\w.-]*`)
+
+// RedactTokens replaces each join token in text, even a truncated one.
+func RedactTokens(text string) string {
+	return tokenPattern.ReplaceAllLiteralString(text, tokenPrefix+redact.Placeholder)
 }
