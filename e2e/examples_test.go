@@ -74,6 +74,9 @@ func TestExampleEngineAnswersThroughAGateway(t *testing.T) {
 	assert.Equal(t, fmt.Sprintf(expected, 10), requireResponse(t, "POST", url, `{"field":"revision"}`, 200))
 	w.putChunk(100, 200, 7)
 	assert.Equal(t, fmt.Sprintf(expected, 35), requireResponse(t, "POST", url, `{"field":"revision"}`, 200))
+	w.writeFile("rows.jsonl", "\ufeff"+buildRows(100, 200, 8))
+	w.runCommand("chunk put events rows.jsonl --range 100:200 --wait")
+	assert.Equal(t, fmt.Sprintf(expected, 40), requireResponse(t, "POST", url, `{"field":"revision"}`, 200))
 	assert.Contains(t, requireResponse(t, "POST", url, `{"field":"price"}`, 400), "missing or not an integer")
 	assert.Contains(t, requireResponse(t, "POST", url, `{`, 400), "invalid query")
 	requireResponse(t, "POST", engineURL+"?from=0&to=1&path="+w.getPath("rows.jsonl"), `{"field":"revision"}`, 403)
@@ -98,6 +101,25 @@ func TestExampleGatewayCountsRowsWithFailover(t *testing.T) {
 	assert.Contains(t, requireResponse(t, "GET", url+"events?from=90&to=200", "", 200), `"row_count":110,`)
 	killNode(t, dev.getNode("worker-2"))
 	requireResponse(t, "GET", url+"events?from=90&to=200", "", 503)
+}
+
+func TestExampleGatewayRefusesAStaleSnapshot(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "cycle=100ms,heartbeat_interval=1s,grace_window=3s")
+	token := w.runCommand("token create --dir cluster/pki --role gateway --name custom-1")
+	w.environment = append(w.environment, "CHUNKSCHED_JOIN="+strings.TrimSpace(token))
+	url := w.startExample("gateway") + "/count/events?from=0&to=100"
+	for _, scheduler := range dev.listNodes("scheduler") {
+		killNode(t, scheduler)
+	}
+	waitUntil(t, "the example reports that it is stale", func() bool {
+		response, err := httpClient.Get(url)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return response.StatusCode == http.StatusServiceUnavailable && strings.Contains(string(body), "stale")
+	})
 }
 
 // pythonCluster is a cluster with the dataset "events", for Python programs to write and read.
@@ -157,6 +179,11 @@ func TestExampleParquetReaderNeverMixesVersions(t *testing.T) {
 	assert.Equal(t, buildRows(29998, 30002, 6), rows)
 }
 
+func TestParquetExamplesPrintExactRowsOrFail(t *testing.T) {
+	c := startPythonCluster(t, "aiohttp, duckdb, fsspec, pyarrow.parquet")
+	assert.Empty(t, c.runScript("e2e/testdata/check_example_values.py", binaryPath, c.gatewayURL, c.originURL, c.objectDirectory))
+}
+
 // Both bounds are inside a chunk.
 func TestExampleDuckDBReadsExactlyARangeOfOverAThousandChunks(t *testing.T) {
 	c := startPythonCluster(t, "aiohttp, duckdb, fsspec, pyarrow.parquet")
@@ -174,8 +201,14 @@ func TestAbortedRowsFailAPythonLoopOverLines(t *testing.T) {
 	addNode(t, cluster, newWorkerSpec())
 	w.runCommand("dataset create events --replicas 1")
 	w.putChunk(0, 100, 0)
-	w.writeFile("other.bin", "no rows")
-	w.runCommand("chunk put events other.bin --format opaque --range 100:200 --wait")
+	w.putChunk(100, 200, 0)
+	w.runCommand("pause downloads")
+	require.NoError(t, filepath.WalkDir(w.getPath("cluster", "data"), func(path string, _ os.DirEntry, _ error) error {
+		if content, _ := os.ReadFile(path); string(content) == buildRows(100, 200, 0) {
+			return os.WriteFile(path, make([]byte, len(content)), 0o600)
+		}
+		return nil
+	}))
 
 	const script = "import json, sys, urllib.request; print(len([json.loads(line) for line in urllib.request.urlopen(sys.argv[1])]))"
 	countRows := func(to int) string {

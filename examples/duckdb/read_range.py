@@ -3,6 +3,7 @@
 import argparse
 import io
 import json
+import re
 from datetime import UTC, datetime
 from functools import cache
 from pathlib import Path
@@ -13,11 +14,15 @@ from fsspec import AbstractFileSystem
 from fsspec.implementations.http import HTTPFileSystem
 
 TIMEOUT_SECONDS = 60
+# Python's types would cut nanoseconds, and turn months into days.
+TEMPORAL_TYPE = re.compile(r"\b(DATE|TIME|INTERVAL)")
 
 
 @cache
 def fetch_listing(url: str) -> bytes:
     with urlopen(url, timeout=TIMEOUT_SECONDS) as body:
+        if body.headers["Chunksched-Stale"]:
+            raise RuntimeError("the gateway is stale, and may lack corrections")
         return bytes(body.read())
 
 
@@ -57,7 +62,13 @@ def main() -> None:
     for name, value in vars(parser.parse_args()).items():
         connection.execute(f"SET VARIABLE {name} = ?", [value])
     result = connection.sql(Path(__file__).with_suffix(".sql").read_text())
-    for values in iter(result.fetchone, None):
+    expressions = [
+        f"#{number}::VARCHAR"
+        if TEMPORAL_TYPE.search(str(column_type))
+        else f"#{number}"
+        for number, column_type in enumerate(result.types, 1)
+    ]
+    for values in iter(result.project(", ".join(expressions)).fetchone, None):
         row = dict(zip(result.columns, values, strict=True))
         print(json.dumps(row, separators=(",", ":"), default=str))
 

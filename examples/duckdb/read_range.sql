@@ -3,16 +3,48 @@
 
 -- The listing is one JSON object, of about 350 bytes for each chunk.
 SET VARIABLE chunk_urls = (
-    SELECT [chunk.url FOR chunk IN chunks]
+    SELECT if(stale, error('the gateway is stale, and may lack corrections'), [chunk.url FOR chunk IN chunks])
     FROM read_json(
         format('{}/chunks?from={}&to={}', getvariable('dataset_url'), getvariable('from_key'), getvariable('to_key')),
-        columns = {chunks: 'STRUCT(url VARCHAR)[]'},
+        columns = {stale: 'BOOLEAN', chunks: 'STRUCT(url VARCHAR)[]'},
         maximum_object_size = 100_000_000
     )
 );
 
--- The first and the last chunk can reach beyond the range.
+SET VARIABLE key_field = (
+    SELECT [entry.key_field FOR entry IN datasets IF entry.name = parse_filename(getvariable('dataset_url'))][1]
+    FROM read_json(
+        regexp_replace(getvariable('dataset_url'), '/[^/]*$', '?min_snapshot=0'),
+        columns = {datasets: 'STRUCT(name VARCHAR, key_field VARCHAR)[]'},
+        maximum_object_size = 100_000_000
+    )
+);
+
+-- read_parquet casts every file to the schema of the first, and some types to narrower ones.
+SET VARIABLE schema_check = (
+    SELECT CASE
+        WHEN count(DISTINCT fields) > 1 THEN error('the schemas of the chunks differ: read their ranges separately')
+        WHEN max(inexact_column) IS NOT NULL THEN error('DuckDB rounds the values of column ' || max(inexact_column))
+    END
+    FROM (
+        SELECT
+            list((name, duckdb_type, num_children) ORDER BY column_id) AS fields,
+            max(name) FILTER (
+                precision > 38 OR type = 'INT96' OR logical_type LIKE '%NanoSeconds%' AND duckdb_type NOT LIKE '%NS'
+            ) AS inexact_column
+        FROM parquet_schema(getvariable('chunk_urls'))
+        WHERE column_id > 0
+        GROUP BY file_name
+    )
+);
+
+-- The first and the last chunk can reach beyond the range. A comparison with a
+-- floating-point key rounds the bounds.
+CREATE OR REPLACE TEMPORARY MACRO is_in_range(key, from_key, to_key) AS
+    key BETWEEN from_key AND to_key
+    AND if(typeof(key) IN ('FLOAT', 'DOUBLE'), floor(key)::HUGEINT BETWEEN from_key AND to_key - 1, key < to_key);
+
 SELECT *
 FROM read_parquet(getvariable('chunk_urls'))
-WHERE key >= getvariable('from_key') AND key < getvariable('to_key')
-ORDER BY key;
+WHERE is_in_range(COLUMNS([getvariable('key_field')]), getvariable('from_key'), getvariable('to_key'))
+ORDER BY COLUMNS([getvariable('key_field')]);

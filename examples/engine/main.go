@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 // query is the body that the client sent to the gateway.
@@ -68,7 +70,7 @@ func (e engine) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	defer file.Close()
-	total, err := e.sumField(file, body.Field, from, to)
+	total, err := e.sumField(unicode.UTF8BOM.NewDecoder().Reader(file), body.Field, from, to)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 		return

@@ -1,5 +1,5 @@
 // Command gateway is a custom gateway on package router. GET /count/DATASET?from=A&to=B
-// counts the rows with keys in [A, B), completely and in one snapshot, or fails.
+// counts the rows with keys in [A, B), completely and in one current snapshot, or fails.
 package main
 
 import (
@@ -58,6 +58,9 @@ func (h countHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	var answer map[string]any
 	// Every read of one answer goes through the same Query.
 	err = query.RunWithRestart(request.Context(), func(query *router.Query) error {
+		if query.IsStale() {
+			return errStale
+		}
 		rowCount, err := countRows(request.Context(), query, dataset, from, to)
 		answer = map[string]any{"snapshot": query.Snapshot().Number(), "row_count": rowCount}
 		return err
@@ -77,7 +80,10 @@ func (h countHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-var errGap = errors.New("no chunk")
+var (
+	errGap   = errors.New("no chunk")
+	errStale = errors.New("the snapshot is stale, because the gateway is out of contact with the schedulers")
+)
 
 func countRows(ctx context.Context, query *router.Query, dataset string, from, to int64) (int64, error) {
 	if start, end, found := query.Snapshot().FindGap(dataset, from, to); found {

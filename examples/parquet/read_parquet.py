@@ -4,7 +4,7 @@ import argparse
 import json
 import sys
 from dataclasses import dataclass
-from typing import BinaryIO
+from typing import Any, BinaryIO
 from urllib.error import HTTPError
 from urllib.parse import quote, urlencode
 from urllib.request import urlopen
@@ -25,6 +25,18 @@ class Chunk:
     size: int
 
 
+def fetch_json(url: str) -> dict[str, Any]:
+    with urlopen(url, timeout=TIMEOUT_SECONDS) as body:
+        if body.headers["Chunksched-Stale"]:
+            raise RuntimeError("the gateway is stale, and may lack corrections")
+        return dict(json.load(body))
+
+
+def fetch_key_field(gateway_url: str, dataset: str) -> str:
+    entries = fetch_json(f"{gateway_url}/v1/datasets")["datasets"]
+    return str({entry["name"]: entry["key_field"] for entry in entries}[dataset])
+
+
 def list_chunks(
     gateway_url: str, dataset: str, start: int, end: int, page_size: int = 1000
 ) -> list[Chunk]:
@@ -33,8 +45,7 @@ def list_chunks(
     parameters = {"from": start, "to": end, "limit": page_size}
     chunks: list[Chunk] = []
     while True:
-        with urlopen(f"{url}?{urlencode(parameters)}", timeout=TIMEOUT_SECONDS) as body:
-            page = json.load(body)
+        page = fetch_json(f"{url}?{urlencode(parameters)}")
         chunks += [Chunk(chunk["url"], chunk["size"]) for chunk in page["chunks"]]
         if "next_cursor" not in page:
             return chunks
@@ -70,22 +81,38 @@ def read_chunks(chunks: list[Chunk], key_field: str, start: int, end: int) -> pa
     return pa.concat_tables(tables)
 
 
+def format_nanoseconds(table: pa.Table) -> pa.Table:
+    """Converts to text the columns that Python's types would cut to microseconds."""
+    for index, field in enumerate(table.schema):
+        if "[ns" not in str(field.type):
+            continue
+        if pa.types.is_nested(field.type):
+            raise ValueError(f"Python rounds the nanoseconds of column {field.name}")
+        table = table.set_column(index, field.name, table[index].cast(pa.string()))
+    return table
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("gateway_url")
     parser.add_argument("dataset")
     parser.add_argument("--from", dest="start", type=int, required=True)
     parser.add_argument("--to", dest="end", type=int, required=True)
-    parser.add_argument("--key-field", default="key")
+    parser.add_argument("--key-field", help="default: that of the dataset")
     options = parser.parse_args()
     start, end = options.start, options.end
     if start >= end:
         parser.error(f"--from {start} must be below --to {end}")
     try:
         chunks = list_chunks(options.gateway_url, options.dataset, start, end)
+        key_field = options.key_field or fetch_key_field(
+            options.gateway_url, options.dataset
+        )
     except HTTPError as error:
         sys.exit(f"{error}: {error.read().decode()}")
-    for row in read_chunks(chunks, options.key_field, start, end).to_pylist():
+    for row in format_nanoseconds(
+        read_chunks(chunks, key_field, start, end)
+    ).to_pylist():
         print(json.dumps(row, separators=(",", ":"), default=str))
 
 

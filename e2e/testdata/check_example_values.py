@@ -1,0 +1,106 @@
+"""Prints each wrong outcome of the pyarrow and DuckDB examples.
+
+Arguments: the chunksched binary, the gateway URL, the origin URL and its directory.
+"""
+
+import hashlib
+import subprocess
+import sys
+from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from threading import Thread
+from urllib.request import urlopen
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+BINARY, GATEWAY_URL, ORIGIN_URL, ORIGIN_DIRECTORY = sys.argv[1:]
+EXAMPLES = Path(__file__).parents[2] / "examples"
+AMOUNT = "1234567890123456789012345"
+
+
+class StaleProxy(BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        self.send_response(200)
+        self.send_header("Chunksched-Stale", "true")
+        self.end_headers()
+        with urlopen(GATEWAY_URL + self.path) as body:
+            self.wfile.write(body.read())
+
+
+def publish_values(dataset: str, *chunk_values: pa.Array) -> None:
+    """Gives each value a chunk, in which the column "key" is not the key field."""
+    manifest = ""
+    for key, values in enumerate(chunk_values):
+        path = Path(ORIGIN_DIRECTORY, f"{dataset}-{key}.parquet")
+        pq.write_table(pa.table({"height": [key], "key": [-1], "value": values}), path)
+        content = path.read_bytes()
+        digest = hashlib.sha256(content).hexdigest()
+        url = f"{ORIGIN_URL}/{path.name}"
+        manifest += f"{key},{key + 1},{url},{len(content)},{digest}\n"
+    for command in (
+        f"dataset create {dataset} --replicas 1 --key-field height",
+        f"chunk import {dataset} - --wait",
+    ):
+        subprocess.run(
+            [BINARY, *command.split()],
+            input=manifest,
+            text=True,
+            check=True,
+            stdout=sys.stderr,
+        )
+
+
+def check_examples(
+    dataset: str,
+    expected_value: str | None,
+    expected_error: str | None,
+    gateway_url: str = GATEWAY_URL,
+) -> None:
+    for script, *arguments in (
+        ("parquet/read_parquet.py", gateway_url, dataset),
+        ("duckdb/read_range.py", f"{gateway_url}/v1/datasets/{dataset}"),
+    ):
+        result = subprocess.run(
+            [sys.executable, EXAMPLES / script, *arguments, "--from=0", "--to=2"],
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        expected = expected_error if result.returncode else expected_value
+        output = result.stderr if result.returncode else result.stdout
+        if expected is None or expected not in output:
+            print(f"{script}, {dataset}: exit status {result.returncode}: {output}")
+
+
+def main() -> None:
+    for dataset, values, expected_value, expected_error in (
+        ("text", pa.array(["present"]), "present", None),
+        ("decimal", pa.array([Decimal(AMOUNT)], pa.decimal256(76)), AMOUNT, "rounds"),
+        ("timestamp", pa.array([123456789], pa.timestamp("ns")), ".123456789", None),
+        (
+            "utc",
+            pa.array([123456789], pa.timestamp("ns", "UTC")),
+            ".123456789",
+            "rounds",
+        ),
+        ("time", pa.array([123456789], pa.time64("ns")), ".123456789", "rounds"),
+        (
+            "nested",
+            pa.array([[123456789]], pa.list_(pa.time64("ns"))),
+            ".123456789",
+            "rounds",
+        ),
+    ):
+        publish_values(dataset, values, values)
+        check_examples(dataset, expected_value, expected_error)
+    publish_values("mixed", pa.array([10]), pa.array([0.4]))
+    check_examples("mixed", "0.4", "differ")
+    proxy = HTTPServer(("127.0.0.1", 0), StaleProxy)
+    Thread(target=proxy.serve_forever, daemon=True).start()
+    check_examples("text", None, "stale", f"http://127.0.0.1:{proxy.server_port}")
+
+
+if __name__ == "__main__":
+    main()
