@@ -75,7 +75,7 @@ func (c *patchCluster) putContent(t *testing.T, content string, options PutOptio
 			if !request.DryRun {
 				c.submitted.Store(request.Change.Add[0])
 			}
-			return &pb.Change{AddedCount: 1}, nil
+			return &pb.Change{AddedCount: 1, RemovedCount: 1}, nil
 		},
 	}))
 	object := newObject(0, 10, content)
@@ -175,11 +175,11 @@ func TestMergeUsesOnlyBasesThatEnoughWorkersHoldTogether(t *testing.T) {
 	assert.Equal(t, []*pb.ChunkInfo{largest, colocated}, selectBases([]*pb.ChunkInfo{colocated, elsewhere, largest}, &pb.KeyRange{End: 30}, 2))
 }
 
-func TestPutWarnsOfAFileThatIsMuchSmallerThanWhatItReplaces(t *testing.T) {
-	for content, expectedCount := range map[string]int{editedRows: 0, sortedRows: 1, baseRows[:len(baseRows)/3]: 1} {
-		var warnings []string
-		_, err := new(patchCluster).putContent(t, content, PutOptions{OnWarning: func(message string) { warnings = append(warnings, message) }})
-		require.NoError(t, err)
-		assert.Len(t, warnings, expectedCount, "%d bytes", len(content))
+func TestPutRefusesAFileThatIsMuchSmallerThanWhatItReplaces(t *testing.T) {
+	for content, expected := range map[string]error{editedRows: nil, sortedRows: ErrShrink, baseRows[:len(baseRows)/3]: ErrShrink} {
+		var cluster patchCluster
+		_, err := cluster.putContent(t, content, PutOptions{})
+		require.ErrorIs(t, err, expected, "%d bytes", len(content))
+		assert.Equal(t, expected == nil, cluster.submitted.Load() != nil)
 	}
 }

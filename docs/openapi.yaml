@@ -272,6 +272,7 @@ components:
       required: [snapshot, chunks]
       properties:
         snapshot: {$ref: "#/components/schemas/Number"}
+        stale: {type: boolean, description: Present with the header Chunksched-Stale.}
         chunks: {type: array, items: {$ref: "#/components/schemas/Chunk"}}
         next_cursor: {type: string, description: Absent on the last page.}
     ChangeFeed:

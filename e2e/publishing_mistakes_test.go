@@ -122,4 +122,15 @@ func TestQueryWithoutBoundsReadsEveryRowOrReportsAGap(t *testing.T) {
 	assert.ErrorContains(t, err, "[0, 10)")
 	assert.Contains(t, w.runFailingCommand("query events"), "[0, 10)")
 	assert.Equal(t, buildRows(-10, 0, 0)+buildRows(10, 20, 0), w.runCommand("query events --allow-gaps"))
+	assert.Contains(t, w.runFailingCommand("query events --from 10 --to %d", client.DatasetEnd), "[20, ")
+}
+
+func TestRowsOfAnotherFormatAreRefusedBeforeAnyData(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "cycle=100ms")
+	w.writeFile("other.bin", "no rows")
+	w.runCommand("chunk put events other.bin --format opaque --range 100:200 --wait")
+	for _, method := range []string{"GET", "HEAD"} {
+		requireResponse(t, method, dev.getNode("gateway-1").URL+"/v1/datasets/events/rows", "", 422)
+	}
 }

@@ -25,13 +25,21 @@ func (q *Query) OpenBytes(ctx context.Context, chunk *Chunk, offset, length int6
 	return &Reader{stream: stream, size: length, contentType: workerapi.BytesContentType, isProven: q.IsProven(chunk)}, nil
 }
 
+// CheckRowFormat returns ErrNotRows if the snapshot shows that chunk is not JSON Lines.
+func CheckRowFormat(chunk *Chunk) error {
+	if chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES && chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
+		return fmt.Errorf("%w: version %d of [%d, %d) is not in the JSON Lines format", ErrNotRows, chunk.Version, chunk.Start, chunk.End)
+	}
+	return nil
+}
+
 // OpenRows opens the rows of a JSON Lines chunk whose keys are in [from, to).
 func (q *Query) OpenRows(ctx context.Context, chunk *Chunk, from, to int64) (*Reader, error) {
 	if err := q.checkKeyRange(chunk, from, to); err != nil {
 		return nil, err
 	}
-	if chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES && chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
-		return nil, fmt.Errorf("%w: version %d of [%d, %d) is not in the JSON Lines format", ErrNotRows, chunk.Version, chunk.Start, chunk.End)
+	if err := CheckRowFormat(chunk); err != nil {
+		return nil, err
 	}
 	keyField := q.snapshot.Dataset(chunk.Dataset()).KeyField
 	stream, err := q.openStream(ctx, chunk, readTarget{kind: kindRows, from: from, to: to, keyField: keyField})

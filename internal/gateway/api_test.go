@@ -68,6 +68,7 @@ func TestInvalidRequestsGetProblems(t *testing.T) {
 		{datasetPath + "/rows?allow_gaps=maybe", 400, "invalid_parameter", `"maybe"`},
 		{datasetPath + "/rows?min_snapshot=-1", 400, "invalid_parameter", `"-1"`},
 		{datasetPath + "/chunks?limit=0", 400, "invalid_parameter", `limit "0"`},
+		{datasetPath + "/chunks?cursor=", 400, "invalid_cursor", `""`},
 		{datasetPath + "/chunks?cursor=abc", 400, "invalid_cursor", `"abc"`},
 		{datasetPath + "/snapshots/2/versions/99", 404, "unknown_version", "99"},
 		{datasetPath + "/query", 405, "method_not_allowed", "POST"},

@@ -73,7 +73,7 @@ func (e *exchange) parseLimit() (int, error) {
 // pinCursor pins a snapshot that is at least as new as the listing, and returns the listing's position.
 func (e *exchange) pinCursor() (cursor, error) {
 	text := e.parameters.Get(cursorParameter)
-	if text == "" {
+	if !e.parameters.Has(cursorParameter) {
 		var position cursor
 		err := e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) error {
 			position = cursor{Snapshot: e.query.Snapshot().Number(), Dataset: dataset.Name, From: keys.Start, To: keys.End}
@@ -100,7 +100,11 @@ func (e *exchange) pinCursor() (cursor, error) {
 func (e *exchange) writeListing(position cursor, chunks iter.Seq[*router.Chunk], limit int) error {
 	// A bufio.Writer returns its first error from every later call.
 	output := bufio.NewWriterSize(e, listingBufferSize)
-	fmt.Fprintf(output, `{"snapshot":%d,"chunks":[`, position.Snapshot)
+	staleField := ""
+	if e.query.IsStale() { // A reader such as DuckDB sees no response header.
+		staleField = `"stale":true,`
+	}
+	fmt.Fprintf(output, `{"snapshot":%d,%s"chunks":[`, position.Snapshot, staleField)
 	datasetURL := e.getDatasetURL(position.Dataset)
 	chunkCount, cursorField := 0, ""
 	for chunk := range chunks {

@@ -20,6 +20,9 @@ func serveRows(e *exchange) error {
 func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
 	estimatedSize, isProven := int64(0), true
 	for chunk := range e.listChunks(dataset, keys) {
+		if err := router.CheckRowFormat(chunk); err != nil {
+			return err
+		}
 		estimatedSize += estimateRowsSize(chunk, keys)
 		isProven = isProven && e.query.IsProven(chunk)
 	}
