@@ -9,19 +9,28 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // CreateDataset creates a dataset. Zero fields select the defaults.
 func (c *Client) CreateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Dataset, error) {
 	response, err := callScheduler(ctx, c, schedulerService.CreateDataset, &pb.CreateDatasetRequest{Dataset: dataset})
-	return response.GetDataset(), err
+	return response.GetDataset(), cmp.Or(err, checkStoredFormat(dataset, response.GetDataset()))
 }
 
 // UpdateDataset changes the replica floor or the format of a dataset. Zero fields change nothing.
 func (c *Client) UpdateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Dataset, error) {
 	response, err := callScheduler(ctx, c, schedulerService.UpdateDataset, &pb.UpdateDatasetRequest{Dataset: dataset})
-	return response.GetDataset(), err
+	return response.GetDataset(), cmp.Or(err, checkStoredFormat(dataset, response.GetDataset()))
+}
+
+// checkStoredFormat detects a scheduler of b376605, which ignores the format.
+func checkStoredFormat(requested, stored *pb.Dataset) error {
+	if requested.GetFormat() != format.Unspecified && stored.GetFormat() == format.Unspecified {
+		return fmt.Errorf("dataset %q is stored without its format: upgrade all three schedulers, and then run `dataset set --format`", requested.Name)
+	}
+	return nil
 }
 
 // DeleteDataset cancels a dataset's pending changes and removes it. It returns the

@@ -55,9 +55,9 @@ func TestBadChangesAreExplainedAndLeaveTheDataAlone(t *testing.T) {
 		{"import events hash.csv", fmt.Sprintf("expected %x", sha256.Sum256([]byte(correction)))},
 		{"import events missing.csv", "/absent: status 404"},
 		{"put events unsorted.jsonl --range 0:100", "unsorted.jsonl: line 5: key 2"},
-		{"import events unsorted.csv", "line 5: key 2"},
+		{"import events unsorted.csv --allow-shrink", "line 5: key 2"},
 		{"put events outside.jsonl --range 0:100", "outside.jsonl: line 3: key 100 is outside"},
-		{"import events outside.csv", "line 3: key 100 is outside"},
+		{"import events outside.csv --allow-shrink", "line 3: key 100 is outside"},
 		{"put events text.jsonl --range 0:100", "text.jsonl: line 1"},
 		{"put events good.jsonl --range 0:100 --expect 999", "expected to replace versions [999]"},
 	} {

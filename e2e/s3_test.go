@@ -120,7 +120,7 @@ func TestClusterOnS3(t *testing.T) {
 		content := make([]byte, size)
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(content)
 		w.writeFile("chunk.bin", string(content))
-		w.runCommand("chunk put events chunk.bin --format opaque --range 0:100 --wait")
+		w.runCommand("chunk put events chunk.bin --format opaque --range 0:100 --allow-shrink --wait")
 		published := w.listChunks()[0]
 		require.True(t, strings.HasPrefix(published.URL, "s3://archive/chunks/events/"), published.URL)
 		served := requireResponse(t, "GET", listChunkURLs(t, gateway)[0], "", 200)

@@ -84,7 +84,7 @@ func readLinearizable[Response any](ctx context.Context, s *server, read func(no
 }
 
 func (s apiService) CreateDataset(ctx context.Context, request *pb.CreateDatasetRequest) (*pb.CreateDatasetResponse, error) {
-	if _, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: request.GetDataset()}}); err != nil {
+	if _, err := s.commitCheckedCall(ctx, request, &pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: request.GetDataset()}}, s.checkFormatSupport(request.GetDataset())); err != nil {
 		return nil, err
 	}
 	dataset, err := s.getDataset(request.GetDataset().GetName())
@@ -92,11 +92,19 @@ func (s apiService) CreateDataset(ctx context.Context, request *pb.CreateDataset
 }
 
 func (s apiService) UpdateDataset(ctx context.Context, request *pb.UpdateDatasetRequest) (*pb.UpdateDatasetResponse, error) {
-	if _, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: request.GetDataset()}}); err != nil {
+	if _, err := s.commitCheckedCall(ctx, request, &pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: request.GetDataset()}}, s.checkFormatSupport(request.GetDataset())); err != nil {
 		return nil, err
 	}
 	dataset, err := s.getDataset(request.GetDataset().GetName())
 	return &pb.UpdateDatasetResponse{Dataset: dataset}, err
+}
+
+// checkFormatSupport refuses a format that command version 1 would drop.
+func (s *server) checkFormatSupport(dataset *pb.Dataset) error {
+	if dataset.GetFormat() == pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
+		return nil
+	}
+	return s.requireVersion(2, "a dataset's format")
 }
 
 // getDataset also finds a dataset that has been deleted since the call's first attempt.

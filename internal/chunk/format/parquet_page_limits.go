@@ -55,7 +55,7 @@ func (k *keyChecker) checkPageLimits(pages []byte, codec parquet.CompressionCode
 			return newLimitError("it decodes to over %d bytes in one page, or over %d in all", maxDecodedPageSize, int64(maxDecodedKeyBytes))
 		}
 		switch encoding {
-		case parquet.Plain, parquet.PlainDictionary, parquet.RLEDictionary, parquet.ByteStreamSplit:
+		case parquet.Plain, parquet.PlainDictionary, parquet.RLEDictionary, parquet.ByteStreamSplit: //nolint:staticcheck // Writers still use PlainDictionary.
 		case parquet.DeltaBinaryPacked:
 			err = k.checkDeltaValueCount(&header, pages[headerSize:pageEnd], codec)
 		default:
