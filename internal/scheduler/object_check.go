@@ -166,7 +166,7 @@ func verifyContents(object originObject, check schedulercore.ObjectCheck, progre
 	object.progress = progress
 	result, err := validator.Finish(object)
 	report.Root, report.Format = root[:], result.Format
-	if check.IsBackground && errors.Is(err, format.ErrInvalidParquet) {
+	if check.IsPublished && errors.Is(err, format.ErrInvalidParquet) {
 		// An earlier release has published it unchecked, and it still needs its root.
 		return nil
 	}

@@ -33,6 +33,8 @@ type ObjectCheck struct {
 	ReadsContents bool
 	// IsBackground means that the version is visible, so that no change waits for the check.
 	IsBackground bool
+	// IsPublished is as in pb.DownloadOrder.
+	IsPublished bool
 	// References are objects of visible versions on the same host, and Siblings those of
 	// the same change. If the origin refuses them all, its refusal says nothing about this object.
 	References, Siblings []*pb.ChunkSpec

@@ -246,7 +246,7 @@ func (l *leader) startObjectChecks() {
 			running.counts[kind]++
 			l.core.output.CheckObject(ObjectCheck{
 				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, IsBackground: kind == checkVisibleContents,
-				References: l.findReferences(task.version), Siblings: findSiblings(task.version),
+				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 			})
 		}
 	}

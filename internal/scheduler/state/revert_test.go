@@ -141,3 +141,13 @@ func TestRevertRefusesToRestorePartOfAChunk(t *testing.T) {
 	require.True(t, f.tryComplete(correction))
 	f.requireRefusal(&pb.ChangeRequest{RevertChange: correction.ID}, "publish the former files again")
 }
+
+// Workers accept the invalid Parquet footer of a published version, which an earlier release did not check.
+func TestOnlyARevertIsOrderedAsPublished(t *testing.T) {
+	f := newRerunFixture(t)
+	f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
+	correction := f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
+	revert, addition := f.submitPending(&pb.ChangeRequest{RevertChange: correction.GetId()}), f.Put(f.NewChunk(10, 20, 1))
+	assert.True(t, revert.Adds[0].ToDownloadOrder(pb.Reason_REASON_CHANGE, 0).GetPublished())
+	assert.False(t, addition.Adds[0].ToDownloadOrder(pb.Reason_REASON_CHANGE, 0).GetPublished())
+}

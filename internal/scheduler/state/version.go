@@ -137,8 +137,11 @@ func (v *Version) ToSpec() *pb.ChunkSpec {
 
 // ToDownloadOrder describes a live version to a worker.
 func (v *Version) ToDownloadOrder(reason pb.Reason, number uint64) *pb.DownloadOrder {
-	return &pb.DownloadOrder{Dataset: v.Dataset.Name, KeyField: v.Dataset.KeyField, Chunk: v.ToSpec(), Reason: reason, Number: number, Published: v.Phase != Pending}
+	return &pb.DownloadOrder{Dataset: v.Dataset.Name, KeyField: v.Dataset.KeyField, Chunk: v.ToSpec(), Reason: reason, Number: number, Published: v.HasPublishedBytes()}
 }
+
+// HasPublishedBytes reports whether the version is no longer pending, or restores a chunk that was visible.
+func (v *Version) HasPublishedBytes() bool { return v.Phase != Pending || v.Change.reverts != 0 }
 
 func (v *Version) hashEntry(replicaState pb.ReplicaState) uint64 {
 	return nodeprotocol.HashEntry(v.ID, replicaState, !v.IsLive())
