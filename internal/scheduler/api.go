@@ -130,6 +130,9 @@ func (s apiService) ListDatasets(ctx context.Context, _ *pb.ListDatasetsRequest)
 func (s apiService) DeleteDataset(ctx context.Context, request *pb.DeleteDatasetRequest) (*pb.DeleteDatasetResponse, error) {
 	// A deletion cannot be undone, and below version 3 a late attempt would repeat it.
 	err := s.requireVersion(3, "deleting a dataset")
+	if err == nil {
+		_, err = readAsLeader(s.server, func(time.Duration) (any, error) { return nil, s.core.CheckDatasetDeletion() })
+	}
 	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: getCaller(ctx).Name, PreviousDeletion: new(request.GetPreviousDeletion())}
 	result, err := s.commitCheckedCall(ctx, request, &pb.Command{Command: &pb.Command_DeleteDataset{DeleteDataset: deletion}}, err)
 	if err != nil {

@@ -143,7 +143,7 @@ func verifyContents(object originObject, check schedulercore.ObjectCheck, progre
 	spec, hash := check.Spec, sha256.New()
 	tree, validator := &proof.Builder{}, format.NewValidator(spec, check.KeyField)
 	// Workers have validated bytes with this hash against a known root and format.
-	isDescribed := spec.GetRoot() != "" && spec.GetFormat() != format.Unspecified
+	isDescribed := spec.GetRoot() != "" && spec.GetFormat() != format.Unspecified && !check.ValidatesFormat
 	outputs := []io.Writer{progress, hash, tree}
 	if !isDescribed {
 		outputs = append(outputs, validator)
@@ -165,7 +165,10 @@ func verifyContents(object originObject, check schedulercore.ObjectCheck, progre
 	}
 	object.progress = progress
 	result, err := validator.Finish(object)
-	report.Root, report.Format = root[:], result.Format
+	report.Root, report.Format, report.FormatValidated = root[:], result.Format, true
+	if err == nil && check.NeedsRows && result.IsEmpty && result.Format != format.Opaque {
+		return fmt.Errorf("%w: it has no rows; to publish an empty chunk, set AllowEmpty (--allow-empty)", errOtherContents)
+	}
 	if check.IsPublished && errors.Is(err, format.ErrInvalidParquet) {
 		// An earlier release has published it unchecked, and it still needs its root.
 		return nil

@@ -16,8 +16,9 @@ const (
 	// MinProtocolVersion is the oldest version that this build accepts from a peer.
 	MinProtocolVersion = 1
 	// FeatureLevel states what this build adds within ProtocolVersion. Level 1 has
-	// proofs, patches and sites; a release before it sends zero.
-	FeatureLevel = 1
+	// proofs, patches and sites; a release before it sends zero. Level 2 checks the keys
+	// and the whole layout of every Parquet file.
+	FeatureLevel = 2
 	// MaxReportEntries limits each list of a worker report.
 	MaxReportEntries = 2048
 )

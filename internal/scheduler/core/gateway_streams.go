@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -73,7 +74,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 // synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
 // it or has no snapshot to publish.
 func (c *Core) synchronizeGateway(stream *gatewayStream) {
-	if c.state.IsRestoring() || c.state.HasLostCommits() || c.state.Number() < stream.applied {
+	if c.state.IsRestoring() || c.state.HasLostCommits() || c.state.Number() < stream.applied || c.closeOutdatedGateway(stream) {
 		return
 	}
 	stream.isSynchronized = true
@@ -103,6 +104,11 @@ func (c *Core) expireSharedSnapshot() {
 
 func (c *Core) pushDelta(commit *Commit) {
 	c.expireSharedSnapshot()
+	if len(commit.Datasets) > 0 {
+		for _, stream := range slices.Clone(c.gateways.all) {
+			c.closeOutdatedGateway(stream)
+		}
+	}
 	update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: commit.Delta}}
 	for _, stream := range c.gateways.all {
 		switch {

@@ -31,6 +31,8 @@ type ObjectCheck struct {
 	StoredChunk
 	// ReadsContents also requests the object's hash, root and format.
 	ReadsContents bool
+	// ValidatesFormat requests every check that a worker makes. NeedsRows is as in its order.
+	ValidatesFormat, NeedsRows bool
 	// IsBackground means that the version is visible, so that no change waits for the check.
 	IsBackground bool
 	// IsPublished is as in pb.DownloadOrder.

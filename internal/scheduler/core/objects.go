@@ -222,6 +222,8 @@ func (l *leader) addObjectResult(step *planner.Step, version *state.Version, rep
 	case !version.IsLive() || result == version.Object || result == state.ObjectUnchecked:
 	case result == state.ObjectPresent && (!version.AwaitsObjectCheck() || l.state.NeedsObjectHash(version)):
 		// Another scheduler has already checked the contents, or the size is not enough.
+	case result == state.ObjectVerified && version.Object == state.ObjectUnvalidated && !report.GetFormatValidated():
+		// The check began before an outdated worker confirmed the version.
 	case result == state.ObjectWrong && version.Phase == state.Pending:
 		message := fmt.Sprintf("chunk %d:%d: %s", version.Start, version.End, report.GetError())
 		step.Add(&pb.Operation{Kind: state.OpFailChange, Change: version.Change.ID, Message: message})
@@ -246,6 +248,7 @@ func (l *leader) startObjectChecks() {
 			running.counts[kind]++
 			l.core.output.CheckObject(ObjectCheck{
 				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, IsBackground: kind == checkVisibleContents,
+				ValidatesFormat: task.version.Object == state.ObjectUnvalidated, NeedsRows: task.version.NeedsRows(),
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 			})
 		}

@@ -63,7 +63,7 @@ func (l *leader) advanceUpgrade(step *planner.Step) {
 	switch {
 	case len(outdated) > 0 && !areFew:
 		l.upgrade.stageStartedAt = step.Now
-	case slices.ContainsFunc(l.gateways.byName.Values(), func(gateway *gatewayTracker) bool { return gateway.featureLevel < proofsFeatureLevel }):
+	case l.hasOutdatedGateway():
 		// The others would list chunk URLs that an outdated gateway does not serve.
 	case len(outdated) == 0:
 		l.requireProofs(step)
@@ -77,19 +77,56 @@ func (l *leader) advanceUpgrade(step *planner.Step) {
 	}
 }
 
+// hasOutdatedGateway is also true while a gateway in contact has not reported in this term.
+func (l *leader) hasOutdatedGateway() bool {
+	return slices.ContainsFunc(l.gateways.byName.Values(), func(gateway *gatewayTracker) bool { return gateway.featureLevel < proofsFeatureLevel })
+}
+
+// CheckDatasetDeletion refuses it while a gateway would serve a deleted dataset as an empty one.
+func (c *Core) CheckDatasetDeletion() error {
+	if c.leader == nil {
+		return ErrNotLeader
+	}
+	names, trackers := c.leader.gateways.byName.KeyValues()
+	for index, tracker := range trackers {
+		if tracker.hasReported && tracker.featureLevel < proofsFeatureLevel {
+			return newOutdatedGatewayError(names[index])
+		}
+	}
+	return nil
+}
+
+func newOutdatedGatewayError(name string) error {
+	return state.Errorf(state.Conflict, "gateway %q would serve a deleted dataset as an empty one: upgrade it first", name)
+}
+
+// closeOutdatedGateway covers a gateway that CheckDatasetDeletion did not know. It reports whether it closed the stream.
+func (c *Core) closeOutdatedGateway(stream *gatewayStream) bool {
+	if stream.featureLevel >= proofsFeatureLevel {
+		return false
+	}
+	for dataset := range c.machine.routing.Datasets() {
+		if dataset.Deleted {
+			c.closeStream(stream.id, newOutdatedGatewayError(stream.name))
+			return true
+		}
+	}
+	return false
+}
+
 func (l *leader) requireProofs(step *planner.Step) {
 	step.Add(&pb.Operation{Kind: state.OpRequireProofs})
 	// The cycle may be rejected.
 	l.upgrade.nextReviewAt = step.Now
 }
 
-// listOutdatedWorkers ignores the dead ones.
+// listOutdatedWorkers ignores a dead one only once it is unlisted, because gateways may still reach it.
 func (l *leader) listOutdatedWorkers() (outdated []*state.Worker, areFew bool) {
 	var outdatedBytes, largestBytes, upgradedCount int64
 	for worker := range l.state.Workers() {
 		listedBytes := worker.Usage.Bytes[state.Listed]
 		switch {
-		case worker.Liveness == state.Dead:
+		case worker.Liveness == state.Dead && (!isOutdated(worker) || worker.Usage.Count[state.Listed] == 0):
 		case isOutdated(worker):
 			outdated, outdatedBytes, largestBytes = append(outdated, worker), outdatedBytes+listedBytes, max(largestBytes, listedBytes)
 		default:

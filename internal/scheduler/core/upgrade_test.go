@@ -9,6 +9,7 @@ import (
 
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // newUpgradedHarness has upgraded schedulers, and outdated workers that hold version 1 without a root.
@@ -94,4 +95,43 @@ func TestSpecOfABackupQuarantinesNoWorker(t *testing.T) {
 	h.runFor(3 * time.Second)
 	require.True(t, h.getStatus().GetProofsRequired())
 	assert.Empty(t, h.getStatus().GetFaultyWorkers())
+}
+
+func TestPartitionFromOutdatedWorkersDoesNotRequireProofs(t *testing.T) {
+	h := newUpgradedHarness(t)
+	for _, worker := range h.workers {
+		worker.isSilent = true
+	}
+	h.runFor(3 * time.Hour)
+	require.Equal(t, state.Dead, h.getRecord(0).Liveness)
+	assert.False(t, h.getStatus().GetProofsRequired())
+}
+
+func TestLeaderValidatesWhatOutdatedWorkersConfirm(t *testing.T) {
+	h := newHarnessAtVersion(t, 3, new(uint32(1)))
+	h.apply(&pb.Command{CommandVersion: state.CommandVersion, Command: &pb.Command_Barrier{Barrier: &pb.Barrier{}}})
+	h.submitChunk(3, nil)
+	h.completeChunk(nil, nil, nil)
+	h.runFor(5 * time.Second)
+	require.Equal(t, state.Pending, h.getVersion().Phase)
+	check := h.answerCheck(state.ObjectVerified, "")
+	assert.True(t, check.ReadsContents && check.ValidatesFormat && check.NeedsRows)
+	assert.Equal(t, state.Visible, h.getVersion().Phase)
+}
+
+func TestOutdatedGatewayNeverReceivesADeletedDataset(t *testing.T) {
+	h := newUpgradedHarness(t)
+	require.NoError(t, h.core.CheckDatasetDeletion())
+	h.reportFromGateway(gatewayStream, "outdated", 0)
+	require.ErrorContains(t, h.core.CheckDatasetDeletion(), `"outdated"`)
+
+	h.gatewayUpdates, h.fullSnapshots = nil, nil
+	h.apply(&pb.Command{Command: &pb.Command_DeleteDataset{DeleteDataset: &pb.DeleteDataset{Name: "events"}}})
+	h.reportFromGateway(gatewayStream+1, "starting", 0)
+	require.ErrorContains(t, h.closed[gatewayStream], "upgrade it")
+	require.ErrorContains(t, h.closed[gatewayStream+1], "upgrade it")
+	assert.Empty(t, h.fullSnapshots)
+	for _, update := range h.gatewayUpdates {
+		assert.Empty(t, update.GetDelta().GetDatasets())
+	}
 }

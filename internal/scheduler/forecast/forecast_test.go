@@ -26,6 +26,7 @@ const (
 // buildFleet returns workers that are 75% full, with replicas on random workers of distinct operators.
 func buildFleet(t testing.TB, operatorCount, workersPerOperator, chunksPerWorker int) *statetest.Fixture {
 	fixture := statetest.New(t, nil)
+	fixture.HasOutdatedWorkers = true
 	workers := make([]*state.Worker, operatorCount*workersPerOperator)
 	for index := range workers {
 		workers[index] = fixture.Connect(fixture.Register(fmt.Sprint("w", index), fmt.Sprint("o", index%operatorCount), int64(chunksPerWorker*chunkSize*4/3)))
@@ -33,6 +34,7 @@ func buildFleet(t testing.TB, operatorCount, workersPerOperator, chunksPerWorker
 	chunks := make([]*pb.ChunkSpec, len(workers)*chunksPerWorker/3)
 	for index := range chunks {
 		chunks[index] = fixture.NewChunk(int64(index), int64(index+1), chunkSize)
+		chunks[index].Format = pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
 	}
 	change := fixture.Put(chunks...)
 	fixture.Start(change)

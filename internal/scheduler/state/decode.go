@@ -52,7 +52,7 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 	// Both are one-way, and nodes may have seen the current values, unless those are another cluster's.
 	isOtherCluster, backupVersion := current.HasVersion3() && current.clusterID != s.clusterID, s.commandVersion
 	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired && !isOtherCluster
-	s.usesSecondReleaseRules = current.usesSecondReleaseRules
+	s.usesSecondReleaseRules, s.lostNumber = current.usesSecondReleaseRules, 0
 	s.staged.Clear()
 	s.inheritCalls(current)
 	s.restartUploadAges(current)

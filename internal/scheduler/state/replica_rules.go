@@ -42,6 +42,9 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 	if operation.GetKind() == OpRecordComplete && worker.Spec.GetAdopts() {
 		s.recordAdoption(version)
 	}
+	if operation.GetKind() == OpRecordComplete {
+		s.recordUnvalidatedCopy(version, worker)
+	}
 	s.setReplica(version, worker, next)
 	return true
 }

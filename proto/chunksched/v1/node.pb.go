@@ -2922,8 +2922,10 @@ type ObjectReport struct {
 	// With WRONG: the whole object was read. Otherwise the origin has refused it, which
 	// may be temporary.
 	ContentsWrong bool `protobuf:"varint,6,opt,name=contents_wrong,json=contentsWrong,proto3" json:"contents_wrong,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The check has included those that a worker makes of the format.
+	FormatValidated bool `protobuf:"varint,10,opt,name=format_validated,json=formatValidated,proto3" json:"format_validated,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ObjectReport) Reset() {
@@ -2994,6 +2996,13 @@ func (x *ObjectReport) GetFormat() ChunkFormat {
 func (x *ObjectReport) GetContentsWrong() bool {
 	if x != nil {
 		return x.ContentsWrong
+	}
+	return false
+}
+
+func (x *ObjectReport) GetFormatValidated() bool {
+	if x != nil {
+		return x.FormatValidated
 	}
 	return false
 }
@@ -3596,14 +3605,16 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x04 \x01(\bR\n" +
 	"overloaded\x125\n" +
-	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xdf\x01\n" +
+	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\x8a\x02\n" +
 	"\fObjectReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x122\n" +
 	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12%\n" +
-	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\"\xdb\x04\n" +
+	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\x12)\n" +
+	"\x10format_validated\x18\n" +
+	" \x01(\bR\x0fformatValidated\"\xdb\x04\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +

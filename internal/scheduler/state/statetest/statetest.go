@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -21,6 +22,8 @@ type Fixture struct {
 	Term uint64
 	// ExpiredNumber is passed with every cycle.
 	ExpiredNumber uint64
+	// HasOutdatedWorkers makes Register use feature level 0, whose downloads all come from the origin.
+	HasOutdatedWorkers bool
 	// OnApply, if set, sees every command and its result.
 	OnApply func(*pb.Command, *state.Result)
 
@@ -81,7 +84,10 @@ func (f *Fixture) NewOperation(kind pb.OperationKind, version *state.Version, wo
 // Register starts a new incarnation, whose budget is 100 bytes per second.
 func (f *Fixture) Register(name, operator string, capacity int64) *state.Worker {
 	f.sessionCount++
-	spec := &pb.WorkerSpec{Address: name + ":1", Capacity: capacity, DownloadBudget: 100}
+	spec := &pb.WorkerSpec{Address: name + ":1", Capacity: capacity, DownloadBudget: 100, FeatureLevel: nodeprotocol.FeatureLevel}
+	if f.HasOutdatedWorkers {
+		spec.FeatureLevel = 0
+	}
 	f.RunCycle(&pb.Operation{Kind: state.OpRegisterWorker, Registration: &pb.Registration{Name: name, Operator: operator, Session: f.sessionCount, Spec: spec}})
 	return f.WorkerByName(name)
 }
