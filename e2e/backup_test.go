@@ -98,3 +98,13 @@ func TestRevocationAfterTheBackupSurvivesTheLossOfAllSchedulerDisks(t *testing.T
 	assert.Regexp(t, `worker-2 .* dead`, w.runCommand("node list"))
 	waitUntilNotReady(t, dev.getNode("worker-2"), "revoked")
 }
+
+func TestRestoreIsRefusedWhileASchedulerIsOutdated(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	w.runCommand("backup cluster.backup")
+	dev.getNode("scheduler-3").Command[0] = w.withRelease("673dc45").binary
+	w.loseSchedulerDisks(dev)
+	w.runCommand("leader transfer scheduler-1")
+	assert.Contains(t, w.runFailingCommand("restore cluster.backup"), "upgrade all three schedulers")
+}

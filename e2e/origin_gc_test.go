@@ -152,3 +152,58 @@ func TestMissingObjectOfAVisibleChunkIsReported(t *testing.T) {
 		})
 	}
 }
+
+func TestImportOfAnotherClustersUploadNeedsForce(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "1", "--gateways", "1")
+	w.runCommand("dataset create events --replicas 1")
+	rows := buildRows(0, 100, 0)
+	w.writeFile("cluster/data/origin/objects/events/"+foreignObjectName, rows)
+	w.writeFile("manifest.jsonl", fmt.Sprintf(`{"start":0,"end":100,"url":"https://%s/events/%s","size":%d,"sha256":"%x"}`,
+		getAddress(dev.listNodes("origin")[0]), foreignObjectName, len(rows), sha256.Sum256([]byte(rows))))
+	assert.Contains(t, w.runFailingCommand("chunk import events manifest.jsonl"), "an upload of another cluster")
+	w.runCommand("chunk import events manifest.jsonl --force --wait")
+	w.runCommand("chunk import events manifest.jsonl")
+	requireRevision(t, dev.listNodes("gateway")[0], 0)
+}
+
+func TestOriginGCReportsNoObjectThatWasNeverStored(t *testing.T) {
+	w := newWorkspace(t)
+	w.startWithRows(1, 1, shortRetention)
+	w.writeFile("dry.jsonl", buildRows(100, 200, 0))
+	w.runCommand("chunk put events dry.jsonl --range 100:200 --dry-run")
+	replacedURL := w.listChunks()[0].URL
+	w.putRows(100, 1)
+	var output string
+	waitUntil(t, "an object is deleted", func() bool {
+		output = w.runCommand("origin gc --older-than 0s")
+		return !strings.Contains(output, "deleted 0 objects")
+	})
+	assert.Contains(t, output, "deleted 1 object ")
+	assert.Contains(t, output, replacedURL)
+}
+
+func TestOriginGCContinuesAfterARefusedObject(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, shortRetention)
+	// The same origin under another name leaves the first upload outside the configured ones.
+	formerAddress := getAddress(dev.listNodes("origin")[0])
+	for _, scheduler := range dev.listNodes("scheduler") {
+		killNode(t, scheduler)
+		for index, argument := range scheduler.Command {
+			scheduler.Command[index] = strings.ReplaceAll(argument, formerAddress, strings.Replace(formerAddress, "127.0.0.1", "localhost", 1))
+		}
+		w.startNode(&scheduler)
+		w.waitUntilSchedulersRecover()
+	}
+	w.writeFile("rows.jsonl", buildRows(100, 200, 0))
+	w.runCommand("chunk put events rows.jsonl --range 100:200 --wait")
+	deletableURL := w.listChunks()[1].URL
+	w.runCommand("dataset delete events --wait")
+	waitUntil(t, "both objects are unreferenced", func() bool { return strings.Contains(w.runCommand("origin gc --older-than 0s --dry-run"), "2 objects") })
+	stdout, stderr, err := w.tryCommand("origin gc --older-than 0s")
+	require.Error(t, err)
+	assert.Contains(t, stderr, "outside the configured origins")
+	assert.Contains(t, stdout, deletableURL)
+	assert.NotContains(t, w.runCommand("origin gc --older-than 0s --dry-run"), deletableURL)
+}

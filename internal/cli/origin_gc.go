@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,9 +26,10 @@ Imported objects are never deleted. A revert or a backup works only while its ob
 	return bindClientCommand(command, func(call invocation) error {
 		var objects []*pb.OriginObject
 		var totalSize int64
-		inheritedCount := 0
+		var inheritedCount int
+		var failure error
 		for page, err := range call.client.CollectOriginPages(call.Context(), minAge, *isDryRun, *isForced) {
-			if err != nil {
+			if failure = err; err != nil && len(objects) == 0 {
 				return err
 			}
 			inheritedCount += int(page.GetInheritedCount())
@@ -36,7 +38,7 @@ Imported objects are never deleted. A revert or a backup works only while its ob
 			}
 		}
 		result := map[string]any{"objects": convertMessages(objects), "bytes": totalSize, "dry_run": *isDryRun, "inherited_count": inheritedCount}
-		return call.print(result, func(output table) {
+		return errors.Join(failure, call.print(result, func(output table) {
 			for _, object := range objects {
 				output.addRow(units.FormatSize(object.GetSize()), object.GetUrl())
 			}
@@ -48,6 +50,6 @@ Imported objects are never deleted. A revert or a backup works only while its ob
 			if inheritedCount > 0 {
 				output.addLine("kept %s from before a restore; --force includes them, once the backup's source cluster is gone", formatCount(inheritedCount, "object"))
 			}
-		})
+		}))
 	})
 }

@@ -97,6 +97,9 @@ func (s apiService) admitChange(ctx context.Context, clusterID string, request *
 	if err := s.authorizeAdditions(getCaller(ctx), request.GetAdd()); err != nil {
 		return err
 	}
+	if err := s.checkForeignUploads(ctx, request); err != nil {
+		return err
+	}
 	if id := request.GetRevertChange(); id != 0 {
 		_, err := readAsLeader(s.server, func(time.Duration) (any, error) {
 			return nil, cmp.Or(s.machine.State().RequireVersion(2, "a revert"), s.machine.State().CheckChangeID(clusterID, id))

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"math"
@@ -8,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
@@ -18,7 +19,6 @@ import (
 const (
 	// defaultCollectionAge keeps the objects that reverts and backups of the last 30 days need.
 	defaultCollectionAge = 30 * 24 * time.Hour
-	maxConcurrentDeletes = 32
 )
 
 func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
@@ -109,36 +109,48 @@ func (s apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigin
 	if err != nil {
 		return nil, err
 	}
+	// The cursor also carries the origin's first refusal, which fails the run after its last page.
+	cursor, refusal, _ := strings.Cut(request.GetCursor(), "\n")
+	if cursor == "" && refusal != "" {
+		return nil, state.Errorf(state.Conflict, "not every object was deleted: %.1000s", refusal)
+	}
+	var unsubmitted []*pb.OriginObject
 	response, err := readLinearizable(ctx, s.server, func(time.Duration) (*pb.CollectOriginResponse, error) {
-		objects, nextCursor := s.machine.State().ListCollectableUploads(minAge, request.GetCursor())
+		objects, nextCursor := s.machine.State().ListCollectableUploads(minAge, cursor)
 		objects = s.machine.State().ExcludeRebuildSources(objects)
 		page := &pb.CollectOriginResponse{Objects: objects, NextCursor: nextCursor}
 		if !request.GetForce() {
 			page.Objects = slices.DeleteFunc(objects, s.machine.State().IsInheritedUpload)
 			page.InheritedCount = uint32(len(objects) - len(page.Objects))
 		}
+		unsubmitted = slices.DeleteFunc(slices.Clone(page.Objects), s.machine.State().WasUploadSubmitted)
 		return page, s.machine.State().RequireVersion(2, "origin gc")
 	})
-	if err != nil || request.GetDryRun() {
-		return response, err
+	if err != nil {
+		return nil, err
+	}
+	isUnstored := s.findUnstoredObjects(unsubmitted)
+	if request.GetDryRun() {
+		response.Objects = slices.DeleteFunc(response.Objects, isUnstored)
+		return response, nil
 	}
 	collection := &pb.CollectUploads{Urls: listObjectURLs(response.GetObjects()), OlderThanNanoseconds: int64(minAge)}
 	result, err := s.commitCollection(ctx, request, collection)
 	if err != nil {
 		return nil, err
 	}
-	response.Objects = result.Objects
-	urls := listObjectURLs(result.Objects)
-	var deletions errgroup.Group
-	deletions.SetLimit(maxConcurrentDeletes)
-	for _, objectURL := range urls {
-		deletions.Go(func() error { return s.origins.DeleteObject(ctx, objectURL) })
+	deleted, failure := s.deleteObjects(ctx, result.Objects)
+	if len(deleted) > 0 {
+		_, err = s.commitCommand(ctx, &pb.Command{Command: &pb.Command_ForgetUploads{ForgetUploads: &pb.NameList{Names: listObjectURLs(deleted)}}})
 	}
-	if err := deletions.Wait(); err != nil || len(urls) == 0 {
-		return response, err
+	if connect.CodeOf(failure) == connect.CodeFailedPrecondition {
+		refusal, failure = cmp.Or(refusal, convertError(failure).Message()), nil
 	}
-	_, err = s.commitCommand(ctx, &pb.Command{Command: &pb.Command_ForgetUploads{ForgetUploads: &pb.NameList{Names: urls}}})
-	return response, err
+	if refusal != "" {
+		response.NextCursor += "\n" + refusal
+	}
+	response.Objects = slices.DeleteFunc(deleted, isUnstored)
+	return response, cmp.Or(failure, err)
 }
 
 func getCollectionAge(request *pb.CollectOriginRequest) (time.Duration, error) {

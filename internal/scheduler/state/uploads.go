@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/sha256"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -117,6 +118,26 @@ func (s *State) ListCollectableUploads(minAge time.Duration, cursor string) (obj
 		return true
 	})
 	return objects, nextCursor
+}
+
+// uploadNamePattern matches a SHA-256, an optional generation, and the token of a registration.
+var uploadNamePattern = regexp.MustCompile(`^[0-9a-f]{64}(-[0-9]+)?\.[a-z2-7]{26}$`)
+
+// HasUploadName reports whether some cluster has registered the object, and so may collect it.
+func HasUploadName(objectURL string) bool {
+	return uploadNamePattern.MatchString(getObjectName(objectURL))
+}
+
+// IsKnownUpload reports whether this cluster has registered the object.
+func (s *State) IsKnownUpload(objectURL string) bool {
+	_, found := s.uploads.Get(getObjectName(objectURL))
+	return found || s.isCollected(objectURL)
+}
+
+// WasUploadSubmitted reports whether a change has named the object since its last registration.
+func (s *State) WasUploadSubmitted(object *pb.OriginObject) bool {
+	entry, _ := s.uploads.Get(getObjectName(object.GetUrl()))
+	return !entry.awaitsSubmission
 }
 
 // IsInheritedUpload reports whether an upload that is not yet collected precedes the last restore.
