@@ -39,6 +39,8 @@ type rerunModel struct {
 	runs       map[uint64]*modelRun
 	lastRunID  uint64
 	visibleIDs []uint64
+	// versionJobs has the job that submitted version ID at index ID-1.
+	versionJobs []int
 	// alteredBy and alteredIn are the job and the change that last altered each key.
 	alteredBy [modelKeyCount]int
 	alteredIn [modelKeyCount]uint64
@@ -64,6 +66,7 @@ func (m *rerunModel) runJob(t *rapid.T, request *pb.ChangeRequest) {
 	if jobIndex < 0 || request.GetForce() {
 		jobIndex, m.jobs = len(m.jobs), append(m.jobs, request)
 	}
+	m.versionJobs = append(m.versionJobs, slices.Repeat([]int{jobIndex}, int(m.LastVersion())-len(m.versionJobs))...)
 	m.runs[status.GetId()], m.lastRunID = &modelRun{jobIndex: jobIndex}, status.GetId()
 	if change := m.PendingChange(status.GetId()); change != nil && rapid.Bool().Draw(t, "completes") {
 		m.completeChange(t, change)
@@ -110,7 +113,7 @@ func (m *rerunModel) completeChange(t *rapid.T, change *state.Change) {
 		require.NotNil(t, change.FindPendingDependency())
 		return
 	}
-	after, _ := m.readCatalog()
+	after, newVersionIDs := m.readCatalog()
 	t.Logf("change %d is visible", change.ID)
 	run := m.runs[change.ID]
 	request := m.jobs[run.jobIndex]
@@ -131,7 +134,12 @@ func (m *rerunModel) completeChange(t *rapid.T, change *state.Change) {
 		}
 		require.LessOrEqual(t, m.alteredBy[key], run.jobIndex, "change %d undoes a later change of key %d", change.ID, key)
 		require.Less(t, m.alteredIn[key], change.ID)
-		m.alteredBy[key], m.alteredIn[key] = run.jobIndex, change.ID
+		jobIndex := run.jobIndex
+		if id := newVersionIDs[key]; id != 0 {
+			// A job that repeats a pending chunk does not alter it, whichever change then publishes it.
+			jobIndex = m.versionJobs[id-1]
+		}
+		m.alteredBy[key], m.alteredIn[key] = max(m.alteredBy[key], jobIndex), change.ID
 		if len(request.GetExpectedVersions()) > 0 {
 			require.Contains(t, request.GetExpectedVersions(), versionIDs[key])
 		}

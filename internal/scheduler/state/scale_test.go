@@ -1,6 +1,9 @@
+//go:build unix
+
 package state_test
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,15 +37,21 @@ func (f scaleFixture) cancelChange(id uint64) {
 	require.NoError(f.T, f.Apply(f.Term, &pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: id}}}).Err)
 }
 
-// The limit is a multiple of the time of independent appends on the same machine. Each
-// case takes under 4 times as long as those, and a quadratic one over 60 times.
+func getCPUTime(t *testing.T) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano())
+}
+
+// The limit is a multiple of the CPU time of independent appends, so that it does not
+// depend on the speed or the load of the machine.
 func TestDependentChangesDoNotTakeQuadraticTime(t *testing.T) {
 	const maxRatio, smallChangeCount = 25, 1500
 	measureDuration := func(t *testing.T, run func(scaleFixture)) time.Duration {
 		f := scaleFixture{statetest.New(t, nil)}
-		startedAt := time.Now()
+		startedAt := getCPUTime(t)
 		run(f)
-		duration := time.Since(startedAt)
+		duration := getCPUTime(t) - startedAt
 		require.NoError(t, f.CheckInvariants())
 		return duration
 	}
