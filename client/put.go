@@ -82,7 +82,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	}
 	chunk.Url, options.newObjects = upload.Url, true
 	// Another chunk may set the dataset's format during the upload.
-	options.detectedFormats = chunk.Format != object.Format && definition.Format == format.Unspecified
+	options.detectedFormats = upload.AcceptsDetectedFormats && chunk.Format != object.Format && definition.Format == format.Unspecified
 	validation := options.ChangeOptions
 	validation.DryRun = true
 	preview, err := c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, validation)

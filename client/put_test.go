@@ -100,7 +100,9 @@ func TestPutRecognizesTheRerunOfACompressedFile(t *testing.T) {
 	_, err := io.WriteString(writer, sortedRows)
 	require.NoError(t, errors.Join(err, writer.Close()))
 	client := newTestClient(t, serveSchedulers(t, mockScheduler{
-		createUpload: func(*pb.CreateUploadRequest) *pb.CreateUploadResponse { return &pb.CreateUploadResponse{Url: "object"} },
+		createUpload: func(*pb.CreateUploadRequest) *pb.CreateUploadResponse {
+			return &pb.CreateUploadResponse{Url: "object", AcceptsDetectedFormats: true}
+		},
 		submitChange: func(_ context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
 			assert.True(t, request.Change.DetectedFormats, "the dataset has no format")
 			if request.Change.Add[0].Sha256 == fmt.Sprintf("%x", sha256.Sum256([]byte(compressed.String()))) {

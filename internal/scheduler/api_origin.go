@@ -36,6 +36,9 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 	if err != nil {
 		return nil, s.handleUploadFailure(err)
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	response.AcceptsDetectedFormats = s.machine.State().HasVersion3()
 	return response, nil
 }
 

@@ -867,9 +867,11 @@ type CreateUploadResponse struct {
 	// repeat the call with generation + 1.
 	ExistingUrl string `protobuf:"bytes,4,opt,name=existing_url,json=existingUrl,proto3" json:"existing_url,omitempty"`
 	// The request's generation, or a higher one if an object has the wrong size.
-	Generation    uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Every scheduler accepts ChangeRequest.detected_formats.
+	AcceptsDetectedFormats bool `protobuf:"varint,6,opt,name=accepts_detected_formats,json=acceptsDetectedFormats,proto3" json:"accepts_detected_formats,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CreateUploadResponse) Reset() {
@@ -935,6 +937,13 @@ func (x *CreateUploadResponse) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *CreateUploadResponse) GetAcceptsDetectedFormats() bool {
+	if x != nil {
+		return x.AcceptsDetectedFormats
+	}
+	return false
 }
 
 type UploadPart struct {
@@ -4195,7 +4204,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\bpart_md5\x18\x05 \x03(\fR\apartMd5\x12+\n" +
 	"\x04keys\x18\x06 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x12\x1a\n" +
-	"\breplaces\x18\a \x01(\bR\breplaces\"\xb9\x01\n" +
+	"\breplaces\x18\a \x01(\bR\breplaces\"\xf3\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
@@ -4203,7 +4212,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\fexisting_url\x18\x04 \x01(\tR\vexistingUrl\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
-	"generation\"\xcf\x01\n" +
+	"generation\x128\n" +
+	"\x18accepts_detected_formats\x18\x06 \x01(\bR\x16acceptsDetectedFormats\"\xcf\x01\n" +
 	"\n" +
 	"UploadPart\x12\x17\n" +
 	"\aput_url\x18\x01 \x01(\tR\x06putUrl\x12\x16\n" +
