@@ -156,8 +156,8 @@ paths:
         - $ref: "#/components/parameters/MinSnapshot"
         - name: require_agreement
           in: query
-          description: Return only bytes on which the engines of two operators agree.
-          schema: {type: boolean, default: false}
+          description: Return only bytes on which the engines of two operators agree. With false, one worker can forge the answer.
+          schema: {type: boolean, default: true}
       requestBody:
         description: Passed to each engine unchanged. At most 1 MiB by default.
         content:

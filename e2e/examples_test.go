@@ -69,7 +69,7 @@ func TestExampleEngineAnswersThroughAGateway(t *testing.T) {
 	w.putChunk(0, 100, 1)
 	w.putChunk(100, 200, 2)
 
-	url := gateway.URL + "/v1/datasets/events/query?from=90&to=105"
+	url := gateway.URL + "/v1/datasets/events/query?from=90&to=105&require_agreement=false"
 	const expected = `{"from":90,"to":100,"row_count":10,"sum":10}` + "\n" + `{"from":100,"to":105,"row_count":5,"sum":%d}` + "\n"
 	assert.Equal(t, fmt.Sprintf(expected, 10), requireResponse(t, "POST", url, `{"field":"revision"}`, 200))
 	w.putChunk(100, 200, 7)

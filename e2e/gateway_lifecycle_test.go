@@ -46,7 +46,7 @@ func TestSIGTERMFailsReadinessAndLetsAQueryFinish(t *testing.T) {
 	for start := range 6 {
 		w.putChunk(start, start+1, 0)
 	}
-	assert.Equal(t, "0\n1\n2\n3\n4\n5\n", requireResponse(t, "POST", gateway.URL+"/v1/datasets/events/query", "", 200))
+	assert.Equal(t, "0\n1\n2\n3\n4\n5\n", requireResponse(t, "POST", gateway.URL+"/v1/datasets/events/query?require_agreement=false", "", 200))
 	waitUntil(t, "the gateway has exited", func() bool { return !process.IsRunning() })
 }
 

@@ -102,6 +102,8 @@ func TestOneBadEngineNeitherFailsNorForgesAnAgreedAnswer(t *testing.T) {
 			return badAnswerCount.Load() >= 3
 		})
 	}
-	queryUntilBadAnswers(http.StatusOK, "?require_agreement=true")
+	queryUntilBadAnswers(http.StatusOK, "")
+	waitUntil(t, "status names the outvoted worker", func() bool { return strings.Contains(w.runCommand("status --json"), "outvoted") })
 	queryUntilBadAnswers(http.StatusBadRequest, "")
+	queryUntilBadAnswers(http.StatusBadRequest, "?require_agreement=false")
 }

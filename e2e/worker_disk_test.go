@@ -93,7 +93,7 @@ func TestEngineAnswerFromARottenCopyNeverReachesTheClient(t *testing.T) {
 	w.startNode(&worker, "--engine-url", engine.URL)
 	waitUntilNodeIsReady(t, worker)
 	runQuery := func() (int, string) {
-		response, err := httpClient.Post(dev.getNode("gateway-1").URL+"/v1/datasets/events/query?from=0&to=100", "text/plain", nil)
+		response, err := httpClient.Post(dev.getNode("gateway-1").URL+"/v1/datasets/events/query?from=0&to=100&require_agreement=false", "text/plain", nil)
 		require.NoError(t, err)
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	agreementQuorum = 2
 	// agreementBlockSize is the unit of comparison, and all that is buffered of each answer.
 	agreementBlockSize = 32 << 10
+	// skipAgreementAdvice ends every ErrNoAgreement.
+	skipAgreementAdvice = "to accept one worker's unverified answer, set require_agreement=false, or SkipAgreement in package router"
 )
 
 // agreementStream returns the blocks of an engine's answer on which two operators agree.
@@ -30,14 +33,14 @@ type agreementStream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	unaskedOperators []string
+	askedOperators []string
 	// timeouts runs across blocks, so that a voter cannot evade it by sending each just in time.
 	timeouts *time.Ticker
-	// A voter is the goroutine that reads one operator's answer. voterCount counts those
+	// A voter is the goroutine that reads one operator's answer. votingOperators are those
 	// that have neither failed nor differed.
-	voters     sync.WaitGroup
-	voterCount int
-	votes      chan vote
+	voters          sync.WaitGroup
+	votingOperators []string
+	votes           chan vote
 	// failures are the errors of voters, and dissenters the workers whose answers lacked a quorum.
 	failures   []error
 	dissenters []string
@@ -58,10 +61,11 @@ type blockID struct {
 
 // vote is one block of one operator's answer, or its failure.
 type vote struct {
-	id, previous        blockID
-	data                []byte
-	worker, contentType string
-	err                 error
+	id, previous          blockID
+	data                  []byte
+	operator, contentType string
+	worker                *Worker
+	err                   error
 	// proceed has room for one value, which makes the voter read its next block.
 	proceed chan struct{}
 }
@@ -69,13 +73,8 @@ type vote struct {
 // openAgreement returns once the first block has a quorum.
 func (q *Query) openAgreement(ctx context.Context, chunk *Chunk, target readTarget) (*Reader, error) {
 	s := &agreementStream{query: q, chunk: chunk, target: target, votes: make(chan vote)}
-	for _, worker := range q.router.selector.RankReplicas(q.newReadRequest(chunk), q.router.getTime()) {
-		if worker.Operator != "" && !slices.Contains(s.unaskedOperators, worker.Operator) {
-			s.unaskedOperators = append(s.unaskedOperators, worker.Operator)
-		}
-	}
-	if len(s.unaskedOperators) < agreementQuorum {
-		return nil, fmt.Errorf("%w: version %d has replicas at only %d known operators", ErrNoAgreement, chunk.Version, len(s.unaskedOperators))
+	if operatorCount := len(s.listUnaskedOperators()); operatorCount < agreementQuorum {
+		return nil, fmt.Errorf("%w: version %d has replicas at only %d known operators; %s", ErrNoAgreement, chunk.Version, operatorCount, skipAgreementAdvice)
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.timeouts = time.NewTicker(q.snapshot.Settings().SilenceTimeout())
@@ -86,7 +85,7 @@ func (q *Query) openAgreement(ctx context.Context, chunk *Chunk, target readTarg
 		s.closeStream()
 		return nil, err
 	}
-	s.firstWorker = s.accepted.worker
+	s.firstWorker = s.accepted.worker.Name
 	return &Reader{stream: s, size: -1, contentType: s.accepted.contentType}, nil
 }
 
@@ -102,6 +101,9 @@ func (s *agreementStream) Read(buffer []byte) (int, error) {
 	if len(s.accepted.data) == 0 && !s.accepted.id.isLast && s.err == nil {
 		s.err = s.acceptNextBlock()
 	}
+	if len(s.accepted.data) > 0 && !s.query.restart.trySettle(stateCommitted) {
+		return 0, gatewaycore.ErrRestart
+	}
 	count := copy(buffer, s.accepted.data)
 	s.accepted.data = s.accepted.data[count:]
 	if len(s.accepted.data) == 0 && s.accepted.id.isLast {
@@ -114,91 +116,140 @@ func (s *agreementStream) Read(buffer []byte) (int, error) {
 func (s *agreementStream) acceptNextBlock() error {
 	// unmatched holds votes for the successor that all differ.
 	var unmatched []vote
+	startedAt := time.Now()
 	for {
-		hasPendingVoter := s.voterCount > len(unmatched) && s.voterCount >= agreementQuorum
-		if !hasPendingVoter && len(s.unaskedOperators) == 0 && s.voterCount == len(unmatched) {
-			return s.newError(unmatched)
-		}
-		if !hasPendingVoter {
+		if len(s.votingOperators) == len(unmatched) || len(s.votingOperators) < agreementQuorum {
 			s.startVoter()
+		}
+		if len(s.votingOperators) == len(unmatched) {
+			return s.newError(unmatched)
 		}
 		select {
 		case <-s.ctx.Done():
 			return s.ctx.Err()
 		case <-s.timeouts.C:
-			s.startVoter()
+			hasStarted := s.startVoter()
+			if !hasStarted && s.hasTimedOut(unmatched, time.Since(startedAt)) {
+				return s.newError(unmatched)
+			}
 		case next := <-s.votes:
 			match := slices.IndexFunc(unmatched, func(other vote) bool { return other.id == next.id })
 			switch {
 			case errors.Is(next.err, gatewaycore.ErrRestart) || errors.Is(next.err, ErrQueryTimeout):
 				return next.err
 			case next.err != nil:
-				s.voterCount--
+				s.removeVoter(next.operator)
 				s.failures = append(s.failures, next.err)
 			case next.id.number <= s.accepted.id.number && !next.id.isLast:
 				// The voter has started late, or is slow.
 				next.proceed <- struct{}{}
 			case next.previous != s.accepted.id:
-				s.dismissVoters(next)
+				s.dismissOutvotedVoters(next)
 			case match < 0:
 				unmatched = append(unmatched, next)
 			default:
 				s.accepted = next
 				next.proceed <- struct{}{}
 				unmatched[match].proceed <- struct{}{}
-				s.dismissVoters(slices.Delete(unmatched, match, match+1)...)
+				s.dismissOutvotedVoters(slices.Delete(unmatched, match, match+1)...)
 				return nil
 			}
 		}
 	}
 }
 
-func (s *agreementStream) dismissVoters(dissents ...vote) {
+// hasTimedOut reports whether to stop waiting for the voters that have no vote in unmatched.
+// An engine may compute for any time, but a paused worker must not hold a query that the others have answered.
+func (s *agreementStream) hasTimedOut(unmatched []vote, elapsed time.Duration) bool {
+	settings := s.query.snapshot.Settings()
+	if len(s.votingOperators) < agreementQuorum {
+		// The last vote can only select the error.
+		return elapsed >= settings.HeartbeatInterval
+	}
+	isComputing := func(worker *Worker) bool {
+		hasVoted := slices.ContainsFunc(unmatched, func(other vote) bool { return other.operator == worker.Operator })
+		return !hasVoted && worker.Liveness == pb.Liveness_LIVENESS_ALIVE && slices.Contains(s.votingOperators, worker.Operator)
+	}
+	return len(unmatched)+len(s.failures) > 0 && elapsed >= settings.AttemptTimeout() && !slices.ContainsFunc(s.rankReplicas(), isComputing)
+}
+
+// rankReplicas includes the repairs since the pinned snapshot.
+func (s *agreementStream) rankReplicas() []*Worker {
+	router := s.query.router
+	return router.selector.RankReplicas(s.query.newReadRequest(s.chunk), router.getTime())
+}
+
+func (s *agreementStream) listUnaskedOperators() (operators []string) {
+	for _, worker := range s.rankReplicas() {
+		if worker.Operator != "" && !slices.Contains(s.askedOperators, worker.Operator) && !slices.Contains(operators, worker.Operator) {
+			operators = append(operators, worker.Operator)
+		}
+	}
+	return operators
+}
+
+func (s *agreementStream) removeVoter(operator string) {
+	s.votingOperators = slices.DeleteFunc(s.votingOperators, func(other string) bool { return other == operator })
+}
+
+// dismissOutvotedVoters takes votes that contradict a quorum.
+func (s *agreementStream) dismissOutvotedVoters(dissents ...vote) {
 	for _, dissent := range dissents {
 		close(dissent.proceed)
-		s.voterCount--
-		s.dissenters = append(s.dissenters, dissent.worker)
+		s.removeVoter(dissent.operator)
+		s.dissenters = append(s.dissenters, dissent.worker.Name)
+		s.query.router.selector.RecordOutvotedWorker(dissent.worker.ID, s.chunk.Version)
 	}
 }
 
-// newError returns a voter's own error if no engine has answered at all, so that an
-// invalid query fails as it does without agreement.
+// newError returns a voter's own error if no engine has answered at all, so that an invalid
+// query fails as it does without agreement, or if a retry can supply the missing answer.
 func (s *agreementStream) newError(unmatched []vote) error {
-	s.dismissVoters(unmatched...)
-	if len(s.dissenters) == 0 {
-		return s.failures[0]
+	if err := s.ctx.Err(); err != nil {
+		return err
 	}
-	details := []string{"no other operator confirms the answers of the workers " + strings.Join(s.dissenters, ", ")}
+	for _, dissent := range unmatched {
+		s.dissenters = append(s.dissenters, dissent.worker.Name)
+	}
+	var failureDetails []string
 	for _, err := range s.failures {
-		details = append(details, err.Error())
+		failureDetails = append(failureDetails, err.Error())
 	}
-	return fmt.Errorf("%w: version %d: %s", ErrNoAgreement, s.chunk.Version, strings.Join(details, "; "))
+	cause := chooseCause(s.failures)
+	isTransient := errors.Is(cause, ErrOverloaded) || errors.Is(cause, ErrReplaced)
+	if len(s.dissenters) == 0 || len(s.dissenters) == 1 && isTransient {
+		return fmt.Errorf("%w: %s", cause, strings.ReplaceAll(strings.Join(failureDetails, "; "), cause.Error()+": ", ""))
+	}
+	return fmt.Errorf("%w: version %d: no other operator confirms the answers of the workers %s; %s",
+		ErrNoAgreement, s.chunk.Version, strings.Join(s.dissenters, ", "), strings.Join(append(failureDetails, skipAgreementAdvice), "; "))
 }
 
-// startVoter has no effect if every operator has been asked.
-func (s *agreementStream) startVoter() {
-	if len(s.unaskedOperators) == 0 {
-		return
+// startVoter returns false if every operator has been asked.
+func (s *agreementStream) startVoter() bool {
+	operators := s.listUnaskedOperators()
+	if len(operators) == 0 {
+		return false
 	}
 	target := s.target
-	target.operator, s.unaskedOperators = s.unaskedOperators[0], s.unaskedOperators[1:]
-	s.voterCount++
+	target.operator = operators[0]
+	s.askedOperators, s.votingOperators = append(s.askedOperators, target.operator), append(s.votingOperators, target.operator)
 	s.voters.Go(func() { s.runVoter(target) })
+	return true
 }
 
 func (s *agreementStream) runVoter(target readTarget) {
 	stream, err := s.query.openStream(s.ctx, s.chunk, target)
 	if err != nil {
-		s.submitVote(vote{err: err})
+		s.submitVote(vote{operator: target.operator, err: err})
 		return
 	}
 	defer stream.closeStream()
-	next, digest := vote{contentType: stream.transfer.attempt.response.ContentType, proceed: make(chan struct{}, 1)}, sha256.New()
+	next, digest := vote{operator: target.operator, contentType: stream.transfer.attempt.response.ContentType, proceed: make(chan struct{}, 1)}, sha256.New()
 	fmt.Fprintln(digest, next.contentType)
 	for {
 		next.data, next.err = io.ReadAll(io.LimitReader(stream, agreementBlockSize))
 		digest.Write(next.data)
-		next.worker, next.previous = stream.workerName, next.id
+		next.worker, next.previous = stream.latestWorker, next.id
 		next.id = blockID{number: next.id.number + 1, digest: [sha256.Size]byte(digest.Sum(nil)), isLast: len(next.data) < agreementBlockSize}
 		mustProceed := s.submitVote(next)
 		if !mustProceed {

@@ -28,7 +28,7 @@ func (r *testRouter) runEngine(requireAgreement bool) ([]byte, error) {
 	query, chunk := r.pinNewest()
 	ctx, cancel := context.WithTimeout(r.t.Context(), waitTimeout)
 	defer cancel()
-	return readAll(query.OpenEngine(ctx, chunk, 0, 10, router.EngineRequest{Body: []byte(engineBody), RequireAgreement: requireAgreement}))
+	return readAll(query.OpenEngine(ctx, chunk, 0, 10, router.EngineRequest{Body: []byte(engineBody), SkipAgreement: !requireAgreement}))
 }
 
 func TestEngineAnswers(t *testing.T) {
@@ -59,6 +59,8 @@ func TestEngineAnswers(t *testing.T) {
 		"three different answers":  {true, faults{{Alter: flipByte(90000)}, truncate(70000)}, router.ErrNoAgreement},
 		"late voter ends early":    {true, faults{{Alter: flipByte(90000)}, truncate(10)}, router.ErrNoAgreement},
 		"one engine":               {true, faults{rejection, rejection}, router.ErrNoAgreement},
+		"agreement, one rejection": {true, faults{rejection, overload, overload}, router.ErrOverloaded},
+		"agreement, overload":      {true, faults{overload, overload}, router.ErrOverloaded},
 		"agreement, invalid query": {true, faults{rejection, rejection, rejection}, router.ErrRejected},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -101,7 +103,7 @@ func TestSilentEngineKeepsAnAnswerThatNoOtherCanRepeat(t *testing.T) {
 		return fakecluster.Fault{Status: workerapi.StatusNoEngine}
 	})
 	query, chunk := r.pinNewest()
-	reader, err := query.OpenEngine(t.Context(), chunk, 0, 10, router.EngineRequest{})
+	reader, err := query.OpenEngine(t.Context(), chunk, 0, 10, router.EngineRequest{SkipAgreement: true})
 	isOpen.Store(true)
 	answer, err := readAll(reader, err)
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -65,8 +66,9 @@ func (s *replicaStream) FailRead(err error) {
 	for _, started := range s.attempts {
 		details[started.worker.Name] = "no answer"
 	}
+	var causes []error
 	for name, entry := range s.failures {
-		details[name] = entry.detail
+		details[name], causes = entry.detail, append(causes, entry.cause)
 	}
 	var parts []string
 	for _, name := range slices.Sorted(maps.Keys(details)) {
@@ -75,18 +77,19 @@ func (s *replicaStream) FailRead(err error) {
 	if len(parts) == 0 {
 		parts = []string{"it has no listed replica"}
 	}
-	s.err = fmt.Errorf("%w: version %d of [%d, %d): %s", s.chooseCause(), s.chunk.Version, s.chunk.Start, s.chunk.End, strings.Join(parts, "; "))
+	s.err = fmt.Errorf("%w: version %d of [%d, %d): %s", chooseCause(causes), s.chunk.Version, s.chunk.Start, s.chunk.End, strings.Join(parts, "; "))
 }
 
 // chooseCause returns the cause that tells the client most. One that blames the request
 // tells it not to retry, so most of the replicas that could have served must give it.
-func (s *replicaStream) chooseCause() error {
+// Each failure is one of the package's errors, or wraps one.
+func chooseCause(failures []error) error {
 	counts := map[error]int{}
-	for _, entry := range s.failures {
-		counts[entry.cause]++
+	for _, err := range failures {
+		counts[cmp.Or(errors.Unwrap(err), err)]++
 	}
 	for _, cause := range []error{ErrNotRows, ErrRejected} {
-		if 2*counts[cause] > len(s.failures)-counts[ErrNoEngine] {
+		if 2*counts[cause] > len(failures)-counts[ErrNoEngine] {
 			return cause
 		}
 		counts[ErrUnavailable] += counts[cause]

@@ -187,3 +187,19 @@ func TestReadsStayAtTheOwnSiteWhileItServes(t *testing.T) {
 	isLocalWorkerBroken.Store(true)
 	require.NoError(t, r.readRows(query, chunk))
 }
+
+func TestOldWorkerIsReadOnlyAfterAllUpgradedOnesHaveFailed(t *testing.T) {
+	t.Parallel()
+	r := startRouterOf(t, fakecluster.NewUpgrading(t, nil), router.Config{})
+	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.FeatureLevel = min(worker.Id-1, 1) })
+	// The last delay exceeds those of a hedge and of two bypasses.
+	for _, delay := range append(make([]time.Duration, 20), 2*time.Second) {
+		slow := fakecluster.Fault{Delay: delay}
+		r.setWorkerFaults(listForgeries()["flipped byte"], slow, slow)
+		r.requireCorrectAnswer(true)
+	}
+	assert.Zero(t, r.cluster.Workers[0].ReadCount.Load())
+
+	r.setWorkerFaults(fakecluster.Fault{}, fakecluster.Fault{Status: 503}, fakecluster.Fault{Status: 404})
+	r.requireCorrectAnswer(true)
+}

@@ -63,7 +63,7 @@ func (r *Router) newMetrics() (*metrics, error) {
 	}
 	addGauge("snapshot", "Number of the newest snapshot applied.", func() float64 { return float64(r.selector.Snapshot().Number()) })
 	addGauge("stale", "1 while the gateway is starting or stale.", func() float64 {
-		if r.published.Load().IsStale(r.getTime()) {
+		if r.isStale(r.published.Load().View, r.getTime()) {
 			return 1
 		}
 		return 0

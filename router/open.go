@@ -54,13 +54,14 @@ type EngineRequest struct {
 	Body []byte
 	// ContentType and Accept are optional HTTP header values.
 	ContentType, Accept string
-	// RequireAgreement returns only bytes that the engines of two operators have sent, and
-	// otherwise fails with ErrNoAgreement. It needs a deterministic engine, and doubles its work.
-	RequireAgreement bool
+	// SkipAgreement accepts the answer of one worker, which that worker can forge. It is for
+	// a nondeterministic engine, or a chunk whose replicas have only one operator.
+	SkipAgreement bool
 }
 
 // OpenEngine opens the answer of a worker's engine for the keys [from, to) of a chunk.
-// That answer cannot be proven. The request may run on several replicas, so it must have
+// That answer cannot be proven, so the Reader returns only bytes that the engines of two operators have
+// sent, and otherwise fails with ErrNoAgreement. The request may run on several replicas, so it must have
 // no side effects. An answer that breaks or stalls continues on another replica only if that one
 // repeats the bytes so far. Otherwise Read fails with ErrEngineFailed, or keeps waiting.
 func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, request EngineRequest) (*Reader, error) {
@@ -68,7 +69,7 @@ func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, re
 		return nil, err
 	}
 	target := readTarget{kind: kindEngine, from: from, to: to, engine: &request}
-	if request.RequireAgreement {
+	if !request.SkipAgreement {
 		return q.openAgreement(ctx, chunk, target)
 	}
 	stream, err := startEngineStream(ctx, &replicaStream{query: q, chunk: chunk, target: target})

@@ -52,7 +52,7 @@ func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
 		return nil, fmt.Errorf("%w: it has snapshot %d, expected at least %d", ErrSnapshotBehind, number, minSnapshot)
 	}
 	now := r.getTime()
-	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: view.IsStale(now), pinnedAt: now, rank: now, deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil
+	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: r.isStale(view.View, now), pinnedAt: now, rank: now, deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil
 }
 
 // MaxQueryDuration returns the setting max_query_duration of the newest snapshot.

@@ -68,13 +68,14 @@ type Config struct {
 // Router follows a cluster's snapshots and reads chunks from its workers. It is
 // safe for concurrent use.
 type Router struct {
-	config    Config
-	logger    *slog.Logger
-	startedAt time.Time
-	selector  *gatewaycore.Selector
-	pool      *workerclient.Pool
-	metrics   *metrics
-	reads     readCounter
+	config     Config
+	logger     *slog.Logger
+	startedAt  time.Time
+	suspension *suspensionDetector
+	selector   *gatewaycore.Selector
+	pool       *workerclient.Pool
+	metrics    *metrics
+	reads      readCounter
 	// invalidProofLog limits the log messages that a worker can cause.
 	invalidProofLog rate.Sometimes
 	// published is the only state that a query reads from the control stream.
@@ -105,6 +106,7 @@ func New(config Config) (*Router, error) {
 		return nil, fmt.Errorf("invalid limit of %d idle connections: expected a positive number", config.MaxIdleConnections)
 	}
 	r := &Router{config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(), invalidProofLog: rate.Sometimes{Interval: time.Second}}
+	r.suspension = newSuspensionDetector(r.startedAt)
 	var err error
 	if r.storedClusterID, err = loadClusterID(config.DataDirectory); err != nil {
 		return nil, err

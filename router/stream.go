@@ -31,6 +31,8 @@ type replicaStream struct {
 	// transfer receives the answer of the attempt that has won.
 	transfer   transfer
 	workerName string
+	// latestWorker is that of the latest transfer.
+	latestWorker *Worker
 
 	// offset counts the bytes returned.
 	offset int64
@@ -61,6 +63,9 @@ func (s *replicaStream) startRead(ctx context.Context) error {
 		request.IsSkipped = func(worker *Worker) bool { return slices.Contains(s.silentWorkers, worker.Name) }
 		s.engineDigest = cmp.Or(s.engineDigest, new(maphash.Hash))
 	}
+	if !q.snapshot.AreProofsRequired() {
+		request.IsProven = func(worker *Worker) bool { return s.findRoot(worker) != nil }
+	}
 	if q.router.pool.IsDialBudgetLow() {
 		request.IsConnected = q.router.isConnected
 	}
@@ -76,7 +81,8 @@ func (s *replicaStream) closeStream() { s.transfer.release() }
 func (s *replicaStream) Read(buffer []byte) (int, error) {
 	for s.err == nil {
 		byteCount, err := s.transfer.readAnswer(buffer)
-		if s.offset == 0 && byteCount > 0 && !s.query.restart.trySettle(stateCommitted) {
+		// A voter's bytes reach the caller only through its agreementStream.
+		if s.offset == 0 && byteCount > 0 && s.target.operator == "" && !s.query.restart.trySettle(stateCommitted) {
 			s.err = gatewaycore.ErrRestart
 			break
 		}

@@ -20,7 +20,10 @@ func (s *subscription) handleEvent(event func(now time.Duration)) {
 		return
 	}
 	getTime := (*Router)(s).getTime
-	event(getTime())
+	now := getTime()
+	// A report that this event sends must count as later than any suspension so far.
+	s.suspension.measureSuspension(s.published.Load().View, now)
+	event(now)
 	s.timer.Reset(s.core.NextDeadline() - getTime())
 	s.publishView()
 }

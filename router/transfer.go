@@ -42,6 +42,7 @@ func (s *replicaStream) startTransfer(winner *attempt) {
 	if s.offset == 0 {
 		s.workerName = winner.worker.Name
 	}
+	s.latestWorker = winner.worker
 	t, target := &s.transfer, &s.target
 	*t = transfer{stream: s, attempt: winner, startOffset: s.offset, body: responseBody{stream: s, attempt: winner}}
 	switch {

@@ -170,7 +170,7 @@ func TestEngineQuery(t *testing.T) {
 	cluster.PutChunks(0, 10, 20, 30)
 	g := launchGateway(t, cluster, gateway.Config{MaxQueryBodySize: 16}).waitUntilCurrent()
 	post := func(body io.Reader) answer {
-		return g.send(http.MethodPost, datasetPath+"/query?from=5&to=25", body, "Accept", "text/csv")
+		return g.send(http.MethodPost, datasetPath+"/query?from=5&to=25&require_agreement=false", body, "Accept", "text/csv")
 	}
 	postWithFault := func(fault fakecluster.Fault) answer {
 		cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault { return fault })
@@ -210,7 +210,7 @@ func TestAnswersNameTheirWorkerAndWhetherTheyAreProven(t *testing.T) {
 	assert.Equal(t, "false", g.send(http.MethodPost, datasetPath+"/query", nil).header.Get("Chunksched-Proven"))
 }
 
-func TestEngineQueryCanRequireAgreement(t *testing.T) {
+func TestEngineQueryRequiresAgreementByDefault(t *testing.T) {
 	t.Parallel()
 	cluster := fakecluster.New(t, nil)
 	cluster.PutChunks(0, 10)
@@ -222,7 +222,7 @@ func TestEngineQueryCanRequireAgreement(t *testing.T) {
 			}
 			return fault
 		})
-		return g.send(http.MethodPost, datasetPath+"/query?require_agreement=true", strings.NewReader("count"))
+		return g.send(http.MethodPost, datasetPath+"/query", strings.NewReader("count"))
 	}
 	for range 10 {
 		requireBody(t, postWithForgers(cluster.Workers[0]), http.StatusOK, []byte("1 0 10 count\n"))

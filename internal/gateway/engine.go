@@ -16,15 +16,16 @@ import (
 const bodyReadTimeout = 30 * time.Second
 
 // serveEngineQuery concatenates the engines' answers in key order.
-func serveEngineQuery(e *exchange) (err error) {
+func serveEngineQuery(e *exchange) error {
 	if err := e.requireChunkedEncoding(); err != nil {
 		return err
 	}
 	request := router.EngineRequest{ContentType: e.request.Header.Get("Content-Type"), Accept: e.request.Header.Get("Accept")}
-	request.RequireAgreement, err = e.parseBoolean(requireAgreementParameter)
+	isAgreementRequired, err := e.parseBoolean(requireAgreementParameter, true)
 	if err != nil {
 		return err
 	}
+	request.SkipAgreement = !isAgreementRequired
 	// A worker chooses the Content-Type, so a browser must neither guess one nor run the answer as a page.
 	e.writer.Header().Set("X-Content-Type-Options", "nosniff")
 	e.writer.Header().Set("Content-Security-Policy", "sandbox")

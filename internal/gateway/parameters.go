@@ -77,14 +77,14 @@ func (e *exchange) parseRangeRequest() (request rangeRequest, err error) {
 	if request.hasFrom && request.hasTo && request.Start > request.End {
 		return request, newProblem(codeInvalidParameter, "from %d is above to %d", request.Start, request.End)
 	}
-	request.allowGaps, err = e.parseBoolean(allowGapsParameter)
+	request.allowGaps, err = e.parseBoolean(allowGapsParameter, false)
 	return request, err
 }
 
-// parseBoolean returns false for an omitted parameter.
-func (e *exchange) parseBoolean(name string) (bool, error) {
+// parseBoolean returns defaultValue for an omitted parameter.
+func (e *exchange) parseBoolean(name string, defaultValue bool) (bool, error) {
 	if !e.parameters.Has(name) {
-		return false, nil
+		return defaultValue, nil
 	}
 	value, err := strconv.ParseBool(e.parameters.Get(name))
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // unconnectedWeight outweighs load and latency, because the latency of a newly
@@ -98,8 +99,7 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 	var totalWeight float64
 	for index := range r.candidates {
 		entry := &r.candidates[index]
-		isSkipped := r.request.IsSkipped != nil && r.request.IsSkipped(entry.worker)
-		if entry.state != candidateReady || isSkipped {
+		if entry.state != candidateReady || r.isSkipped(entry.worker) {
 			continue
 		}
 		entryTier, weight := r.selector.rateWorker(entry.worker, now)
@@ -116,6 +116,18 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 		}
 	}
 	return chosen, chosenTier
+}
+
+// isSkipped reports whether no attempt may start on the worker now. A slow replica is
+// no reason to accept an unproven answer, unless the leader has lost contact with it too.
+func (r *Read) isSkipped(worker *snapshot.Worker) bool {
+	if r.request.IsSkipped != nil && r.request.IsSkipped(worker) {
+		return true
+	}
+	return r.request.IsProven != nil && !r.request.IsProven(worker) && slices.ContainsFunc(r.candidates, func(other candidate) bool {
+		isSilent := other.state == candidatePending && other.worker.Liveness != pb.Liveness_LIVENESS_ALIVE
+		return other.failure == Succeeded && other.state != candidateExcluded && !isSilent && r.request.IsProven(other.worker)
+	})
 }
 
 // RankReplicas returns the replicas in the order in which a read would try them.

@@ -15,8 +15,8 @@ const (
 	// The score therefore grows if the worker refuses more than a fifth of its reads.
 	refusalWeight   = 4
 	maxRefusalScore = 3 * refusalWeight
-	// maxUnansweredReads is the number of audits that one report can request.
-	maxUnansweredReads = 8
+	// maxReportedReads is the number of audits that one report can request, and of its outvoted workers.
+	maxReportedReads = 8
 )
 
 // refusalScore decides whether a worker keeps refusing reads that other replicas serve.
@@ -61,6 +61,10 @@ func (s *Selector) recordFault(id uint32, version uint64, kind pb.WorkerFaultKin
 // request to have been valid, so only then do the failures of other replicas count as refusals.
 func (r *Read) Complete(now time.Duration) {
 	r.selector.recordCompletion(r.candidates[r.winner].worker.ID, now)
+	if r.request.Engine {
+		// The client chooses what an engine does, and no proof shows which one was right.
+		return
+	}
 	for index, entry := range r.candidates {
 		hasRefused := entry.failure == Missing || entry.failure == Broken
 		if hasRefused && index != r.winner && r.isStillListed(entry.worker.ID) {
@@ -80,16 +84,27 @@ func (r *Read) isStillListed(id uint32) bool {
 func (s *Selector) RecordUnansweredRead(id uint32, version uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isRecorded := slices.ContainsFunc(s.unansweredReads, func(read *pb.WorkerFault) bool { return read.Worker == id })
-	if !isRecorded && len(s.unansweredReads) < maxUnansweredReads {
-		s.unansweredReads = append(s.unansweredReads, &pb.WorkerFault{Worker: id, Version: version})
-	}
+	s.unansweredReads = addReportedRead(s.unansweredReads, id, version)
 }
 
-func (s *Selector) takeUnansweredReads() []*pb.WorkerFault {
+// RecordOutvotedWorker makes the next report name a worker whose engine contradicted two other operators.
+func (s *Selector) RecordOutvotedWorker(id uint32, version uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	reads := s.unansweredReads
-	s.unansweredReads = nil
-	return reads
+	s.outvotedReads = addReportedRead(s.outvotedReads, id, version)
+}
+
+func addReportedRead(reads []*pb.WorkerFault, id uint32, version uint64) []*pb.WorkerFault {
+	if len(reads) == maxReportedReads || slices.ContainsFunc(reads, func(read *pb.WorkerFault) bool { return read.Worker == id }) {
+		return reads
+	}
+	return append(reads, &pb.WorkerFault{Worker: id, Version: version})
+}
+
+func (s *Selector) takeReportedReads() (unanswered, outvoted []*pb.WorkerFault) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	unanswered, outvoted = s.unansweredReads, s.outvotedReads
+	s.unansweredReads, s.outvotedReads = nil, nil
+	return unanswered, outvoted
 }

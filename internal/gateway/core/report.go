@@ -65,9 +65,9 @@ func (c *Core) sendReport(now time.Duration) {
 		BarrierRequested:   c.View().IsStale(now),
 		UnreachableWorkers: unreachable,
 		WorkerFaults:       faults,
-		UnansweredReads:    c.selector.takeUnansweredReads(),
 		Site:               c.selector.site,
 	}
+	report.UnansweredReads, report.OutvotedWorkers = c.selector.takeReportedReads()
 	if !c.hasHeartbeat && c.freshness.started {
 		// The scheduler may be restoring a backup that lacks some.
 		report.FormerRevocations = &pb.RevokedNames{Names: c.current.RevokedNodes()}

@@ -65,8 +65,8 @@ type Selector struct {
 	// ejections are sorted by ID. They are exactly the workers whose health has ejected set.
 	ejections       []ejection
 	probeRoundCount int
-	// unansweredReads has at most one entry for each worker, and is emptied by each report.
-	unansweredReads []*pb.WorkerFault
+	// These have at most one entry for each worker, and are emptied by each report.
+	unansweredReads, outvotedReads []*pb.WorkerFault
 }
 
 // NewSelector returns a selector without observations. site may be empty.

@@ -78,7 +78,7 @@ func (r *Read) findFasterCandidate(now time.Duration) (best *candidate) {
 	for index := range r.candidates {
 		entry := &r.candidates[index]
 		expected := cmp.Or(entry.throughput, typical)
-		if entry.state == candidateExcluded || expected <= required {
+		if entry.state == candidateExcluded || expected <= required || r.isSkipped(entry.worker) {
 			continue
 		}
 		entryTier, _ := r.selector.rateWorker(entry.worker, now)

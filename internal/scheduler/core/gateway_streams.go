@@ -54,7 +54,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	if stream == nil {
 		return
 	}
-	longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers()), len(report.GetWorkerFaults()), len(report.GetUnansweredReads()))
+	longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers()), len(report.GetWorkerFaults()), len(report.GetUnansweredReads()), len(report.GetOutvotedWorkers()))
 	if longest > maxListEntries {
 		c.closeStream(id, state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, maxListEntries))
 		return

@@ -26,6 +26,9 @@ const (
 	maxUnauditedShare = 1.0 / 3
 	// maxPeerFaults is the number of peers that one worker's report can have audited.
 	maxPeerFaults = 4
+	// outvotedRepairDelays is how long status names a worker whose engine was outvoted. That is no
+	// reason for a quarantine, because any client can cause it with a nondeterministic query.
+	outvotedRepairDelays = 5
 
 	// maxVerdictsPerCycle keeps their reasons to about 50 kB of the log entry.
 	maxVerdictsPerCycle = 128
@@ -50,6 +53,10 @@ type faultRecord struct {
 	// accusedVersion and kind describe the latest fault.
 	accusedVersion uint64
 	kind           pb.WorkerFaultKind
+
+	// Until outvotedUntil, status names the worker for its engine's answer on outvotedVersion.
+	outvotedUntil   time.Duration
+	outvotedVersion uint64
 
 	isAuditRequested, isAuditing bool
 	auditCount                   int
@@ -96,6 +103,12 @@ func (l *leader) requestAudit(fault *pb.WorkerFault, applied uint64) *faultRecor
 }
 
 func (l *leader) receiveGatewayFaults(report *pb.GatewayReport, now time.Duration) {
+	for _, read := range report.GetOutvotedWorkers() {
+		if tracker := l.findAccusedWorker(read.GetWorker(), report.GetApplied()); tracker != nil {
+			record := l.faults.getRecord(tracker.worker)
+			record.outvotedUntil, record.outvotedVersion = now+outvotedRepairDelays*l.settings.RepairDelay, read.GetVersion()
+		}
+	}
 	for _, read := range report.GetUnansweredReads() {
 		l.requestAudit(read, report.GetApplied())
 	}
@@ -140,6 +153,15 @@ func (l *leader) expireGatewayReports(reports map[string]time.Duration, now time
 	maps.DeleteFunc(reports, func(_ string, reportedAt time.Duration) bool { return now-reportedAt > 2*l.settings.HeartbeatInterval })
 }
 
+// explainOutvoting returns "" unless the worker's engine was recently outvoted.
+func (t *faultTable) explainOutvoting(worker *state.Worker) string {
+	record, found := t.Get(worker.ID)
+	if !found || record.outvotedVersion == 0 {
+		return ""
+	}
+	return fmt.Sprintf("two operators outvoted its engine on version %d: the engine is wrong, or the query was nondeterministic", record.outvotedVersion)
+}
+
 func describeGatewayReports(record *faultRecord) string {
 	fault := "refuses reads that other replicas serve"
 	if record.kind == pb.WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF {
@@ -153,6 +175,9 @@ func (l *leader) reviewFaultRecord(step *planner.Step, record *faultRecord) {
 	if record.verdict != nil && worker.IsQuarantined() == (*record.verdict != "") {
 		record.verdict = nil
 	}
+	if now >= record.outvotedUntil {
+		record.outvotedVersion = 0
+	}
 	switch {
 	case l.state.Worker(worker.ID) == nil:
 		l.faults.Delete(worker.ID)
@@ -165,7 +190,7 @@ func (l *leader) reviewFaultRecord(step *planner.Step, record *faultRecord) {
 		}
 	case record.isAuditRequested:
 		l.startAudit(record, now)
-	case now >= record.nextAuditAt+l.settings.RepairDelay:
+	case now >= max(record.nextAuditAt+l.settings.RepairDelay, record.outvotedUntil):
 		l.faults.Delete(worker.ID)
 	}
 }

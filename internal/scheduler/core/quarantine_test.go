@@ -78,6 +78,21 @@ func TestUnansweredReadsQuarantineOnlyThroughAnAudit(t *testing.T) {
 	assert.True(t, h.getRecord(0).IsQuarantined())
 }
 
+func TestOutvotedWorkerIsNamedButNotQuarantined(t *testing.T) {
+	h := newServingHarness(t)
+	batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+	for _, name := range []string{"a", "b"} {
+		batch.Gateways = append(batch.Gateways, &pb.GatewayReport{Name: name, Applied: h.machine.State().Number(), OutvotedWorkers: h.buildFaults(0)})
+	}
+	h.core.ReceiveBatch(batch, h.now)
+	h.runFor(9 * time.Minute)
+	require.Len(t, h.getStatus().GetFaultyWorkers(), 1)
+	assert.Contains(t, h.getStatus().GetFaultyWorkers()[0].GetReason(), "outvoted")
+	assert.True(t, h.getRecord(0).IsEligible())
+	h.runFor(2 * time.Minute)
+	assert.Empty(t, h.getStatus().GetFaultyWorkers())
+}
+
 func TestFailedAuditQuarantinesUntilOnePasses(t *testing.T) {
 	h := newServingHarness(t)
 	h.workers[1].findings.PeerFaults = h.buildFaults(0)

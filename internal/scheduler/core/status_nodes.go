@@ -77,7 +77,7 @@ func (l *leader) explainWorker(worker *state.Worker) string {
 	if worker.IsQuarantined() {
 		return "quarantined: " + worker.QuarantineReason
 	}
-	return l.planner.ExplainWorker(worker)
+	return joinReasons(l.planner.ExplainWorker(worker), l.faults.explainOutvoting(worker))
 }
 
 // listSilentGateways omits those that have returned since the last barrier.

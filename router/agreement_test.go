@@ -1,0 +1,82 @@
+package router_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/router"
+)
+
+// setWorkerFaults gives each worker the fault at its index.
+func (r *testRouter) setWorkerFaults(faults ...fakecluster.Fault) {
+	byWorker := map[*fakecluster.Worker]fakecluster.Fault{}
+	for index, fault := range faults {
+		byWorker[r.cluster.Workers[index]] = fault
+	}
+	r.cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) fakecluster.Fault { return byWorker[worker] })
+}
+
+func TestForgingEngineIsOutvotedAndReportedByDefault(t *testing.T) {
+	r := startRouter(t, nil, router.Config{})
+	r.setWorkerFaults(fakecluster.Fault{Alter: flipByte(0)})
+	query, chunk := r.pinNewest()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	var report *pb.GatewayReport
+	for len(report.GetOutvotedWorkers()) == 0 {
+		answer, err := readAll(query.OpenEngine(ctx, chunk, 0, 10, router.EngineRequest{}))
+		require.NoError(t, err)
+		require.Equal(t, "1 0 10 \n", string(answer))
+		time.Sleep(pollInterval)
+		report = r.cluster.LastReport.Load()
+	}
+	require.Len(t, report.OutvotedWorkers, 1)
+	assert.EqualValues(t, 1, report.OutvotedWorkers[0].Worker)
+	assert.Empty(t, report.WorkerFaults)
+}
+
+func TestAgreementDoesNotWaitForAPausedWorker(t *testing.T) {
+	rejection, pause := fakecluster.Fault{Status: http.StatusBadRequest}, fakecluster.Fault{Delay: time.Hour}
+	for name, test := range map[string]struct {
+		first, second fakecluster.Fault
+		liveness      pb.Liveness
+		expectedErr   error
+	}{
+		"invalid query":     {rejection, rejection, pb.Liveness_LIVENESS_ALIVE, router.ErrRejected},
+		"one refusal":       {rejection, fakecluster.Fault{}, pb.Liveness_LIVENESS_SUSPECT, router.ErrNoAgreement},
+		"different answers": {fakecluster.Fault{Alter: flipByte(0)}, fakecluster.Fault{}, pb.Liveness_LIVENESS_SUSPECT, router.ErrNoAgreement},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRouter(t, map[string]string{"heartbeat_interval": "500ms"}, router.Config{})
+			r.updateWorkers(func(worker *pb.RoutingWorker) {
+				if worker.Id == 3 {
+					worker.Liveness = test.liveness
+				}
+			})
+			r.setWorkerFaults(test.first, test.second, pause)
+			_, err := r.runEngine(true)
+			require.ErrorIs(t, err, test.expectedErr)
+		})
+	}
+}
+
+func TestEngineOutcomesAreNeverReportedAsFaults(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "500ms"}, router.Config{})
+	r.setWorkerFaults(fakecluster.Fault{Status: http.StatusBadRequest}, fakecluster.Fault{Status: http.StatusBadGateway})
+	r.pinNewest()
+	const reportCount = 4
+	lastSequence := r.cluster.LastReport.Load().Sequence + reportCount
+	for r.cluster.LastReport.Load().Sequence < lastSequence {
+		_, err := r.runEngine(false)
+		require.NoError(t, err)
+		require.Empty(t, r.cluster.LastReport.Load().WorkerFaults)
+		time.Sleep(pollInterval)
+	}
+}
