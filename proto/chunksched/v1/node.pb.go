@@ -78,7 +78,8 @@ type FailureKind int32
 const (
 	FailureKind_FAILURE_KIND_UNSPECIFIED FailureKind = 0
 	// The object is at fault: it is missing, has another size or hash, or is
-	// invalid in its format. Several such failures fail the change.
+	// invalid in its format. Several such failures fail the change, unless a message
+	// starts with nodeprotocol.RefusalPrefix.
 	FailureKind_FAILURE_KIND_OBJECT FailureKind = 1
 	// The worker is at fault: its disk is full or failing.
 	FailureKind_FAILURE_KIND_DISK FailureKind = 2
