@@ -334,8 +334,10 @@ type CheckpointHeader struct {
 	DatasetExplicitFormats []bool `protobuf:"varint,31,rep,packed,name=dataset_explicit_formats,json=datasetExplicitFormats,proto3" json:"dataset_explicit_formats,omitempty"`
 	// The last change ID of any other cluster that a restore has replaced.
 	LastAmbiguousChange uint64 `protobuf:"varint,40,opt,name=last_ambiguous_change,json=lastAmbiguousChange,proto3" json:"last_ambiguous_change,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The names of the removed workers that an administrator had drained, oldest first.
+	DrainedWorkers []string `protobuf:"bytes,50,rep,name=drained_workers,json=drainedWorkers,proto3" json:"drained_workers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -534,6 +536,13 @@ func (x *CheckpointHeader) GetLastAmbiguousChange() uint64 {
 		return x.LastAmbiguousChange
 	}
 	return 0
+}
+
+func (x *CheckpointHeader) GetDrainedWorkers() []string {
+	if x != nil {
+		return x.DrainedWorkers
+	}
+	return nil
 }
 
 // CommitTime states that a number had been applied at an elapsed time.
@@ -873,14 +882,16 @@ func (x *VersionRecord) GetObjectState() ObjectState {
 }
 
 type ReplicaRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	State         ReplicaState           `protobuf:"varint,2,opt,name=state,proto3,enum=chunksched.v1.ReplicaState" json:"state,omitempty"`
-	Reason        Reason                 `protobuf:"varint,3,opt,name=reason,proto3,enum=chunksched.v1.Reason" json:"reason,omitempty"`
-	Since         uint64                 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
-	SourceWorker  uint32                 `protobuf:"varint,5,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Worker       uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	State        ReplicaState           `protobuf:"varint,2,opt,name=state,proto3,enum=chunksched.v1.ReplicaState" json:"state,omitempty"`
+	Reason       Reason                 `protobuf:"varint,3,opt,name=reason,proto3,enum=chunksched.v1.Reason" json:"reason,omitempty"`
+	Since        uint64                 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	SourceWorker uint32                 `protobuf:"varint,5,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
+	// For a version without a dataset: the size that this worker reported, minus VersionRecord.size.
+	SizeDifference int64 `protobuf:"zigzag64,6,opt,name=size_difference,json=sizeDifference,proto3" json:"size_difference,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
@@ -944,6 +955,13 @@ func (x *ReplicaRecord) GetSince() uint64 {
 func (x *ReplicaRecord) GetSourceWorker() uint32 {
 	if x != nil {
 		return x.SourceWorker
+	}
+	return 0
+}
+
+func (x *ReplicaRecord) GetSizeDifference() int64 {
+	if x != nil {
+		return x.SizeDifference
 	}
 	return 0
 }
@@ -1645,7 +1663,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0echange_details\x18\f \x01(\fH\x00R\rchangeDetails\x125\n" +
 	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06upload\x12K\n" +
 	"\fcall_receipt\x18\x0f \x01(\v2 .chunksched.v1.CallReceiptRecordB\x04\x88\xb5\x18\x03H\x00R\vcallReceiptB\b\n" +
-	"\x06record\"\xf7\a\n" +
+	"\x06record\"\xa6\b\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1676,7 +1694,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"lostNumber\x12<\n" +
 	"\x17dataset_key_generations\x18\x1e \x03(\x04B\x04\x88\xb5\x18\x03R\x15datasetKeyGenerations\x12>\n" +
 	"\x18dataset_explicit_formats\x18\x1f \x03(\bB\x04\x88\xb5\x18\x03R\x16datasetExplicitFormats\x128\n" +
-	"\x15last_ambiguous_change\x18( \x01(\x04B\x04\x88\xb5\x18\x03R\x13lastAmbiguousChange\"U\n" +
+	"\x15last_ambiguous_change\x18( \x01(\x04B\x04\x88\xb5\x18\x03R\x13lastAmbiguousChange\x12-\n" +
+	"\x0fdrained_workers\x182 \x03(\tB\x04\x88\xb5\x18\x03R\x0edrainedWorkers\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
@@ -1710,13 +1729,14 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x04root\x18\x0e \x01(\fR\x04root\x12C\n" +
 	"\x0fresolved_format\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x0eresolvedFormat\x12*\n" +
 	"\x05patch\x18\x10 \x01(\v2\x14.chunksched.v1.PatchR\x05patch\x12=\n" +
-	"\fobject_state\x18\x11 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectState\"\xc4\x01\n" +
+	"\fobject_state\x18\x11 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectState\"\xf3\x01\n" +
 	"\rReplicaRecord\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12#\n" +
-	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\"\xc2\x06\n" +
+	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\x12-\n" +
+	"\x0fsize_difference\x18\x06 \x01(\x12B\x04\x88\xb5\x18\x03R\x0esizeDifference\"\xc2\x06\n" +
 	"\x13PendingChangeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
