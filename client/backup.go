@@ -30,7 +30,7 @@ func (c *Client) downloadState(ctx context.Context, request *pb.BackupRequest, d
 	return c.retryScheduler(ctx, func(addresses []string, index int, timeout time.Duration) error {
 		attemptContext, cancel := context.WithCancel(ctx)
 		defer cancel()
-		firstMessageTimer := time.AfterFunc(timeout, cancel)
+		firstMessageTimer := time.AfterFunc(timeout+c.commitDelay.GetDelay(), cancel)
 		defer firstMessageTimer.Stop()
 		stream, err := c.newSchedulerService(addresses[index]).Backup(attemptContext, request)
 		if err != nil {

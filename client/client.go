@@ -26,6 +26,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/redact"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
+	"github.com/fathom-archive/chunksched/internal/transport/commitdelay"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -72,6 +73,7 @@ type Client struct {
 	config           Config
 	schedulers       *addresslist.List
 	schedulerTraffic trafficMeter
+	commitDelay      commitdelay.Transport
 
 	schedulerHTTP, originHTTP, gatewayHTTP *http.Client
 	// The indexes of the nodes to try first.
@@ -123,7 +125,8 @@ func New(config Config) (*Client, error) {
 	}
 	schedulerTransport := newTransport(config.SchedulerTLS)
 	schedulerTransport.DialContext = c.schedulerTraffic.dialAddress
-	c.schedulerHTTP = &http.Client{Transport: addresslist.Transport{Transport: schedulerTransport, List: c.schedulers}}
+	c.commitDelay.Transport = addresslist.Transport{Transport: schedulerTransport, List: c.schedulers}
+	c.schedulerHTTP = &http.Client{Transport: &c.commitDelay}
 	// Short-lived clients would otherwise all load the first gateway.
 	c.gatewayIndex.Store(rand.Int64N(int64(max(1, len(config.Gateways)))))
 	return c, nil

@@ -59,6 +59,8 @@ type transientError struct {
 	isNodeUnusable bool
 	// node is set if the attempt went to another node than the one that it was given.
 	node string
+	// commitDelay lengthens the retries.
+	commitDelay time.Duration
 }
 
 // retry calls attempt on the nodes in turn, from the preferred one, until it
@@ -95,7 +97,7 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 		if ctx.Err() != nil {
 			return fmt.Errorf("%w (last attempt, on %s: %w)", ctx.Err(), cmp.Or(failure.node, nodes[index]), failure.error)
 		}
-		if count >= len(nodes) && !time.Now().Before(deadline) {
+		if count >= len(nodes) && !time.Now().Before(deadline.Add(failure.commitDelay)) {
 			return fmt.Errorf("%w for %s; last attempt, on %s: %w",
 				ErrUnavailable, time.Since(started).Round(100*time.Millisecond), cmp.Or(failure.node, nodes[index]), failure.error)
 		}
@@ -132,7 +134,7 @@ func (c *Client) retryScheduler(ctx context.Context, attempt func(addresses []st
 		needsSelection = isTransient
 		c.lastAttemptAnswered.Store(!isTransient)
 		if isTransient {
-			failure.node = addresses[index]
+			failure.node, failure.commitDelay = addresses[index], c.commitDelay.GetDelay()
 			return failure
 		}
 		// The answer may have changed the list.
@@ -169,7 +171,7 @@ func callSchedulerWithTimeoutFactor[Request proto.Message, Response any](ctx con
 	timeoutFactor += requestBytes / requestBytesPerTimeout
 	probeFactor := 1 + requestBytes/requestBytesPerProbeTimeout
 	err = c.retryScheduler(ctx, func(addresses []string, index int, timeout time.Duration) error {
-		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(timeoutFactor)*timeout)
+		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(timeoutFactor)*(timeout+c.commitDelay.GetDelay()))
 		defer cancel()
 		return c.runWatched(attemptContext, addresses, index, time.Duration(probeFactor)*timeout, func(ctx context.Context) (err error) {
 			response, err = method(c.newSchedulerService(addresses[index]), ctx, request)

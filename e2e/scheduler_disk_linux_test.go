@@ -89,6 +89,13 @@ func TestSchedulersWithSlowDisksPublishAndElect(t *testing.T) {
 	w.putRows(100, 2)
 }
 
+// Each commit takes longer than the client's default timeouts allow.
+func TestSchedulersWithVerySlowDisksCommitACommand(t *testing.T) {
+	w := newWorkspace(t)
+	w.startWithSlowSchedulerDisks(3 * time.Second)
+	w.runCommand("pause downloads")
+}
+
 // The change takes 40 log entries, whose commits together outlast the client's 15 s of retries.
 func TestSchedulersWithSlowDisksCommitALargeChange(t *testing.T) {
 	w := newWorkspace(t)

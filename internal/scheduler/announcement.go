@@ -14,8 +14,15 @@ func (s *server) announceAddresses(next http.Handler) http.Handler {
 		if _, err := s.credentials.Authorize(request.TLS); err == nil {
 			addresses := s.node.GetAdvertisedAddresses()
 			writer.Header().Set(addresslist.Header, strings.Join(addresses[:], ","))
-			commitdelay.SetHeader(writer.Header(), s.node.GetDiskLatency())
 		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// announceCommitDelay must also cover /healthz, which a client probes before its first call.
+func (s *server) announceCommitDelay(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		commitdelay.SetHeader(writer.Header(), s.node.GetDiskLatency())
 		next.ServeHTTP(writer, request)
 	})
 }

@@ -107,12 +107,8 @@ func TestLeaderTransfer(t *testing.T) {
 	_, follower := c.findLeader()
 	_, err := follower.admin.TransferLeader(ctx, &pb.TransferLeaderRequest{Name: "nobody"})
 	assertCode(t, connect.CodeFailedPrecondition, err, `"nobody"`)
-	var response *pb.TransferLeaderResponse
-	// The relay waits only briefly for the former leader's answer.
-	c.retryUnavailable("leadership is transferred", func() (err error) {
-		response, err = follower.admin.TransferLeader(ctx, &pb.TransferLeaderRequest{Name: follower.name})
-		return err
-	})
+	response, err := follower.admin.TransferLeader(ctx, &pb.TransferLeaderRequest{Name: follower.name})
+	require.NoError(t, err)
 	assert.Equal(t, follower.name, response.Leader)
 	for _, m := range c.members {
 		status, err := m.admin.GetStatus(ctx, &pb.GetStatusRequest{})
@@ -195,7 +191,8 @@ func (c *cluster) commitBarriers(leader *member, count int) {
 
 func TestPausedLeaderDoesNotBlockItsSuccessor(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
+	c := newCluster(t, "2s")
+	c.startMembers(c.members...)
 	leader, follower := c.findLeader()
 	c.createDatasets(follower, "blocks")
 	stream := c.openGatewayStream(follower, "gateway", newHello())

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
@@ -92,10 +93,17 @@ func (s *server) routeToLeader(next connect.ServerFunc) connect.ServerFunc {
 			}
 			return relayCall(ctx, route, spec, replay)
 		}, func(err error) bool {
-			isRepeatable := errors.Is(err, consensus.ErrNotLeader) || apiRules[spec.Procedure].isReadOnly && errors.Is(err, consensus.ErrLeadershipLost)
+			isRepeatable := errors.Is(err, consensus.ErrNotLeader) || isIdempotent(spec, replay.first) && errors.Is(err, consensus.ErrLeadershipLost)
 			return isRepeatable && !replay.isConsumed
 		})
 	}
+}
+
+// isIdempotent reports whether a call may be repeated after an attempt with an unknown
+// outcome. A transfer often has one, because it ends the route to the leader that answers it.
+func isIdempotent(spec connect.Spec, request proto.Message) bool {
+	transfer, _ := request.(*pb.TransferLeaderRequest)
+	return apiRules[spec.Procedure].isReadOnly || transfer.GetName() != ""
 }
 
 // retryOnLeader calls attempt with the current leader until its error is not repeatable, for about one election.

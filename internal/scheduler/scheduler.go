@@ -133,7 +133,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	group.Go(func() error {
 		serverTLS := s.credentials.PublicServerTLS()
 		serverTLS.GetConfigForClient = s.admitHandshake
-		return httpserver.Serve(ctx, &throttledListener{Listener: listener}, httpserver.Config{Handler: s.newHandler(monitoring), TLS: serverTLS, Logger: s.logger})
+		return httpserver.Serve(ctx, &throttledListener{Listener: listener}, httpserver.Config{Handler: s.announceCommitDelay(s.newHandler(monitoring)), TLS: serverTLS, Logger: s.logger})
 	})
 	group.Go(func() error {
 		// Closing the node first ends the calls that wait for a commit.

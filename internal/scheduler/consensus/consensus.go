@@ -160,8 +160,8 @@ type timeouts struct {
 	stall time.Duration
 	// retry separates attempts to reach a peer.
 	retry time.Duration
-	// query limits a dial or a status query.
-	query time.Duration
+	// query limits a status query, and dial the three round trips of a new connection.
+	query, dial time.Duration
 	// rpc limits a Raft RPC to a peer that still answers status queries.
 	rpc time.Duration
 	// minDisk and maxDisk bound the latency at which a disk has failed: 3 s and 30 s by default.
@@ -173,7 +173,7 @@ type timeouts struct {
 func deriveTimeouts(heartbeatInterval time.Duration) timeouts {
 	election := min(max(heartbeatInterval/8, minElectionTimeout), maxElectionTimeout)
 	return timeouts{
-		election: election, retry: election / 6, query: 4 * election, rpc: 100 * election,
+		election: election, retry: election / 6, query: 4 * election, dial: 12 * election, rpc: 100 * election,
 		lease: max(election, minLeaseTimeout), stall: 32 * election,
 		slowDisk: 2 * election, minDisk: 12 * election, maxDisk: 120 * election,
 	}

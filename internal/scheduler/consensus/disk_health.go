@@ -127,7 +127,7 @@ func (n *Node) probeDisk() {
 // adaptElectionTimeout lets a candidate wait for votes that slow disks must store first.
 func (n *Node) adaptElectionTimeout(instance *raft.Raft) {
 	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
-		timeout := min(max(n.timeouts.lease, writesPerElection*n.store.disk.getSustainedLatency()), n.timeouts.rpc)
+		timeout := min(max(n.timeouts.lease, writesPerElection*n.GetDiskLatency()), n.timeouts.rpc)
 		err := n.updateRaftConfig(instance, func(config *raft.ReloadableConfig) { config.ElectionTimeout = timeout })
 		if err != nil {
 			n.fail(fmt.Errorf("set the election timeout to %s: %w", timeout, err))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -126,13 +127,16 @@ func (n *Node) awaitTransfer(instance *raft.Raft, term uint64, target *peer) err
 			cancel(err)
 		}
 	})
-	n.waitUntil(ctx, func() bool { return !isLeaderOf(instance, term) })
+	startedAt := time.Now()
+	n.waitUntil(ctx, func() bool { return !isLeaderOf(instance, term) || target.hasFailedSince(startedAt) })
 	return context.Cause(ctx)
 }
 
 func (n *Node) awaitReplication(ctx context.Context, target *peer) error {
-	last := n.store.getLastPosition()
-	if !n.waitUntil(ctx, func() bool { return !target.progress.getAcknowledged().isBefore(last) }) {
+	last, startedAt := n.store.getLastPosition(), time.Now()
+	isReplicated := func() bool { return !target.progress.getAcknowledged().isBefore(last) }
+	n.waitUntil(ctx, func() bool { return isReplicated() || target.hasFailedSince(startedAt) })
+	if !isReplicated() {
 		return fmt.Errorf("%q has not replicated index %d", target.name, last.Index)
 	}
 	return nil

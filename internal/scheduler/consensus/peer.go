@@ -40,7 +40,7 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 	save := func(record addressRecord) error { return n.store.saveJSON(keyPeerAddressPrefix+name, record) }
 	dial := func(_ context.Context, _, address string) (net.Conn, error) {
 		// net/http detaches a dial from the cancellation of its request.
-		ctx, cancel := context.WithTimeout(n.ctx, n.timeouts.query)
+		ctx, cancel := context.WithTimeout(n.ctx, n.timeouts.dial)
 		defer cancel()
 		return n.config.Dial(ctx, name, address)
 	}
@@ -128,6 +128,13 @@ func (p *peer) hasStoppedLeadingSince(contactAt time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.polledAt.After(contactAt) && (p.status == nil || p.status.State != StateLeader)
+}
+
+// hasFailedSince reports whether a poll after startedAt has failed, or found a failed disk.
+func (p *peer) hasFailedSince(startedAt time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.polledAt.After(startedAt) && (p.status == nil || p.status.State == StateDiskFailed)
 }
 
 // checkDuplicate refuses a second process with the peer's name while the first one answers.

@@ -138,3 +138,22 @@ func TestFollowerCatchesUpOverASlowLink(t *testing.T) {
 		})
 	}
 }
+
+func TestDistantNodesElectAndCommit(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *testCluster) {
+		c.network.setRoundTrip(600 * time.Millisecond)
+		c.startAll()
+		time.Sleep(settleTime)
+		c.stop(c.waitForLeader(testNames...).name)
+		c.commit(c.waitForLeader(testNames...), buildCommands("command", 30)...)
+	})
+}
+
+func TestCandidateWaitsForAVoterWithASlowDisk(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		_, candidate, voter := c.startAll()
+		c.processes[voter].delayWrite(2 * time.Second)
+		time.Sleep(2 * time.Second)
+		require.Greater(t, c.processes[candidate].getElectionTimeout(), 4*time.Second)
+	})
+}

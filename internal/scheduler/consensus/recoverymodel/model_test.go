@@ -14,14 +14,17 @@ var smallModels = []model{
 	{maxTerm: 2, maxLogLength: 2, budget: budget{diskFaults: 1}},
 	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 1, diskCopies: 1}},
 	{maxTerm: 2, maxLogLength: 1, budget: budget{diskFaults: 1, delayedRequests: 1}},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 3}},
 	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 3, diskFaults: 2}, omission: omitMarks},
-	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 1, vouches: 1, diskFaults: 1, skipsBootstrap: true}},
-	{maxTerm: 2, maxLogLength: 1, budget: budget{moves: 1, skipsBootstrap: true}},
-	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 1, delayedRequests: 1, skipsBootstrap: true}},
-	{maxTerm: 1, maxLogLength: 1, budget: budget{diskFaults: 2, diskCopies: 1, skipsBootstrap: true}},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 1, vouches: 1, diskFaults: 1}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{moves: 1}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 1, delayedRequests: 1}},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{diskFaults: 2, diskCopies: 1}},
 }
 
 var largeModels = []model{
+	{maxTerm: 4, maxLogLength: 1, budget: budget{diskFaults: 1, diskCopies: 1}},
+	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 3, diskFaults: 1}},
 	{maxTerm: 2, maxLogLength: 2, budget: budget{restarts: 3, diskFaults: 2}, omission: omitMarks},
 	{maxTerm: 3, maxLogLength: 2, budget: budget{restarts: 1, diskFaults: 2}, omission: omitMarks},
 	{maxTerm: 4, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1}, omission: omitMarks},
