@@ -39,7 +39,12 @@ func TestWorkerSurvivesAFullFileSystem(t *testing.T) {
 	})
 	requireRevision(t, gateway, 0)
 
+	w.runCommand("worker set --data-dir %s --upload-limit 50MB/s", mountPoint)
 	killNode(t, worker)
+	// Without its reserve, the worker cannot store the new capacity.
+	require.NoError(t, os.Rename(filepath.Join(mountPoint, "worker.reserve"), fillerPath+".reserve"))
+	require.ErrorIs(t, os.WriteFile(fillerPath, make([]byte, fileSystemSize), 0o600), syscall.ENOSPC)
+	worker.Command = append(worker.Command, "--capacity", "900kB")
 	w.startNode(&worker)
 	waitUntilNodeIsReady(t, worker)
 	requireRevision(t, gateway, 0)

@@ -22,9 +22,17 @@ func (w workspace) waitUntilStatusNames(text string) {
 	})
 }
 
+func (w workspace) waitUntilStatusLacks(text string) {
+	w.t.Helper()
+	waitUntil(w.t, "status lacks "+text, func() bool {
+		output, _, _ := w.tryCommand("status")
+		return output != "" && !strings.Contains(output, text)
+	})
+}
+
 func TestWorkerWithVanishedDirectoriesIsReplacedUntilTheyReturn(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startWithRows(3, 2, "heartbeat_interval=1s,repair_delay=5s")
+	dev := w.startWithRows(3, 2, "heartbeat_interval=1s")
 	broken, stopReaders := dev.getNode(w.listHolders()[0]), startReaders(t, dev)
 	directories := []string{"chunks", "metadata", "partial", "resume", "trees"}
 	for _, name := range directories {
@@ -42,6 +50,7 @@ func TestWorkerWithVanishedDirectoriesIsReplacedUntilTheyReturn(t *testing.T) {
 		require.NoError(t, os.MkdirAll(filepath.Join(broken.DataDirectory, name), 0o755))
 	}
 	w.runCommand("change status 2 --wait")
+	w.waitUntilStatusLacks("no such file or directory")
 	stopReaders()
 }
 
@@ -69,6 +78,7 @@ func TestHungFileOperationDelaysNoOtherWorker(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, pipe.Close())
 	waitUntilNodeIsReady(t, hung)
+	w.waitUntilStatusLacks("has not returned")
 }
 
 func TestDrainCopiesFromPeersAndNotFromOrigin(t *testing.T) {

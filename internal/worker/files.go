@@ -159,15 +159,19 @@ func (w *worker) Delete(version uint64, cause workercore.DeleteCause) {
 // asks the store about the current copy.
 func (w *worker) reportCorruption(version uint64, cause error) {
 	w.runEvent(func(now time.Duration) {
-		if !w.store.IsCorrupt(version) {
-			return
-		}
-		isDiscarded := w.core.CopyCorrupted(version, now)
-		if isDiscarded {
-			w.metrics.corruptCopies.Inc()
-			w.logger.Error("discarding a corrupt copy", "version", version, "error", cause)
+		if w.store.IsCorrupt(version) {
+			w.discardCopy(version, cause, now)
 		}
 	})
+}
+
+// discardCopy runs under worker.mutex.
+func (w *worker) discardCopy(version uint64, cause error, now time.Duration) {
+	isDiscarded := w.core.CopyCorrupted(version, now)
+	if isDiscarded {
+		w.metrics.corruptCopies.Inc()
+		w.logger.Error("discarding a corrupt copy", "version", version, "error", cause)
+	}
 }
 
 // monitorDisk passes each change of the disk's condition to the core.

@@ -190,6 +190,8 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 		store.Scrub(ctx, cmp.Or(config.ScrubRate, DefaultScrubRate), cmp.Or(config.ScrubInterval, DefaultScrubInterval), w.reportCorruption)
 	})
 	w.startTask(w.monitorDisk)
+	w.startTask(w.inspectCopies)
+	w.startTask(w.saveStateChanges)
 	w.startTask(w.buildMissingTrees)
 	if w.adopter != nil {
 		w.startTask(w.offerLocalFiles)

@@ -53,6 +53,8 @@ type workerRecord struct {
 	entries              map[uint64]*pb.AssignmentEntry
 	assignedAt           time.Time
 	report               *pb.WorkerReport
+	isReconciled         bool
+	hasReportedAbsence   bool
 }
 
 func startScheduler(t testing.TB, cluster *pkitest.Cluster) *scriptedScheduler {
@@ -133,10 +135,14 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 	case report.Session != record.session:
 		s.number++
 		record.session, record.incarnation, record.spec = report.Session, s.number, cmp.Or(report.Spec, record.spec)
+		record.isReconciled = !record.spec.GetAdopts()
+	case !record.isReconciled && report.Incarnation != 0 && !report.Truncated:
+		s.number++
+		record.isReconciled = true
 	case report.Leaving != record.report.GetLeaving():
 		s.number++
 	}
-	record.report = report
+	record.report, record.hasReportedAbsence = report, record.hasReportedAbsence || len(report.Absent) > 0
 	heartbeat := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{Number: s.number}}}
 	if *sentNumber == s.number {
 		return []*pb.WorkerUpdate{heartbeat}
@@ -145,7 +151,7 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 	full := &pb.Assignment{
 		Number: s.number, Session: record.session, Incarnation: record.incarnation, Full: true,
 		Entries: slices.Collect(maps.Values(record.entries)), Settings: s.settings.ToProto(), RevokedNodes: s.revoked,
-		Status: &pb.WorkerStatus{Reconciled: true, Reachable: s.probeError == "", ProbeError: s.probeError, Draining: report.Leaving},
+		Status: &pb.WorkerStatus{Reconciled: record.isReconciled, Reachable: s.probeError == "", ProbeError: s.probeError, Draining: report.Leaving},
 	}
 	for _, entry := range full.Entries {
 		full.Checksum += nodeprotocol.HashEntry(entry.Version, entry.State, entry.Replaced)

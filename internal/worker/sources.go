@@ -161,6 +161,12 @@ func (f *fetcher) openOriginRange(ctx context.Context, cache *sourceCache, reque
 	return body, err
 }
 
+func (f *fetcher) listPeers(sources *pb.GetChunkSourcesResponse) []*pb.RoutingWorker {
+	return slices.DeleteFunc(slices.Clone(sources.GetPeers()), func(peer *pb.RoutingWorker) bool {
+		return peer.Name == f.name || peer.Liveness == pb.Liveness_LIVENESS_DEAD
+	})
+}
+
 func (f *fetcher) selectPeer(ctx context.Context, cache *sourceCache, request workercore.FetchRequest) (*pb.RoutingWorker, error) {
 	if request.Peer != nil {
 		return request.Peer, nil
@@ -170,9 +176,7 @@ func (f *fetcher) selectPeer(ctx context.Context, cache *sourceCache, request wo
 	if err := f.refreshSources(ctx, cache, request.Version); err != nil {
 		return nil, err
 	}
-	peers := slices.DeleteFunc(slices.Clone(cache.known.GetPeers()), func(peer *pb.RoutingWorker) bool {
-		return peer.Name == f.name || peer.Liveness == pb.Liveness_LIVENESS_DEAD
-	})
+	peers := f.listPeers(cache.known)
 	if len(peers) == 0 {
 		return nil, &origin.Error{Rejected: true, Err: errNoPeer}
 	}

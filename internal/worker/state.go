@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,14 +9,19 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
+	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
 	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
 )
 
 const (
 	stateFileName = "worker.json"
 	stateFormat   = 1
+	// The reserve file is deleted to make room for the state on a full disk.
+	reserveFileName = "worker.reserve"
+	reserveSize     = 64 << 10
 )
 
 // storedState is what a worker remembers besides its chunks and its identity.
@@ -28,9 +32,16 @@ type storedState struct {
 	Number       uint64   `json:"number,omitempty"`
 	Leaving      bool     `json:"leaving"`
 	RevokedNodes []string `json:"revoked_nodes"`
+	// Refusals is nil while no copy is replaced.
+	Refusals *storedRefusals `json:"refusals,omitempty"`
 	// Limits are in force, and Configured are those of the last Config.
 	Limits     Limits `json:"limits"`
 	Configured Limits `json:"configured"`
+}
+
+type storedRefusals struct {
+	workercore.Refusals
+	TakenAt time.Time `json:"taken_at"`
 }
 
 // applyConfigured lets the later change of each limit win: a value set at run time
@@ -55,46 +66,96 @@ type stateFile struct {
 	// writeMutex orders the updates. Readers do not take it, because a write can hang.
 	writeMutex sync.Mutex
 	state      atomic.Pointer[storedState]
+	// written is the contents of the file.
+	written []byte
 }
 
-func openStateFile(store *chunkstore.Store, directory string) (*stateFile, error) {
+// openStateFile writes nothing, so that a worker starts on a full disk. The next update stores configured.
+func openStateFile(store *chunkstore.Store, directory string, configured Limits) (*stateFile, error) {
 	file, state := &stateFile{store: store, path: filepath.Join(directory, stateFileName)}, &storedState{Format: stateFormat}
-	file.state.Store(state)
-	data, err := os.ReadFile(file.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return file, nil
+	var err error
+	if file.written, err = os.ReadFile(file.path); err == nil {
+		err = chunkstore.DecodeJSON(file.written, state)
 	}
-	if err == nil {
-		err = json.Unmarshal(data, state)
-	}
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read %s: %w", file.path, err)
 	}
 	if state.Format != stateFormat {
 		return nil, fmt.Errorf("%s has format %d, and this release reads format %d", file.path, state.Format, stateFormat)
 	}
+	state.applyConfigured(configured)
+	file.state.Store(state)
 	return file, nil
 }
 
 func (f *stateFile) getState() storedState { return *f.state.Load() }
 
-// updateState applies change durably or not at all. It writes only if the state
-// differs, so that a worker restarts on a full disk.
+// updateState applies change durably or not at all. It writes only if the file differs.
 func (f *stateFile) updateState(change func(state *storedState)) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	next := f.getState()
-	previousData, previousErr := json.Marshal(next)
 	change(&next)
-	data, err := json.Marshal(next)
-	err = errors.Join(previousErr, err)
-	if err != nil || slices.Equal(data, previousData) {
-		return err
+	data, err := chunkstore.EncodeJSON(next)
+	if err == nil && !slices.Equal(data, f.written) {
+		// A write can fail after its rename.
+		f.written = nil
+		err = f.store.TrackOperation(func() error { return f.writeFile(data) })
 	}
-	err = f.store.TrackOperation(func() error { return fsync.WriteFile(f.path, data, 0o644) })
 	if err != nil {
 		return fmt.Errorf("write %s: %w", f.path, err)
 	}
+	f.written = data
 	f.state.Store(&next)
 	return nil
+}
+
+func (f *stateFile) writeFile(data []byte) error {
+	reservePath := filepath.Join(filepath.Dir(f.path), reserveFileName)
+	err := fsync.WriteFile(f.path, data, 0o644)
+	if chunkstore.IsNoSpace(err) && os.Remove(reservePath) == nil {
+		err = fsync.WriteFile(f.path, data, 0o644)
+	}
+	if info, statErr := os.Stat(reservePath); statErr != nil || info.Size() < reserveSize {
+		// On a full disk, the reserve takes the space that is left.
+		_ = os.WriteFile(reservePath, make([]byte, reserveSize), 0o644)
+	}
+	return err
+}
+
+// recordRefusals takes a result of Core.TakeRefusals.
+func (w *worker) recordRefusals(refusals *workercore.Refusals) {
+	switch {
+	case refusals == nil:
+		return
+	case len(refusals.Versions) == 0:
+		w.refusals.Store(nil)
+	default:
+		w.refusals.Store(&storedRefusals{*refusals, time.Now()})
+	}
+	w.requestSave()
+}
+
+func (w *worker) requestSave() {
+	select {
+	case w.saveRequests <- struct{}{}:
+	default:
+	}
+}
+
+// saveStateChanges stores the values that are in force before they are durable: at the
+// start, at each request, and when the worker stops.
+func (w *worker) saveStateChanges() {
+	saveState := func() error {
+		return w.state.updateState(func(state *storedState) {
+			state.RevokedNodes, state.Refusals = *w.revokedNodes.Load(), w.refusals.Load()
+		})
+	}
+	for isRunning := true; w.retryFileOperation("store the worker's state", saveState) && isRunning; {
+		select {
+		case <-w.saveRequests:
+		case <-w.ctx.Done():
+			isRunning = false
+		}
+	}
 }

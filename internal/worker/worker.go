@@ -48,6 +48,11 @@ type worker struct {
 	// lastHeartbeatAt is a time of the core's clock, or zero.
 	lastHeartbeatAt atomic.Int64
 	revokedNodes    atomic.Pointer[[]string]
+	refusals        atomic.Pointer[storedRefusals]
+	// saveRequests wakes saveStateChanges.
+	saveRequests chan struct{}
+	// sourcesCheckedAt belongs to inspectCopies.
+	sourcesCheckedAt time.Time
 	// fetchLog and diskLog limit the log during an outage of the origin or the disk.
 	fetchLog, diskLog rate.Sometimes
 
@@ -88,19 +93,18 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 		verifySlots:   semaphore.NewWeighted(maxVerifyCount),
 		buildSlot:     semaphore.NewWeighted(1),
 		transfers:     map[uint64]*transfer{},
+		saveRequests:  make(chan struct{}, 1),
 		clusterSaved:  make(chan struct{}),
 		loggedProblem: startingProblem,
 	}
 	close(w.clusterSaved)
 	var err error
-	if w.state, err = openStateFile(store, config.DataDirectory); err != nil {
-		return nil, err
-	}
-	if err := w.state.updateState(func(state *storedState) { state.applyConfigured(config.getLimits()) }); err != nil {
+	if w.state, err = openStateFile(store, config.DataDirectory, config.getLimits()); err != nil {
 		return nil, err
 	}
 	state := w.state.getState()
 	w.revokedNodes.Store(&state.RevokedNodes)
+	w.refusals.Store(state.Refusals)
 	credentials.SetRevokedNames(state.RevokedNodes)
 	if err := w.replaceQueryServer(state.Limits.UploadLimit); err != nil {
 		return nil, err
@@ -116,6 +120,11 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	}
 	w.startedAt = time.Now()
 	w.core = workercore.New(coreConfig, w, 0)
+	for _, held := range coreConfig.Copies {
+		if store.IsUnreadable(held.Version) && w.core.CopyUnreadable(held.Version, 0) {
+			w.logger.Error("cannot open a copy, which does not count as a replica", "version", held.Version)
+		}
+	}
 	w.settings.Store(new(w.core.GetSettings()))
 	w.timerDeadline = timeline.Never
 	w.timer = time.AfterFunc(timeline.Never, w.runTimers)
@@ -128,7 +137,10 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 		ClusterID: w.store.ClusterID(), Number: max(state.Number, state.Epoch<<nodeprotocol.EpochShift), RevokedNodes: state.RevokedNodes, Leaving: state.Leaving,
 	}
 	for _, held := range w.store.ListCopies() {
-		config.Copies = append(config.Copies, workercore.Copy{Version: held.Version, Size: held.Size, SHA256: w.store.GetSHA256(held.Version)})
+		config.Copies = append(config.Copies, w.describeCopy(held))
+	}
+	if stored := state.Refusals; stored != nil {
+		config.Refusals, config.RefusalsAge = stored.Refusals, max(0, time.Since(stored.TakenAt))
 	}
 	partials, err := w.store.ListPartials()
 	for _, partial := range partials {
@@ -136,6 +148,7 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 	}
 	if err == nil && w.config.AdoptDirectory != "" {
 		w.adopter, err = w.store.NewAdopter(w.config.AdoptDirectory)
+		config.OffersLocalFiles = true
 		config.HasLocalFile = func(chunk *pb.ChunkSpec) bool { return w.adopter.HasFileOfSize(chunk.Size) }
 	}
 	return config, err
@@ -221,6 +234,7 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 			return
 		}
 		w.core.Receive(update, now)
+		w.recordRefusals(w.core.TakeRefusals(now))
 		if update.GetHeartbeat() == nil {
 			w.settings.Store(new(w.core.GetSettings()))
 			revoked, hasRevoked = w.core.GetRevokedNodes()
@@ -233,14 +247,7 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 	if hasRevoked && !slices.Equal(revoked, *w.revokedNodes.Load()) {
 		w.revokedNodes.Store(&revoked)
 		w.credentials.SetRevokedNames(revoked)
-		w.startTask(w.saveRevokedNodes)
-	}
-}
-
-func (w *worker) saveRevokedNodes() {
-	err := w.state.updateState(func(state *storedState) { state.RevokedNodes = *w.revokedNodes.Load() })
-	if err != nil {
-		w.logger.Warn("cannot store the revoked nodes", "error", err)
+		w.requestSave()
 	}
 }
 

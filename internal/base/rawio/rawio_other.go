@@ -2,13 +2,7 @@
 
 package rawio
 
-import (
-	"net"
-	"os"
-)
-
-// ReadCached reads nothing.
-func ReadCached(*os.File, []byte, int64) (isComplete bool) { return false }
+import "net"
 
 // WrapConn returns connection unchanged.
 func WrapConn(connection net.Conn) net.Conn { return connection }

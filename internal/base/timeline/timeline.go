@@ -50,3 +50,12 @@ func (t *Timeline) GetAgeAbove(number uint64, now time.Duration) time.Duration {
 	}
 	return now - t.points[index].time
 }
+
+// All yields each number with its time, in ascending order.
+func (t *Timeline) All(yield func(number uint64, at time.Duration) bool) {
+	for _, recorded := range t.points {
+		if !yield(recorded.number, recorded.time) {
+			return
+		}
+	}
+}

@@ -180,6 +180,7 @@ func (c *Core) applyEntry(entry *pb.AssignmentEntry) {
 	if held.state != stateNone {
 		c.session.entryCount++
 		held.replaced = entry.Replaced
+		c.updateRefusable(&held)
 	}
 	if held.state == stateAssigned {
 		c.setOrder(entry.Version, entry.Download)

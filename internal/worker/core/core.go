@@ -32,12 +32,17 @@ type Config struct {
 	Number    uint64
 	// RevokedNodes is the last result of GetRevokedNodes.
 	RevokedNodes []string
-	Copies       []Copy
-	Partials     []Partial
-	Leaving      bool
+	// Refusals is the last result of TakeRefusals, which was RefusalsAge ago.
+	Refusals    Refusals
+	RefusalsAge time.Duration
+	Copies      []Copy
+	Partials    []Partial
+	Leaving     bool
 	// HasLocalFile, if set, reports whether the adopt directory has a file with the
 	// chunk's size and SHA-256.
 	HasLocalFile func(chunk *pb.ChunkSpec) bool
+	// OffersLocalFiles means that the driver will call SetOfferedBelow.
+	OffersLocalFiles bool
 	// ConnectionWindow is the number of bytes that one of the driver's connections delivers
 	// in a round trip. Zero is unlimited.
 	ConnectionWindow int64
@@ -66,6 +71,9 @@ type Core struct {
 	leaving          bool
 	// offeredBelow is the value of the last SetOfferedBelow.
 	offeredBelow uint64
+	// awaitsFirstOffer means that a new data directory may yet adopt the copies that its
+	// name has in the records. Reporting them absent would start their downloads elsewhere.
+	awaitsFirstOffer bool
 
 	settings settings.Settings
 	// hasCommittedSettings is false while settings are defaults or from a Welcome.
@@ -82,8 +90,10 @@ type Core struct {
 	// sampleAt is when appliedTimes next takes a sample of highestNumber.
 	sampleAt     time.Duration
 	appliedTimes timeline.Timeline
-	stream       streamState
-	session      sessionState
+	// haveRefusalsChanged is cleared by TakeRefusals.
+	haveRefusalsChanged bool
+	stream              streamState
+	session             sessionState
 	// registerAt is when the next session starts, or Never.
 	registerAt time.Duration
 	// evictionCount is the number of Unregistered updates in quick succession.
@@ -140,6 +150,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		spec:             config.Spec,
 		hasLocalFile:     config.HasLocalFile,
 		connectionWindow: config.ConnectionWindow,
+		awaitsFirstOffer: config.OffersLocalFiles && len(config.Copies) == 0,
 		leaving:          config.Leaving,
 		settings:         settings.Default(),
 		clusterID:        config.ClusterID,
@@ -171,6 +182,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 	for _, held := range c.replicas {
 		c.usedBytes += held.charge
 	}
+	c.loadRefusals(config.Refusals, now-config.RefusalsAge)
 	c.startSession(now)
 	return c
 }

@@ -14,6 +14,7 @@ const (
 	filePartial
 	fileComplete
 	fileDeleting
+	fileUnreadable
 )
 
 // replica is the entry and the file of one version. It has no pointers, so the
@@ -26,9 +27,10 @@ type replica struct {
 	fingerprint uint64
 	state       pb.ReplicaState
 	file        fileState
-	// replaced outlives the entry, so that stale gateways are refused between sessions.
-	replaced  bool
-	needsRoot bool
+	replaced    bool
+	// isRefusable outlives the entry, so that stale gateways are refused between sessions.
+	isRefusable bool
+	needsRoot   bool
 	// difference is the report list that holds the version.
 	difference difference
 }
@@ -36,6 +38,8 @@ type replica struct {
 func (r replica) matches(chunk *pb.ChunkSpec) bool {
 	return r.charge == chunk.Size && r.fingerprint == nodeprotocol.ComputeFingerprint(chunk.Sha256)
 }
+
+func (r replica) awaitsDelete() bool { return r.state == stateDropping || r.state == stateCancelling }
 
 func (c *Core) setCharge(held *replica, charge int64) {
 	c.usedBytes += charge - held.charge
@@ -59,7 +63,7 @@ func (c *Core) reconcile(version uint64, held replica) {
 		}
 	case c.session.incarnation == 0:
 		// Without an assignment, a missing entry means nothing.
-	case held.file == fileComplete && held.state == stateDropping:
+	case (held.file == fileComplete || held.file == fileUnreadable) && held.state == stateDropping:
 		c.beginDelete(version, &held, DeleteDropped)
 	case held.file == fileComplete && assigned && !held.matches(d.order.Chunk):
 		c.beginDelete(version, &held, DeleteCorrupt)
@@ -128,11 +132,11 @@ func (c *Core) DeleteFinished(version uint64, now time.Duration) {
 }
 
 // CopyCorrupted tells the Core that a complete copy has failed a checksum or has
-// disappeared. The Core reports it absent and deletes what is left of it. The
-// result is false if the Core has no complete copy of version.
+// disappeared, or that an unreadable one is given up. The Core reports it absent and deletes
+// what is left of it. The result is false if the Core has no such copy of version.
 func (c *Core) CopyCorrupted(version uint64, now time.Duration) bool {
 	held := c.replicas[version]
-	if held.file != fileComplete {
+	if held.file != fileComplete && held.file != fileUnreadable {
 		return false
 	}
 	c.beginDelete(version, &held, DeleteCorrupt)
@@ -141,16 +145,17 @@ func (c *Core) CopyCorrupted(version uint64, now time.Duration) bool {
 	return true
 }
 
-// AdoptLocalFile makes a file of the adopt directory a copy of version, without
-// an entry. It returns false if the version has a file or an entry already, or
+// AdoptLocalFile makes a file of the adopt directory a copy of version. It returns
+// false if the version has a file already or an order to download or delete it, or
 // if the copy does not fit. A second link to the same bytes occupies no space, and always fits.
 func (c *Core) AdoptLocalFile(version uint64, order *pb.DownloadOrder, now time.Duration) bool {
-	_, known := c.replicas[version]
+	held := c.replicas[version]
+	known := held.file != fileNone || held.state == stateAssigned || held.awaitsDelete()
 	_, hasSameBytes := c.findCopy(order.Chunk.Sha256)
 	if known || c.session.incarnation == 0 || !hasSameBytes && order.Chunk.Size > c.spec.Capacity-c.usedBytes {
 		return false
 	}
-	held := replica{file: filePartial}
+	held.file = filePartial
 	c.setCharge(&held, order.Chunk.Size)
 	c.replicas[version] = held
 	d := &download{version: version, order: order, method: VerifyAdopted}

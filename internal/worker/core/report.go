@@ -39,7 +39,6 @@ type reporter struct {
 }
 
 func (r replica) getDifference() difference {
-	awaitsDelete := r.state == stateDropping || r.state == stateCancelling
 	switch {
 	case r.file == fileComplete && r.state == stateNone:
 		return differenceUnknown
@@ -47,7 +46,7 @@ func (r replica) getDifference() difference {
 		return differenceComplete
 	case r.file == fileComplete || r.state == stateNone || r.state == stateAssigned:
 		return differenceNone
-	case r.file == fileNone || !awaitsDelete:
+	case r.file == fileNone || r.file == fileUnreadable || !r.awaitsDelete():
 		// The scheduler counts on a confirmed, listed or retired copy, so it must learn
 		// at once that the copy is unreadable, even if the file still exists.
 		return differenceAbsent
@@ -133,9 +132,15 @@ func (c *Core) sendReport(now time.Duration) {
 func (c *Core) addDifferences(report *pb.WorkerReport) {
 	if !slices.ContainsFunc(c.verifying, func(d *download) bool { return d.method == VerifyAdopted }) {
 		report.OfferedBelow = c.offeredBelow
+		c.awaitsFirstOffer = c.awaitsFirstOffer && c.offeredBelow == 0
 	}
 	report.Complete = listVersions(&c.reporter.versions[differenceComplete], report)
 	report.Absent = listVersions(&c.reporter.versions[differenceAbsent], report)
+	// A draining worker offers nothing.
+	c.awaitsFirstOffer = c.awaitsFirstOffer && !c.session.status.GetReconciled() && !c.leaving && !c.session.status.GetDraining()
+	if c.awaitsFirstOffer && len(report.Absent) > 0 {
+		report.Absent, report.Truncated = nil, true
+	}
 	for _, version := range listVersions(&c.reporter.versions[differenceUnknown], report) {
 		report.Unknown = append(report.Unknown, &pb.UnknownCopy{Version: version, Size: c.replicas[version].charge, Fingerprint: c.replicas[version].fingerprint})
 	}

@@ -17,7 +17,14 @@ type revocationState struct {
 }
 
 func (c *Core) setRestoring(isRestoring bool) {
+	hasEnded := c.isRestoring && !isRestoring
 	c.isRestoring = isRestoring
+	if hasEnded {
+		for version, held := range c.replicas {
+			c.updateRefusable(&held)
+			c.replicas[version] = held
+		}
+	}
 	if !isRestoring {
 		c.revocations.former = nil
 	}

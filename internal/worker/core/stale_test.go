@@ -46,3 +46,18 @@ func TestStaleQueryIsRefusedAfterABurstOfCommits(t *testing.T) {
 	h.advanceTime(h.settings.GraceWindow * 5 / 4)
 	assert.True(t, h.core.IsRefused(1, workerapi.NewStaleQuery(snapshot, h.settings, 0), h.now))
 }
+
+func TestUnfinishedRestoreCausesNoRefusal(t *testing.T) {
+	h := newHarness(t, 1000, 1000)
+	h.addCopy(1, 10)
+	h.startWorker().setState(1, stateListed)
+	h.advanceTime(2 * h.settings.GraceWindow)
+	// The gateway has missed the last commit before the loss of the schedulers.
+	query := workerapi.NewStaleQuery(h.number-1, h.settings, 0)
+	restored := h.commitEntry(&pb.AssignmentEntry{Version: 1, State: stateRetired, Replaced: true})
+	restored.Restoring = true
+	h.sendAssignment(restored)
+	assert.False(t, h.core.IsRefused(1, query, h.now))
+	h.sendHeartbeat(&pb.Heartbeat{Number: h.number})
+	assert.True(t, h.core.IsRefused(1, query, h.now))
+}

@@ -3,10 +3,8 @@ package core
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
-	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -52,11 +50,6 @@ func (c *Core) GetStatus() Status {
 
 // GetSettings returns the newest settings that the worker has received.
 func (c *Core) GetSettings() settings.Settings { return c.settings }
-
-// IsRefused reports whether a stale query must not read a version; see workerapi.StaleQuery.
-func (c *Core) IsRefused(version uint64, query workerapi.StaleQuery, now time.Duration) bool {
-	return c.replicas[version].replaced && c.appliedTimes.GetNumberAt(now-query.Horizon) > query.Snapshot
-}
 
 // GetRevokedNodes returns the revoked names of the last assignment that had them.
 // known is false before the first.

@@ -163,6 +163,7 @@ func (c *Core) sampleApplied(now time.Duration) {
 		const samplesPerGraceWindow = 32
 		c.sampleAt, c.sampledNumber = now+c.settings.GraceWindow/samplesPerGraceWindow, c.highestNumber
 		c.appliedTimes.Record(c.highestNumber, now)
+		c.haveRefusalsChanged = true
 		c.appliedTimes.Trim(now - c.settings.Retention() - c.settings.AttemptTimeout())
 	}
 }

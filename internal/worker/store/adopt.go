@@ -46,8 +46,8 @@ type foreignFile struct {
 	sha256 string
 }
 
-// NewAdopter lists the regular files below directory, except those of the store. It
-// fails if all of them are unreadable, since the worker would download every one again.
+// NewAdopter lists the regular files below directory or linked from it, except those of the store.
+// It fails if all of them are unreadable, since the worker would download every one again.
 func (s *Store) NewAdopter(directory string) (*Adopter, error) {
 	adopter := &Adopter{store: s, filesBySize: map[int64][]*foreignFile{}, filesByHash: map[string][]*foreignFile{}}
 	if err := adopter.listFiles(directory); err != nil {
@@ -68,7 +68,7 @@ func (a *Adopter) listFiles(directory string) error {
 	if err != nil {
 		return err
 	}
-	if relative, err := filepath.Rel(storeRoot, root); err == nil && filepath.IsLocal(relative) {
+	if isInside(storeRoot, root) {
 		return fmt.Errorf("it is inside the data directory %s", a.store.directory)
 	}
 	err = filepath.WalkDir(root, func(path string, file fs.DirEntry, err error) error {
@@ -78,6 +78,8 @@ func (a *Adopter) listFiles(directory string) error {
 		}
 		if err == nil && file.Type().IsRegular() {
 			err = a.addFile(path)
+		} else if err == nil && file.Type() == fs.ModeSymlink {
+			err = a.addLinkTarget(path, storeRoot)
 		}
 		if err == nil || path == root {
 			return err
@@ -92,6 +94,23 @@ func (a *Adopter) listFiles(directory string) error {
 		return fmt.Errorf("user ID %d can read none of its files: %w", os.Geteuid(), a.listing.FirstError)
 	}
 	return err
+}
+
+func isInside(directory, path string) bool {
+	relative, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relative)
+}
+
+// addLinkTarget follows a link to a regular file, such as an adopted copy of a former data directory.
+func (a *Adopter) addLinkTarget(link, storeRoot string) error {
+	target, err := filepath.EvalSymlinks(link)
+	if err != nil || isInside(storeRoot, target) {
+		return err
+	}
+	if info, err := os.Stat(target); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return a.addFile(target)
 }
 
 // addFile opens the file, because its mode does not show what ACLs and sandboxes allow.

@@ -46,7 +46,7 @@ func TestAdoptLeavesOriginalIntact(t *testing.T) {
 	assert.Equal(t, data, actual)
 
 	require.NoError(t, os.Remove(original))
-	assert.False(t, reopenStore(t, store).HasCopy(2))
+	assert.True(t, reopenStore(t, store).IsUnreadable(2), "the original may be on a disk that is mounted later")
 }
 
 func TestAdoptUsesADuplicateOfAChangedFile(t *testing.T) {

@@ -156,17 +156,6 @@ func TestChunkWithoutRowsIsInvalidIfOrderNeedsRows(t *testing.T) {
 	}
 }
 
-func TestDeleteSucceedsAfterDirectoriesVanish(t *testing.T) {
-	store := openStore(t, t.TempDir())
-	putCopy(t, store, 1, generateRows(100))
-	for _, name := range subdirectories {
-		require.NoError(t, os.RemoveAll(filepath.Join(store.directory, name)))
-	}
-	assert.NoError(t, store.Delete(t.Context(), 1))
-	assert.NoError(t, store.DeletePartial(2))
-	assert.Error(t, store.probeDirectories())
-}
-
 func TestWritebackReturnsFailedFlush(t *testing.T) {
 	flusher := writeback{flush: func(int64) error { return io.ErrShortWrite }}
 	require.NoError(t, flusher.advance(checkpointInterval))

@@ -116,6 +116,11 @@ func TestScrubFindsDamageBehindOpenFiles(t *testing.T) {
 				assert.Greater(t, time.Since(start), time.Hour+4*time.Minute, "the rate limit applies")
 			}
 		})
+		// A missing file needs a second observation.
+		for _, verdict := range store.ReviewCopies(t.Context()) {
+			assert.ErrorIs(t, verdict.Err, ErrCorrupt)
+			found = append(found, verdict.Version)
+		}
 		assert.ElementsMatch(t, []uint64{1, 2, 3}, found)
 		requireCopy(t, store, 0, data)
 	})

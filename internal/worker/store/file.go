@@ -4,7 +4,6 @@ import (
 	"os"
 
 	"github.com/fathom-archive/chunksched/internal/base/directio"
-	"github.com/fathom-archive/chunksched/internal/base/rawio"
 )
 
 // trackedFile passes each read and write through TrackOperation.
@@ -26,15 +25,7 @@ func (s *Store) openFile(path string, flags int) (*trackedFile, error) {
 }
 
 func (f *trackedFile) ReadAt(data []byte, offset int64) (int, error) {
-	return f.transferBytes(readFileAt, data, offset)
-}
-
-func readFileAt(file *os.File, data []byte, offset int64) (int, error) {
-	isComplete := rawio.ReadCached(file, data, offset)
-	if isComplete {
-		return len(data), nil
-	}
-	return file.ReadAt(data, offset)
+	return f.transferBytes((*os.File).ReadAt, data, offset)
 }
 
 func (f *trackedFile) WriteAt(data []byte, offset int64) (int, error) {

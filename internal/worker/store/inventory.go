@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,16 +22,7 @@ func (s *Store) loadInventory() error {
 		return err
 	}
 	for _, version := range versions {
-		inspected, err := s.inspectCopy(version)
-		if errors.Is(err, ErrCorrupt) {
-			s.discarded = append(s.discarded, err)
-			err = os.Remove(s.getPath(chunksDirectory, version))
-		} else if err == nil {
-			s.entries[version] = inspected
-		}
-		if err != nil {
-			return err
-		}
+		s.loadCopy(version)
 	}
 	// The previous process may have died between a rename or an unlink and its
 	// fsync. The inventory is reported as fact, so it has to be durable.
@@ -53,8 +43,30 @@ func (s *Store) loadInventory() error {
 	return s.removeVersions(resumeDirectory, func(version uint64) bool { return !slices.Contains(partials, version) })
 }
 
-// inspectCopy returns the entry of a copy. It reads only the metadata header, so
-// that a start is quick; reads and the scrub verify the rest.
+// loadCopy removes a corrupt copy, and keeps one that it can neither read nor remove as unreadable.
+func (s *Store) loadCopy(version uint64) {
+	inspected, err := s.inspectCopy(version)
+	if err == nil {
+		s.entries[version] = inspected
+		return
+	}
+	path := s.getPath(chunksDirectory, version)
+	if cause := s.detectMissingFile(version, err); errors.Is(cause, ErrCorrupt) && os.Remove(path) == nil {
+		s.discarded = append(s.discarded, cause)
+		return
+	}
+	unreadable := &entry{Copy: Copy{Version: version}, suspicion: newSuspicion(err), isUninspected: true}
+	unreadable.suspicion.failureCount = maxReviewFailures
+	if inspected != nil {
+		unreadable.Size = inspected.Size
+	} else if info, err := os.Stat(path); err == nil {
+		unreadable.Size = info.Size()
+	}
+	s.entries[version] = unreadable
+}
+
+// inspectCopy returns the entry of a copy, even with an error if its metadata header is valid.
+// It reads only that header, so that a start is quick; reads and the scrub verify the rest.
 func (s *Store) inspectCopy(version uint64) (*entry, error) {
 	data := make([]byte, headerSize)
 	file, err := os.Open(s.getPath(metadataDirectory, version))
@@ -69,22 +81,21 @@ func (s *Store) inspectCopy(version uint64) (*entry, error) {
 	if err != nil {
 		return nil, newCorruptionError(version, err)
 	}
-	info, err := os.Stat(s.getPath(chunksDirectory, version))
-	if err != nil {
-		return nil, classifyReadError(version, err)
+	inspected := &entry{Copy: Copy{version, header.Size}, sha256: header.SHA256}
+	chunk, err := s.openChunkFile(inspected.Copy)
+	if err == nil {
+		chunk.Close()
 	}
-	return &entry{Copy: Copy{version, header.Size}, sha256: header.SHA256}, checkFileSize(version, info.Size(), header.Size)
+	return inspected, err
 }
 
-// InspectCopies repeats the checks of Open, and calls onCorrupt for each copy that fails them.
+// InspectCopies repeats the checks of Open, and calls onCorrupt for each corrupt copy.
+// It leaves one with an I/O error to ReviewCopies.
 func (s *Store) InspectCopies(onCorrupt func(version uint64, err error)) {
-	s.mutex.Lock()
-	entries := slices.Collect(maps.Values(s.entries))
-	s.mutex.Unlock()
-	for _, entry := range entries {
+	for _, entry := range s.listEntries(func(entry *entry) bool { return entry.suspicion == nil }) {
 		err := s.TrackOperation(func() error {
 			_, err := s.inspectCopy(entry.Version)
-			return s.recordCorruption(entry, err)
+			return s.recordFailure(entry, err)
 		})
 		if errors.Is(err, ErrCorrupt) {
 			onCorrupt(entry.Version, err)
@@ -113,7 +124,8 @@ func (s *Store) removeVersions(subdirectory string, isObsolete func(version uint
 	versions, err := s.listVersions(subdirectory)
 	for _, version := range versions {
 		if isObsolete(version) {
-			err = errors.Join(err, removeIfExists(s.getPath(subdirectory, version)))
+			// A damaged leftover must not keep the intact copies from being served.
+			_ = os.Remove(s.getPath(subdirectory, version))
 		}
 	}
 	return err

@@ -29,7 +29,7 @@ func (s *Store) LinkCopy(ctx context.Context, build Build) error {
 		return fmt.Errorf("%w: it has %d bytes, expected %d", ErrInvalidObject, pin.Size(), order.Chunk.Size)
 	}
 	if err := pin.verifyOnDisk(ctx, build.OnProgress); err != nil {
-		return s.recordCorruption(pin.entry, err)
+		return s.recordFailure(pin.entry, err)
 	}
 	describe := pin.recomputeMetadata
 	if pin.isValidFor(order) {

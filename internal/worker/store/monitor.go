@@ -23,6 +23,7 @@ const (
 	// hangTimeout is far above the flush of maxUnflushedBytes on a busy hard disk. It depends
 	// on the hardware, so it does not derive from the cluster's settings.
 	hangTimeout       = 10 * time.Second
+	generationCount   = uint32(hangTimeout/monitorInterval) + 1
 	idleProbeInterval = time.Minute
 	// maxDeleteFailures is the number of failed deletes of one copy that fails the probe.
 	maxDeleteFailures = 3
@@ -30,19 +31,19 @@ const (
 )
 
 // operationTracker finds a hung operation at the cost of two atomic additions for each.
-// Operations count under the generation in which they began, and the generation advances
-// only when the previous one has no operation left.
+// Operations count under the generation in which they began. Generations last one
+// monitorInterval and share a ring of counts, so the next one's count is that of the oldest.
 type operationTracker struct {
 	generation atomic.Uint32
-	counts     [2]atomic.Int32
+	counts     [generationCount]atomic.Int32
 	// hasFailed is set by a failed operation, and cleared at the start of a probe.
 	hasFailed atomic.Bool
 }
 
-// advanceGeneration reports false if an operation has run since before its last success.
+// advanceGeneration reports false if an operation has run for hangTimeout.
 func (t *operationTracker) advanceGeneration() bool {
-	next := t.generation.Load() + 1
-	if t.counts[next%2].Load() > 0 {
+	next := (t.generation.Load() + 1) % generationCount
+	if t.counts[next].Load() > 0 {
 		return false
 	}
 	t.generation.Store(next)
@@ -52,7 +53,7 @@ func (t *operationTracker) advanceGeneration() bool {
 // TrackOperation runs operation, a few file operations of bounded size in the store's
 // directory, so that MonitorDisk sees it hang or fail.
 func (s *Store) TrackOperation(operation func() error) error {
-	count := &s.operations.counts[s.operations.generation.Load()%2]
+	count := &s.operations.counts[s.operations.generation.Load()]
 	count.Add(1)
 	err := operation()
 	count.Add(-1)
@@ -71,7 +72,7 @@ func (s *Store) MonitorDisk(ctx context.Context, report func(err error)) {
 	// probeResult is nil unless a probe runs.
 	var probeResult chan error
 	// Ticks measure a hang, so that a paused process does not blame its disk.
-	var hangDuration time.Duration
+	var isHung bool
 	probeAt := time.Now().Add(idleProbeInterval/2 + rand.N(idleProbeInterval/2))
 	for {
 		select {
@@ -81,16 +82,14 @@ func (s *Store) MonitorDisk(ctx context.Context, report func(err error)) {
 		case probeError = <-probeResult:
 			probeResult, probeAt = nil, time.Now().Add(idleProbeInterval)
 		case now := <-ticker.C:
-			hangDuration += monitorInterval
-			if s.operations.advanceGeneration() {
-				hangDuration = 0
-			}
+			isHung = !s.operations.advanceGeneration()
 			needsProbe := probeError != nil || s.operations.hasFailed.Load() || now.After(probeAt)
 			if needsProbe && probeResult == nil {
 				probeResult = s.startProbe()
 			}
 		}
-		if hangDuration >= hangTimeout {
+		s.hasDiskFailed.Store(isHung || probeError != nil)
+		if isHung {
 			report(fmt.Errorf("a file operation in %s has not returned for %s", s.directory, hangTimeout))
 		} else {
 			report(probeError)

@@ -35,10 +35,9 @@ func TestMonitorReportsOneHungOperationAmongOthers(t *testing.T) {
 			startOperation(hangTimeout / 2)
 			require.NoError(t, getErrorAfter(monitorInterval), "overlapping slow operations are no hang")
 		}
-		// The slow operations that are still running delay the start of the timeout.
-		startOperation(3 * hangTimeout)
-		assert.ErrorContains(t, getErrorAfter(2*hangTimeout), "has not returned")
-		assert.NoError(t, getErrorAfter(hangTimeout+monitorInterval))
+		startOperation(2 * hangTimeout)
+		assert.ErrorContains(t, getErrorAfter(hangTimeout+2*monitorInterval), "has not returned")
+		assert.NoError(t, getErrorAfter(hangTimeout))
 	})
 }
 

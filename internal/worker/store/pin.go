@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 )
@@ -17,6 +18,16 @@ const (
 	maxIdleFiles = 512
 	maxIdleBytes = 64 << 20
 )
+
+// getMaxIdleCount leaves three quarters of the process's descriptors to connections and downloads.
+func getMaxIdleCount() int {
+	const descriptorsPerCopy = 2
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return 0
+	}
+	return int(min(maxIdleFiles, limit.Cur/4/descriptorsPerCopy))
+}
 
 // entry is the state of a complete copy.
 type entry struct {
@@ -30,6 +41,10 @@ type entry struct {
 	idleElement   *list.Element
 	// corruption is the first sign that the copy is corrupt.
 	corruption error
+	// suspicion is nil unless an I/O error awaits a successful verification.
+	suspicion *suspicion
+	// isUninspected means that Open could not read the copy, so Size and sha256 may be unknown.
+	isUninspected bool
 	// unpinned is set once a delete has begun, and closed when no pin is left.
 	unpinned           chan struct{}
 	deleteFailureCount int
@@ -79,6 +94,9 @@ func (s *Store) addPin(version uint64) (*Pin, error) {
 	if entry.corruption != nil {
 		return nil, entry.corruption
 	}
+	if entry.isUninspected {
+		return nil, entry.suspicion.err
+	}
 	entry.pinCount++
 	entry.totalPinCount++
 	s.removeFromIdleList(entry)
@@ -94,7 +112,7 @@ func (p *Pin) loadReader() (err error) {
 		return nil
 	}
 	if p.reader, err = p.store.openReader(p.entry.Version); err != nil {
-		return p.store.recordCorruption(p.entry, err)
+		return p.store.recordFailure(p.entry, err)
 	}
 	p.store.mutex.Lock()
 	defer p.store.mutex.Unlock()
@@ -126,7 +144,7 @@ func (p *Pin) Release() {
 }
 
 func (s *Store) evictIdleFiles() {
-	for s.idle.Len() > 0 && (s.closed || s.idle.Len() > maxIdleFiles || s.idleBytes > maxIdleBytes) {
+	for s.idle.Len() > 0 && (s.closed || s.idle.Len() > s.maxIdleCount || s.idleBytes > maxIdleBytes) {
 		s.closeReader(s.idle.Back().Value.(*entry))
 	}
 }
@@ -148,14 +166,18 @@ func (s *Store) closeReader(entry *entry) {
 	}
 }
 
-// recordCorruption marks entry as corrupt if err says so, and returns err.
-func (s *Store) recordCorruption(entry *entry, err error) error {
-	if errors.Is(err, ErrCorrupt) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if entry.corruption == nil {
-			entry.corruption = err
-		}
+// recordFailure marks entry as corrupt or as suspect if err says so, and returns err.
+func (s *Store) recordFailure(entry *entry, err error) error {
+	if err == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if errors.Is(err, ErrCorrupt) && entry.corruption == nil {
+		entry.corruption = err
+	}
+	if errors.Is(err, errIO) && entry.suspicion == nil {
+		entry.suspicion = newSuspicion(err)
 	}
 	return err
 }
@@ -176,7 +198,7 @@ func (p *Pin) Index() *rows.Index { return p.reader.index }
 
 // WriteRange writes the bytes [offset, end) to output.
 func (p *Pin) WriteRange(output io.Writer, offset, end int64) error {
-	return p.store.recordCorruption(p.entry, p.reader.readRange(offset, end, func(data []byte) error {
+	return p.store.recordFailure(p.entry, p.reader.readRange(offset, end, func(data []byte) error {
 		_, err := output.Write(data)
 		return err
 	}))
@@ -194,7 +216,7 @@ func (p *Pin) View(offset, end int64, use func(data []byte) error) error {
 		return use(nil)
 	}
 	// The range touches two blocks of the largest size at most, which fit one readBuffer.
-	return p.store.recordCorruption(p.entry, p.reader.readRange(offset, end, use))
+	return p.store.recordFailure(p.entry, p.reader.readRange(offset, end, use))
 }
 
 // ReadAt implements io.ReaderAt.
@@ -209,5 +231,5 @@ func (p *Pin) ReadAt(destination []byte, offset int64) (count int, err error) {
 	if err == nil && count < len(destination) {
 		return count, io.EOF
 	}
-	return count, p.store.recordCorruption(p.entry, err)
+	return count, p.store.recordFailure(p.entry, err)
 }

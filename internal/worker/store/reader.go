@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"os"
 	"sync"
 	"syscall"
@@ -38,19 +37,30 @@ func (s *Store) openReader(version uint64) (*reader, error) {
 	if err != nil {
 		return nil, newCorruptionError(version, err)
 	}
-	file, err := s.openFile(s.getPath(chunksDirectory, version), os.O_RDONLY)
+	file, err := s.openChunkFile(metadata.Copy)
 	if err != nil {
-		return nil, classifyReadError(version, err)
+		return nil, err
+	}
+	return &reader{metadata: metadata, file: file}, nil
+}
+
+// openChunkFile also checks the file's size.
+func (s *Store) openChunkFile(expected Copy) (*trackedFile, error) {
+	file, err := s.openFile(s.getPath(chunksDirectory, expected.Version), os.O_RDONLY)
+	if err != nil {
+		return nil, classifyReadError(expected.Version, err)
 	}
 	size, err := file.getSize()
-	if err == nil {
-		err = checkFileSize(version, size, metadata.Size)
+	if err != nil {
+		err = classifyReadError(expected.Version, err)
+	} else {
+		err = checkFileSize(expected.Version, size, expected.Size)
 	}
 	if err != nil {
 		file.Close()
 		return nil, err
 	}
-	return &reader{metadata: metadata, file: file}, nil
+	return file, nil
 }
 
 func (r *reader) getMemorySize() int {
@@ -121,13 +131,14 @@ func newCorruptionError(version uint64, cause error) error {
 	return fmt.Errorf("%w of version %d: %s", ErrCorrupt, version, cause.Error())
 }
 
-// classifyReadError separates lost data from failures, such as too many open
-// files, that say nothing about the copy and must not get it deleted.
+// classifyReadError separates a truncated file, a lack of resources, which says nothing
+// about the copy, and any other error, which may be transient.
 func classifyReadError(version uint64, err error) error {
-	for _, cause := range []error{io.EOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG} {
-		if errors.Is(err, cause) {
-			return newCorruptionError(version, err)
-		}
+	switch {
+	case errors.Is(err, io.EOF):
+		return newCorruptionError(version, err)
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.ENOMEM):
+		return fmt.Errorf("read version %d: %w", version, err)
 	}
-	return fmt.Errorf("read version %d: %w", version, err)
+	return fmt.Errorf("%w of version %d: %w", errIO, version, err)
 }

@@ -20,7 +20,6 @@ import (
 	"cmp"
 	"container/list"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -29,6 +28,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/gofrs/flock"
@@ -81,8 +81,11 @@ type Store struct {
 	directory string
 	lock      *flock.Flock
 	// discarded is constant after Open.
-	discarded     []error
-	operations    operationTracker
+	discarded  []error
+	operations operationTracker
+	// hasDiskFailed is the last result of MonitorDisk.
+	hasDiskFailed atomic.Bool
+	maxIdleCount  int
 	treeBuildSlot *semaphore.Weighted
 
 	manifestMutex sync.Mutex
@@ -108,7 +111,7 @@ func Open(directory string) (*Store, error) {
 	}
 	store := &Store{
 		directory: directory, lock: flock.New(filepath.Join(directory, lockName)),
-		entries: map[uint64]*entry{}, treeBuildSlot: semaphore.NewWeighted(1),
+		entries: map[uint64]*entry{}, treeBuildSlot: semaphore.NewWeighted(1), maxIdleCount: getMaxIdleCount(),
 	}
 	locked, err := store.lock.TryLock()
 	if err == nil && !locked {
@@ -150,7 +153,7 @@ func (s *Store) loadManifest() error {
 		return err
 	}
 	var stored manifest
-	if err := json.Unmarshal(data, &stored); err != nil {
+	if err := DecodeJSON(data, &stored); err != nil {
 		return fmt.Errorf("parse %s: %w", manifestName, err)
 	}
 	if stored.Format != formatVersion {
@@ -161,7 +164,7 @@ func (s *Store) loadManifest() error {
 }
 
 func (s *Store) writeManifest(clusterID string) error {
-	data, err := json.Marshal(manifest{Format: formatVersion, ClusterID: clusterID})
+	data, err := EncodeJSON(manifest{Format: formatVersion, ClusterID: clusterID})
 	if err != nil {
 		return err
 	}
@@ -194,7 +197,7 @@ func (s *Store) SetClusterID(clusterID string) error {
 }
 
 // ListCopies returns the complete copies, by ascending version. It includes
-// those that are corrupt or being deleted, which still occupy the disk.
+// those that are corrupt, unreadable or being deleted, which still occupy the disk.
 func (s *Store) ListCopies() []Copy {
 	s.mutex.Lock()
 	copies := make([]Copy, 0, len(s.entries))
@@ -242,8 +245,16 @@ func writeSynced(path string, contents []byte) error {
 
 func (s *Store) removeDurably(subdirectory string, version uint64) error {
 	return s.TrackOperation(func() error {
-		// A directory that has vanished holds no file.
-		return errors.Join(removeIfExists(s.getPath(subdirectory, version)), ignoreNotExist(s.syncDirectory(subdirectory)))
+		// A missing directory is an error, because it can return with the file, as after an unmount.
+		directory, err := os.OpenRoot(filepath.Join(s.directory, subdirectory))
+		if err != nil {
+			return err
+		}
+		defer directory.Close()
+		if err := ignoreNotExist(directory.Remove(strconv.FormatUint(version, 10))); err != nil {
+			return fmt.Errorf("delete %s: %w", s.getPath(subdirectory, version), err)
+		}
+		return s.syncDirectory(subdirectory)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -50,6 +51,17 @@ type tree struct {
 	file *trackedFile
 	// memorySize counts the bytes of nodes that are in memory.
 	memorySize int
+}
+
+// treeFile reports every failed read as damage, because a tree can be built again.
+type treeFile struct{ file io.ReaderAt }
+
+func (f treeFile) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.file.ReadAt(data, offset)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", proof.ErrCorruptTree, err)
+	}
+	return count, err
 }
 
 // OpenTree returns the copy's tree in the form that proof.Encode reads. It is valid until
@@ -134,7 +146,7 @@ func (p *Pin) openTreeFile() error {
 		return errors.Join(proof.ErrCorruptTree, err, file.Close())
 	}
 	p.tree.root, p.tree.file, p.tree.memorySize = header.Root, file, len(top)
-	p.tree.nodes = &proof.CachedObject{Object: io.NewSectionReader(file, treeHeaderSize, nodesSize), Data: top, Start: topOffset}
+	p.tree.nodes = &proof.CachedObject{Object: io.NewSectionReader(treeFile{file}, treeHeaderSize, nodesSize), Data: top, Start: topOffset}
 	return nil
 }
 

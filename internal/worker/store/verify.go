@@ -41,7 +41,7 @@ func (s *Store) verifyCopy(entry *entry, consume func(data []byte) error) error 
 		err = reader.readRange(0, reader.Size, consume)
 		reader.file.Close()
 	}
-	return s.recordCorruption(entry, err)
+	return s.recordFailure(entry, err)
 }
 
 // Scrub verifies all copies at bytesPerSecond, with a pause before each pass,
