@@ -102,6 +102,15 @@ func (c *checker) checkSubmissions(command *pb.SubmitChanges, submissions []stat
 	}
 }
 
+func (c *checker) hasSuperseded(id uint64) bool {
+	for _, change := range c.changesByKey {
+		if status, err := c.newestState.GetChange(change.id); err == nil && status.GetSupersededBy() == id {
+			return true
+		}
+	}
+	return false
+}
+
 // checkVisibility checks the versions that a delta shows and hides.
 func (c *checker) checkVisibility(previous *snapshot.Snapshot, delta *pb.SnapshotDelta) {
 	var touched []*trackedChange

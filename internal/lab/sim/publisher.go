@@ -63,9 +63,13 @@ func (p *publisher) submitChanges(changes []*scenario.Change, batch *changeBatch
 
 func (p *publisher) buildRequest(change *scenario.Change) *pb.ChangeRequest {
 	if change.Reverted != nil {
-		return change.BuildRevertRequest(p.s.checker.changesByKey[change.Reverted.IdempotencyKey].id)
+		if id := p.s.checker.changesByKey[change.Reverted.IdempotencyKey].id; !p.s.checker.hasSuperseded(id) {
+			return change.BuildRevertRequest(id)
+		}
 	}
 	request := change.BuildRequest(describeObject)
+	// A revert restores what was visible. The scenario restores the superseded chunks, which needs force.
+	request.Force = request.Force || change.Reverted != nil
 	if change.IsEdit() {
 		addPatches(change, request)
 	}
