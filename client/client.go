@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2/connecthttp"
-	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/base/redact"
 	"github.com/fathom-archive/chunksched/internal/origin"
@@ -84,7 +83,6 @@ type Client struct {
 	lastAttemptAnswered atomic.Bool
 	// minSnapshot is the highest snapshot number seen.
 	minSnapshot atomic.Uint64
-	renewal     rate.Sometimes
 	// gatewayNames are the URLs of the gateways, without their passwords.
 	gatewayNames []string
 }
@@ -114,7 +112,6 @@ func New(config Config) (*Client, error) {
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, DefaultAttemptTimeout)
 	c := &Client{
 		config:       config,
-		renewal:      rate.Sometimes{Interval: time.Hour},
 		gatewayNames: gatewayNames,
 		schedulers:   openSchedulerList(config),
 		originHTTP:   origin.NewHTTPClient(config.credentials),

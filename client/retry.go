@@ -130,6 +130,11 @@ func (c *Client) retryScheduler(ctx context.Context, attempt func(addresses []st
 		if err == nil {
 			err = classifyError(attempt(addresses, index, timeout))
 		}
+		if hasRefusalCode(err, connect.CodeUnauthenticated) {
+			// An expiry depends on that scheduler's clock.
+			needsSelection = false
+			return transientError{error: err, isNodeUnusable: true}
+		}
 		failure, isTransient := errors.AsType[transientError](err)
 		needsSelection = isTransient
 		c.lastAttemptAnswered.Store(!isTransient)
@@ -146,12 +151,13 @@ func (c *Client) retryScheduler(ctx context.Context, attempt func(addresses []st
 // renewCertificate ignores a failure: the certificate is still valid, and a later
 // call tries again.
 func (c *Client) renewCertificate(ctx context.Context) {
-	if credentials := c.config.credentials; credentials != nil && credentials.IsRenewalDue() {
-		c.renewal.Do(func() {
-			ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
-			defer cancel()
-			_ = credentials.Renew(ctx)
-		})
+	if credentials := c.config.credentials; credentials != nil && credentials.ClaimRenewal() {
+		ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
+		defer cancel()
+		_ = credentials.Renew(ctx)
+		// A connection keeps the certificate of its handshake.
+		c.schedulerHTTP.CloseIdleConnections()
+		c.originHTTP.CloseIdleConnections()
 	}
 }
 

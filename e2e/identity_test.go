@@ -188,7 +188,7 @@ func TestEveryRoleReplacesADueOrExpiredCertificate(t *testing.T) {
 		assert.Zero(t, token.ExpiresAt, "a %s needs its token whenever it has no valid certificate", role)
 	}
 
-	w.runCommand("token create --role publisher --name etl --dataset events --output etl --ttl 3s")
+	w.runCommand("token create --role publisher --name etl --dataset events --output etl --ttl 30s")
 	firstExpiry := loadCredentials(t, w.getPath("etl")).ExpiresAt()
 	waitUntil(t, "the client has renewed its certificate", func() bool {
 		w.runCommand("chunk list events --config etl/client.yaml")

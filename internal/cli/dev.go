@@ -19,10 +19,10 @@ import (
 const (
 	// devCycle makes a small chunk visible in well under a second.
 	devCycle = "100ms"
-	// A reopened cluster waits less for its workers, because one may be revoked.
-	devReadyTimeout, devReopenedWorkerTimeout = 3 * time.Minute, 30 * time.Second
-	devExitPollInterval                       = 250 * time.Millisecond
-	maxDevNodes                               = 5000
+	// A reopened cluster waits less for its workers and gateways, because one may be revoked.
+	devReadyTimeout, devReopenedNodeTimeout = 3 * time.Minute, 30 * time.Second
+	devExitPollInterval                     = 250 * time.Millisecond
+	maxDevNodes                             = 5000
 )
 
 // devOptions are the flags of dev.
@@ -123,8 +123,8 @@ func (o devOptions) updateSavedSpec(command *cobra.Command, spec *localcluster.N
 
 // prepareDevCluster adds the missing nodes and waits until the cluster is ready.
 func prepareDevCluster(command *cobra.Command, cluster *localcluster.Cluster, options devOptions, changedSettings map[string]string) error {
-	savedWorkers := cluster.ListNodes(localcluster.RoleWorker)
-	isReopened := len(cluster.ListNodes(localcluster.RoleWorker, localcluster.RoleGateway)) > 0
+	savedNodes := cluster.ListNodes(localcluster.RoleWorker, localcluster.RoleGateway)
+	isReopened := len(savedNodes) > 0
 	listMissing := func(flagName string, spec localcluster.NodeSpec, count uint) []localcluster.NodeSpec {
 		savedCount := len(cluster.ListNodes(spec.Role))
 		if isReopened && !command.Flags().Changed(flagName) {
@@ -150,11 +150,11 @@ func prepareDevCluster(command *cobra.Command, cluster *localcluster.Cluster, op
 
 	ctx, cancel := context.WithTimeout(command.Context(), devReadyTimeout)
 	defer cancel()
-	required := slices.DeleteFunc(cluster.ListNodes(), func(node *localcluster.Node) bool { return slices.Contains(savedWorkers, node) })
+	required := slices.DeleteFunc(cluster.ListNodes(), func(node *localcluster.Node) bool { return slices.Contains(savedNodes, node) })
 	if err := cluster.WaitUntilReady(ctx, required...); err != nil {
 		return err
 	}
-	waitForSavedWorkers(command, cluster, savedWorkers)
+	waitForSavedNodes(command, cluster, savedNodes)
 	if len(changedSettings) == 0 {
 		return nil
 	}
@@ -167,18 +167,18 @@ func prepareDevCluster(command *cobra.Command, cluster *localcluster.Cluster, op
 	return err
 }
 
-// waitForSavedWorkers only warns of a worker that fails to return: the cluster
+// waitForSavedNodes only warns of a worker or gateway that fails to return: the cluster
 // tolerates that, and refusing to start would lock the user out of the data.
-func waitForSavedWorkers(command *cobra.Command, cluster *localcluster.Cluster, workers []*localcluster.Node) {
-	ctx, cancel := context.WithTimeout(command.Context(), devReopenedWorkerTimeout)
+func waitForSavedNodes(command *cobra.Command, cluster *localcluster.Cluster, nodes []*localcluster.Node) {
+	ctx, cancel := context.WithTimeout(command.Context(), devReopenedNodeTimeout)
 	defer cancel()
-	for len(workers) > 0 && ctx.Err() == nil {
-		err := cluster.WaitUntilReady(ctx, workers...)
+	for len(nodes) > 0 && ctx.Err() == nil {
+		err := cluster.WaitUntilReady(ctx, nodes...)
 		if err == nil || command.Context().Err() != nil {
 			return
 		}
 		command.PrintErrln("warning:", err)
-		workers = slices.DeleteFunc(workers, func(worker *localcluster.Node) bool { return !worker.IsRunning() })
+		nodes = slices.DeleteFunc(nodes, func(node *localcluster.Node) bool { return !node.IsRunning() })
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -88,6 +89,9 @@ func createToken(command *cobra.Command, options tokenOptions) error {
 	if err != nil {
 		return err
 	}
+	if isSchedulerName(options.directory, identity.Name) {
+		return fmt.Errorf("%s %w", identity, pki.ErrSchedulerName)
+	}
 	if identity.Role == pki.RolePublisher || identity.Role == pki.RoleAdmin {
 		return createClientCredentials(command, options, authority, cluster)
 	}
@@ -100,6 +104,15 @@ func createToken(command *cobra.Command, options tokenOptions) error {
 	}
 	result := map[string]any{"token": token, "role": identity.Role, "name": identity.Name, "operator": identity.Operator}
 	return printResult(command.OutOrStdout(), *options.asJSON, result, func(output table) { output.addRow(token) })
+}
+
+// isSchedulerName reports whether an init or dev directory has credentials of a scheduler with
+// the name. If they were removed, the schedulers refuse the name at its first use.
+func isSchedulerName(directory, name string) bool {
+	return slices.ContainsFunc([]string{"", localcluster.PKIDirectory}, func(subdirectory string) bool {
+		credentials, err := pki.Load(filepath.Join(directory, subdirectory, name))
+		return err == nil && credentials.Authority() != nil && credentials.Identity().Name == name
+	})
 }
 
 // loadClusterDirectory returns the CA of an init or dev directory, and its client

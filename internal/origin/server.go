@@ -28,6 +28,9 @@ import (
 // stallTimeout ends a transfer whose client neither sends nor receives.
 const stallTimeout = time.Minute
 
+// firstPollTimeout bounds the wait for the names that were revoked while the origin was stopped.
+const firstPollTimeout = 5 * time.Second
+
 // Config describes a file origin.
 type Config struct {
 	// DataDirectory holds credentials/ and objects/. Every regular file below
@@ -96,7 +99,13 @@ func serve(ctx context.Context, config Config, store *objectStore) error {
 			return err
 		}
 		registry.MustRegister(credentials.Collector())
-		handler.credentials, handler.revocations = credentials, pki.NewRevocationPoller(credentials)
+		handler.credentials = credentials
+		if handler.revocations, err = pki.NewRevocationPoller(credentials); err != nil {
+			return err
+		}
+		pollCtx, cancel := context.WithTimeout(ctx, firstPollTimeout)
+		_ = handler.revocations.Poll(pollCtx) // Reads need no scheduler, and Run logs a failure that lasts.
+		cancel()
 		server.TLS = credentials.ServerTLS()
 		server.Handler = credentials.Require(server.Handler, pki.RoleWorker, pki.RoleScheduler, pki.RolePublisher, pki.RoleAdmin)
 	}

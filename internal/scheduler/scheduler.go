@@ -225,6 +225,7 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 		Logger:            s.logger,
 	})
 	s.memberNames = append(slices.Collect(maps.Keys(peers)), s.name)
+	s.credentials.SetSchedulerNames(s.memberNames)
 	return err
 }
 

@@ -96,7 +96,7 @@ func (a *Authority) signIdentity(identity Identity, publicKey *ecdsa.PublicKey, 
 		BasicConstraintsValid: true,
 	}
 	lifetime := clientLifetime
-	if identity.Role != RoleAdmin && identity.Role != RolePublisher {
+	if !identity.Role.isClient() {
 		lifetime = nodeLifetime
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}

@@ -48,7 +48,7 @@ func callSchedulers[Request, Response any](ctx context.Context, config *tls.Conf
 	}}}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	var wrongServerCount atomic.Int64
+	var wrongServerCount, unauthenticatedCount atomic.Int64
 	response, err := hedge.Race(ctx, len(addresses), max(timeout/8, minStagger), func(ctx context.Context, index int, _ func()) (*Response, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
@@ -58,7 +58,12 @@ func callSchedulers[Request, Response any](ctx context.Context, config *tls.Conf
 		}
 		err = fmt.Errorf("scheduler %s: %w", addresses[index], err)
 		switch connect.CodeOf(err) {
-		case connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeInvalidArgument:
+		case connect.CodeUnauthenticated:
+			// An expiry depends on the scheduler's clock, so only a majority's is final.
+			if 2*unauthenticatedCount.Add(1) > int64(len(addresses)) {
+				abort(refusedError{err})
+			}
+		case connect.CodePermissionDenied, connect.CodeInvalidArgument:
 			abort(refusedError{err})
 		}
 		if (errors.Is(err, ErrOtherCluster) || errors.Is(err, errNotScheduler)) && wrongServerCount.Add(1) == int64(len(addresses)) {

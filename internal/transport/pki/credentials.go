@@ -32,7 +32,7 @@ type Credentials struct {
 	authority *Authority
 	// directory is empty if the credentials are in memory only.
 	directory string
-	// joinToken, if not empty, replaces a certificate that has expired.
+	// joinToken, if not empty, replaces a certificate that is not valid.
 	joinToken string
 
 	certificate  atomic.Pointer[tls.Certificate]
@@ -40,6 +40,11 @@ type Credentials struct {
 	sessions     sessionCache
 	isRevoked    atomic.Pointer[func(name string) bool]
 	requests     requestSet
+	// renewalClaimedAt is the time at which ClaimRenewal last returned true.
+	renewalClaimedAt atomic.Pointer[time.Time]
+	// revokedList and schedulerNames are nil until SetRevokedNames and SetSchedulerNames.
+	revokedList    atomic.Pointer[func() (sortedNames []string, digest []byte)]
+	schedulerNames atomic.Pointer[[]string]
 }
 
 func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate, schedulers []string, directory string) (*Credentials, error) {
@@ -103,7 +108,7 @@ func (c *Credentials) CAFingerprint() [sha256.Size]byte { return sha256.Sum256(c
 // ExpiresAt returns the end of the current certificate's validity.
 func (c *Credentials) ExpiresAt() time.Time { return c.certificate.Load().Leaf.NotAfter }
 
-// IsExpired reports whether peers refuse the current certificate.
+// IsExpired reports whether TLS refuses the current certificate.
 func (c *Credentials) IsExpired() bool { return time.Now().After(c.ExpiresAt()) }
 
 // Collector returns the metric chunksched_certificate_expiry_timestamp_seconds.

@@ -23,6 +23,8 @@ const (
 	// authorityFile holds the CA certificate and its key.
 	authorityFile = "ca-key.pem"
 	metadataFile  = "metadata.json"
+	// revokedFile holds the revoked names that a file origin knows, one on each line.
+	revokedFile = "revoked.txt"
 
 	directoryVersion = 1
 )

@@ -147,7 +147,7 @@ func joinAndSave(ctx context.Context, config JoinConfig, token *Token, addresses
 func callJoin(ctx context.Context, logger *slog.Logger, token *Token, addresses *addresslist.List, request *pb.JoinRequest) (*pb.JoinResponse, error) {
 	timeout, delay := minJoinTimeout, minJoinDelay
 	for round := 0; ; round++ {
-		response, err := callSchedulers(ctx, newPinnedTLS(token.CAFingerprint), addresses, timeout, identityClient.Join, request)
+		response, err := callSchedulers(ctx, newPinnedTLS(token.CAFingerprint), addresses, timeout, requestJoin, request)
 		if err == nil || errors.As(err, new(refusedError)) {
 			return response, err
 		}
@@ -162,6 +162,14 @@ func callJoin(ctx context.Context, logger *slog.Logger, token *Token, addresses 
 		}
 		delay = min(2*delay, maxJoinDelay)
 	}
+}
+
+func requestJoin(client identityClient, ctx context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) { //nolint:revive // It has the signature of identityClient.Join.
+	response, err := client.Join(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return response, checkIssuedCertificate(response.Certificate, time.Time{})
 }
 
 // newPinnedTLS accepts only a scheduler of the CA with the fingerprint, so the

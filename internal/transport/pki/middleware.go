@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -22,7 +23,7 @@ func GetIdentity(ctx context.Context) (Identity, bool) {
 }
 
 // Require passes a request to next only if Authorize accepts its client, and
-// aborts it if the client is revoked meanwhile. A refusal is a Connect error for
+// aborts it if the client is revoked or expires meanwhile. A refusal is a Connect error for
 // an RPC, and otherwise 401 or 403 with a plain-text body.
 func (c *Credentials) Require(next http.Handler, roles ...Role) http.Handler {
 	errorWriter := connecthttp.NewErrorWriter()
@@ -42,17 +43,28 @@ func (c *Credentials) Require(next http.Handler, roles ...Role) http.Handler {
 			writeRefusal(errorWriter, writer, request, err)
 			return
 		}
+		if identity.Role.isClient() {
+			expiry := time.AfterFunc(time.Until(getLifetimeEnd(active.certificate)), func() {
+				c.requests.abort(active, checkClientLifetime(identity, active.certificate))
+			})
+			defer expiry.Stop()
+			if isRenewalDue(active.certificate) {
+				// A connection keeps the certificate of its handshake.
+				writer.Header().Set("Connection", "close")
+			}
+		}
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, identityKey{}, active)))
 	})
 }
 
 func writeRefusal(errorWriter *connecthttp.ErrorWriter, writer http.ResponseWriter, request *http.Request, err error) {
 	code, status := connect.CodePermissionDenied, http.StatusForbidden
-	if errors.Is(err, errNoCertificate) {
+	isExpired := errors.Is(err, errExpired)
+	if isExpired || errors.Is(err, errNoCertificate) {
 		code, status = connect.CodeUnauthenticated, http.StatusUnauthorized
 	}
-	if request.ProtoMajor == 1 {
-		// Otherwise net/http would wait for the body before it responds.
+	if request.ProtoMajor == 1 || isExpired {
+		// Otherwise net/http would wait for the body before it responds, or the client would reuse the certificate.
 		writer.Header().Set("Connection", "close")
 	}
 	if request.Method == http.MethodPost && errorWriter.IsSupported(request) {

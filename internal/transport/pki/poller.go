@@ -1,11 +1,16 @@
 package pki
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,23 +26,37 @@ const (
 	longPollTimeout  = 15 * time.Second
 )
 
-// RevocationPoller is the revocation predicate of the file origin, which has no
-// stream. It asks the schedulers about the clients that it sees. While none
-// answers, it refuses only the names that it already knows to be revoked.
+// RevocationPoller is the revocation predicate of the file origin, which has no stream. It
+// copies the schedulers' list, and stores it beside the credentials. While no scheduler
+// answers, it refuses the names that it already knows.
 type RevocationPoller struct {
 	credentials *Credentials
+	path        string
+	// listDigest and storedCount belong to Poll. listDigest is never nil.
+	listDigest  []byte
+	storedCount int
 
 	mutex   sync.Mutex
 	revoked map[string]bool
-	// active holds the names that were evaluated since the last poll.
+	// active holds the names that were evaluated since the last poll, for
+	// schedulers of earlier releases, which send no list.
 	active map[string]bool
 }
 
-// NewRevocationPoller installs a poller as the predicate of an origin's credentials.
-func NewRevocationPoller(credentials *Credentials) *RevocationPoller {
-	poller := &RevocationPoller{credentials: credentials, revoked: map[string]bool{}, active: map[string]bool{}}
+// NewRevocationPoller installs a poller as the predicate of an origin's credentials, which must have a directory.
+func NewRevocationPoller(credentials *Credentials) (*RevocationPoller, error) {
+	poller := &RevocationPoller{
+		credentials: credentials, path: filepath.Join(credentials.directory, revokedFile),
+		listDigest: []byte{}, revoked: map[string]bool{}, active: map[string]bool{},
+	}
+	content, err := os.ReadFile(poller.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	poller.addNames(strings.Fields(string(content)))
+	poller.storedCount = len(poller.revoked)
 	credentials.SetRevoked(poller.isRevoked)
-	return poller
+	return poller, nil
 }
 
 func (p *RevocationPoller) isRevoked(name string) bool {
@@ -47,42 +66,98 @@ func (p *RevocationPoller) isRevoked(name string) bool {
 	return p.revoked[name]
 }
 
-// Run polls at the interval until ctx ends.
-func (p *RevocationPoller) Run(ctx context.Context, interval time.Duration, logger *slog.Logger) {
-	failing := false
-	for ctxtime.Sleep(ctx, interval) {
-		p.mutex.Lock()
-		names := slices.Collect(maps.Keys(p.active))
-		clear(p.active)
-		p.mutex.Unlock()
-		err := p.Refresh(ctx, names...)
-		if err != nil && !failing && ctx.Err() == nil {
-			logger.Warn("cannot check clients for revocation", "error", err)
-		}
-		failing = err != nil
-		// This aborts the requests of revoked clients, and marks the others as active.
-		p.credentials.SetRevoked(p.isRevoked)
+func (p *RevocationPoller) addNames(names []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, name := range names {
+		p.revoked[name] = true
 	}
 }
 
-// Refresh asks a scheduler about the names now. It also asks if there is none,
-// because the answer announces the schedulers' addresses.
-func (p *RevocationPoller) Refresh(ctx context.Context, names ...string) error {
-	config := p.credentials.ClientTLS(RoleScheduler, "")
-	for start := 0; start == 0 || start < len(names); start += namesPerRequest {
-		request := &pb.FindRevokedRequest{Names: names[start:min(start+namesPerRequest, len(names))]}
-		response, err := callSchedulers(ctx, config, p.credentials.schedulers, shortPollTimeout, identityClient.FindRevoked, request)
-		if errors.Is(err, context.DeadlineExceeded) {
-			response, err = callSchedulers(ctx, config, p.credentials.schedulers, longPollTimeout, identityClient.FindRevoked, request)
+// Run calls Poll at the interval until ctx ends.
+func (p *RevocationPoller) Run(ctx context.Context, interval time.Duration, logger *slog.Logger) {
+	failing := false
+	for ctxtime.Sleep(ctx, interval) {
+		err := p.Poll(ctx)
+		if err != nil && !failing && ctx.Err() == nil {
+			logger.Warn("cannot update the revoked names", "error", err)
 		}
-		if err != nil {
+		failing = err != nil
+	}
+}
+
+// Poll updates and stores the revoked names. Its calls must not overlap.
+func (p *RevocationPoller) Poll(ctx context.Context) error {
+	p.mutex.Lock()
+	names := slices.Collect(maps.Keys(p.active))
+	clear(p.active)
+	p.mutex.Unlock()
+	hasList, err := p.fetchList(ctx)
+	if err == nil && !hasList {
+		err = p.Refresh(ctx, names...)
+	}
+	// This aborts the requests of revoked clients, and marks the others as active.
+	p.credentials.SetRevoked(p.isRevoked)
+	return errors.Join(err, p.storeNames())
+}
+
+// fetchList reports false if a scheduler has sent no list, or the pages belong to different lists.
+func (p *RevocationPoller) fetchList(ctx context.Context) (hasList bool, err error) {
+	var digest []byte
+	for lastName := ""; ; {
+		response, err := p.findRevoked(ctx, &pb.FindRevokedRequest{KnownListDigest: p.listDigest, ListAfter: lastName})
+		if err != nil || len(response.ListDigest) == 0 || lastName != "" && !bytes.Equal(digest, response.ListDigest) {
+			return false, err
+		}
+		digest = response.ListDigest
+		if len(response.ListPage) == 0 {
+			p.listDigest = digest
+			return true, nil
+		}
+		lastName = response.ListPage[len(response.ListPage)-1]
+	}
+}
+
+func (p *RevocationPoller) storeNames() error {
+	var names []string
+	p.mutex.Lock()
+	if len(p.revoked) > p.storedCount {
+		names = slices.Collect(maps.Keys(p.revoked))
+	}
+	p.mutex.Unlock()
+	if names == nil {
+		return nil
+	}
+	if err := writeFile(p.path, []byte(strings.Join(names, "\n")+"\n")); err != nil {
+		return err
+	}
+	p.storedCount = len(names)
+	return nil
+}
+
+// Refresh asks a scheduler about the names now.
+func (p *RevocationPoller) Refresh(ctx context.Context, names ...string) error {
+	for batch := range slices.Chunk(names, namesPerRequest) {
+		if _, err := p.findRevoked(ctx, &pb.FindRevokedRequest{Names: batch}); err != nil {
 			return err
 		}
-		p.mutex.Lock()
-		for _, name := range response.GetNames() {
-			p.revoked[name] = true
-		}
-		p.mutex.Unlock()
 	}
 	return nil
+}
+
+// findRevoked makes one call, and records the names of its response.
+func (p *RevocationPoller) findRevoked(ctx context.Context, request *pb.FindRevokedRequest) (*pb.FindRevokedResponse, error) {
+	config := p.credentials.ClientTLS(RoleScheduler, "")
+	response, err := callSchedulers(ctx, config, p.credentials.schedulers, shortPollTimeout, identityClient.FindRevoked, request)
+	if errors.Is(err, context.DeadlineExceeded) {
+		response, err = callSchedulers(ctx, config, p.credentials.schedulers, longPollTimeout, identityClient.FindRevoked, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.addNames(slices.Concat(response.Names, response.ListPage))
+	if len(response.SchedulerNames) > 0 {
+		p.credentials.SetSchedulerNames(response.SchedulerNames)
+	}
+	return response, nil
 }

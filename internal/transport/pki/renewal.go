@@ -20,19 +20,25 @@ const (
 	renewalTimeout   = 10 * time.Second
 	maxCheckInterval = time.Hour
 	minCheckInterval = 100 * time.Millisecond
+	// validityCheckInterval bounds the time to notice that a step of the clock has made the certificate invalid.
+	validityCheckInterval = 10 * time.Second
 )
 
-// getLifetime returns when the certificate was issued and for how long, without
-// the allowance for clock skew.
-func getLifetime(leaf *x509.Certificate) (issuedAt time.Time, lifetime time.Duration) {
-	return leaf.NotBefore.Add(clockSkew), max(leaf.NotAfter.Sub(leaf.NotBefore)-2*clockSkew, time.Second)
+// IsRenewalDue reports whether a third of the certificate's lifetime has passed, or its
+// validity has not begun. The other two thirds are the time that a node may stay offline.
+func (c *Credentials) IsRenewalDue() bool { return isRenewalDue(c.certificate.Load().Leaf) }
+
+// ClaimRenewal reports whether the caller should call Renew now. While the certificate
+// is valid, it does so at most once in each renewal interval.
+func (c *Credentials) ClaimRenewal() bool {
+	previous := c.renewalClaimedAt.Load()
+	isEarly := previous != nil && time.Since(*previous) < c.getRenewalInterval() && isValidNow(c.certificate.Load().Leaf)
+	return c.IsRenewalDue() && !isEarly && c.renewalClaimedAt.CompareAndSwap(previous, new(time.Now()))
 }
 
-// IsRenewalDue reports whether a third of the certificate's lifetime has passed.
-// The other two thirds are the time that a node may stay offline.
-func (c *Credentials) IsRenewalDue() bool {
-	issuedAt, lifetime := getLifetime(c.certificate.Load().Leaf)
-	return time.Since(issuedAt) > lifetime/3
+func (c *Credentials) getRenewalInterval() time.Duration {
+	_, lifetime := getLifetime(c.certificate.Load().Leaf)
+	return min(max(lifetime/10, minCheckInterval), maxCheckInterval)
 }
 
 // RunRenewal renews the certificate whenever that is due, until ctx ends. It logs
@@ -40,15 +46,14 @@ func (c *Credentials) IsRenewalDue() bool {
 func (c *Credentials) RunRenewal(ctx context.Context, logger *slog.Logger) {
 	logger = cmp.Or(logger, slog.Default())
 	for {
-		if c.IsRenewalDue() {
+		if c.ClaimRenewal() {
 			if err := c.Renew(ctx); err == nil {
 				logger.Info("renewed the certificate", "expires_at", c.ExpiresAt())
 			} else if ctx.Err() == nil {
 				logger.Warn("certificate renewal failed; retrying later", "error", err, "expires_at", c.ExpiresAt())
 			}
 		}
-		_, lifetime := getLifetime(c.certificate.Load().Leaf)
-		interval := min(max(lifetime/10, minCheckInterval), maxCheckInterval)
+		interval := min(c.getRenewalInterval(), validityCheckInterval)
 		if !ctxtime.Sleep(ctx, interval/2+rand.N(interval/2)) {
 			return
 		}
@@ -81,8 +86,8 @@ func (c *Credentials) requestKeyPair(ctx context.Context) (*tls.Certificate, err
 		return nil, err
 	}
 	keyPair := &tls.Certificate{PrivateKey: key}
+	current := c.certificate.Load().Leaf
 	if c.authority != nil {
-		current := c.certificate.Load().Leaf
 		hosts := slices.Clone(current.DNSNames)
 		for _, address := range current.IPAddresses {
 			hosts = append(hosts, address.String())
@@ -91,16 +96,29 @@ func (c *Credentials) requestKeyPair(ctx context.Context) (*tls.Certificate, err
 		return keyPair, err
 	}
 	var response interface{ GetCertificate() []byte }
-	if c.IsExpired() && c.joinToken != "" {
-		// The node was suspended or cut off past its expiry, so Renew would fail at the handshake.
+	if !isValidNow(current) && c.joinToken != "" {
+		// The node was offline past its expiry, or a clock was wrong. Renew would fail at the handshake.
 		response, err = callSchedulers(ctx, newPinnedTLS(c.CAFingerprint()), c.schedulers, renewalTimeout,
-			identityClient.Join, &pb.JoinRequest{Token: c.joinToken, CertificateRequest: certificateRequest})
+			requestJoin, &pb.JoinRequest{Token: c.joinToken, CertificateRequest: certificateRequest})
 	} else {
 		response, err = callSchedulers(ctx, c.ClientTLS(RoleScheduler, ""), c.schedulers, renewalTimeout,
-			identityClient.Renew, &pb.RenewRequest{CertificateRequest: certificateRequest})
+			c.requestRenewal, &pb.RenewRequest{CertificateRequest: certificateRequest})
 	}
 	if err == nil {
 		keyPair.Leaf, err = x509.ParseCertificate(response.GetCertificate())
 	}
 	return keyPair, err
+}
+
+func (c *Credentials) requestRenewal(client identityClient, ctx context.Context, request *pb.RenewRequest) (*pb.RenewResponse, error) { //nolint:revive // It has the signature of identityClient.Renew.
+	response, err := client.Renew(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	var minNotAfter time.Time
+	if c.identity.Role.isClient() {
+		// A client's lifetime may be shorter than a tolerated clock error, and it cannot join again.
+		minNotAfter = c.ExpiresAt()
+	}
+	return response, checkIssuedCertificate(response.Certificate, minNotAfter)
 }

@@ -2,11 +2,13 @@ package pki
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -31,6 +33,21 @@ func (c *Credentials) SetRevokedNames(names []string) {
 		revoked[name] = true
 	}
 	c.SetRevoked(func(name string) bool { return revoked[name] })
+	c.revokedList.Store(new(sync.OnceValues(func() ([]string, []byte) {
+		sortedNames := slices.Sorted(maps.Keys(revoked))
+		digest := sha256.Sum256([]byte(strings.Join(sortedNames, "\n")))
+		return sortedNames, digest[:]
+	})))
+}
+
+// SetSchedulerNames refuses these names in every other role, since they cannot be revoked.
+func (c *Credentials) SetSchedulerNames(names []string) { c.schedulerNames.Store(&names) }
+
+func (c *Credentials) getSchedulerNames() []string {
+	if names := c.schedulerNames.Load(); names != nil {
+		return *names
+	}
+	return nil
 }
 
 // IsRevoked evaluates the revocation predicate.
@@ -42,6 +59,9 @@ func (c *Credentials) IsRevoked(name string) bool {
 func (c *Credentials) checkRevocation(identity Identity) error {
 	if c.IsRevoked(identity.Name) {
 		return fmt.Errorf("%s %w", identity, ErrRevoked)
+	}
+	if identity.Role != RoleScheduler && slices.Contains(c.getSchedulerNames(), identity.Name) {
+		return fmt.Errorf("%s %w", identity, ErrSchedulerName)
 	}
 	return nil
 }

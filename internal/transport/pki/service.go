@@ -1,11 +1,13 @@
 package pki
 
 import (
+	"bytes"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/x509"
 	"net/http"
+	"sort"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -21,6 +23,9 @@ const (
 	MaxIdentityRequestBytes = 32 << 10
 	IdentityRequestTimeout  = 10 * time.Second
 )
+
+// namesPerPage keeps a FindRevokedResponse below 1 MiB.
+const namesPerPage = 10_000
 
 // MountIdentityService registers IdentityService on a scheduler's mux, which must
 // be served with PublicServerTLS and must not itself be behind Require.
@@ -58,7 +63,7 @@ func (s identityService) Join(_ context.Context, request *pb.JoinRequest) (*pb.J
 
 func (s identityService) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.RenewResponse, error) {
 	caller, authority := ctx.Value(identityKey{}).(*activeRequest), *s.credentials.authority
-	if role := caller.identity.Role; role == RoleAdmin || role == RolePublisher {
+	if caller.identity.Role.isClient() {
 		// A renewal must not turn a short --ttl into the default lifetime.
 		_, authority.CertificateLifetime = getLifetime(caller.certificate)
 	}
@@ -70,10 +75,18 @@ func (s identityService) Renew(ctx context.Context, request *pb.RenewRequest) (*
 }
 
 func (s identityService) FindRevoked(_ context.Context, request *pb.FindRevokedRequest) (*pb.FindRevokedResponse, error) {
-	response := &pb.FindRevokedResponse{}
+	response := &pb.FindRevokedResponse{SchedulerNames: s.credentials.getSchedulerNames()}
 	for _, name := range request.Names {
 		if s.credentials.IsRevoked(name) {
 			response.Names = append(response.Names, name)
+		}
+	}
+	if getList := s.credentials.revokedList.Load(); getList != nil && request.KnownListDigest != nil {
+		names, digest := (*getList)()
+		response.ListDigest = digest
+		if !bytes.Equal(digest, request.KnownListDigest) {
+			start := sort.Search(len(names), func(index int) bool { return names[index] > request.ListAfter })
+			response.ListPage = names[start:min(start+namesPerPage, len(names))]
 		}
 	}
 	return response, nil

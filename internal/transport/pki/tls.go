@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -13,8 +14,9 @@ import (
 
 // Errors of peer verification, for errors.Is.
 var (
-	ErrOtherCluster = errors.New("belongs to another cluster")
-	ErrRevoked      = errors.New("is revoked")
+	ErrOtherCluster  = errors.New("belongs to another cluster")
+	ErrRevoked       = errors.New("is revoked")
+	ErrSchedulerName = errors.New("has the name of a scheduler, which cannot be revoked: pass another --name to `chunksched token create`")
 )
 
 // ServerTLS returns the configuration of a server whose clients must have one of
@@ -117,7 +119,7 @@ var errNoCertificate = errors.New("a client certificate of this cluster is requi
 
 // Authorize returns the identity of the client of a server built with ServerTLS or
 // PublicServerTLS, provided that it has one of the roles, or any role if none is
-// given, and is not revoked. state may be nil.
+// given, and is neither revoked nor expired. state may be nil.
 func (c *Credentials) Authorize(state *tls.ConnectionState, roles ...Role) (Identity, error) {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return Identity{}, errNoCertificate
@@ -133,7 +135,7 @@ func (c *Credentials) checkPeer(leaf *x509.Certificate, roles []Role) (Identity,
 	case len(roles) > 0 && !slices.Contains(roles, identity.Role):
 		return Identity{}, fmt.Errorf("%s does not have the required role %s", identity, formatRoles(roles))
 	}
-	if err := c.checkRevocation(identity); err != nil {
+	if err := cmp.Or(c.checkRevocation(identity), checkClientLifetime(identity, leaf)); err != nil {
 		return Identity{}, err
 	}
 	return identity, nil

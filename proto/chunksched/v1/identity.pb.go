@@ -218,8 +218,12 @@ func (x *RenewResponse) GetCertificate() []byte {
 }
 
 type FindRevokedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// If present, requests a page of all revoked names, unless it equals their list_digest.
+	KnownListDigest []byte `protobuf:"bytes,2,opt,name=known_list_digest,json=knownListDigest,proto3,oneof" json:"known_list_digest,omitempty"`
+	// The page starts after this name.
+	ListAfter     string `protobuf:"bytes,3,opt,name=list_after,json=listAfter,proto3" json:"list_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,12 +265,32 @@ func (x *FindRevokedRequest) GetNames() []string {
 	return nil
 }
 
+func (x *FindRevokedRequest) GetKnownListDigest() []byte {
+	if x != nil {
+		return x.KnownListDigest
+	}
+	return nil
+}
+
+func (x *FindRevokedRequest) GetListAfter() string {
+	if x != nil {
+		return x.ListAfter
+	}
+	return ""
+}
+
 type FindRevokedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of the request's names that are revoked.
-	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// SHA-256 of all revoked names, if they were requested. b376605 and 673dc45 send none.
+	ListDigest []byte `protobuf:"bytes,2,opt,name=list_digest,json=listDigest,proto3" json:"list_digest,omitempty"`
+	// Sorted, and empty at the end of the list.
+	ListPage []string `protobuf:"bytes,3,rep,name=list_page,json=listPage,proto3" json:"list_page,omitempty"`
+	// These are refused in any other role.
+	SchedulerNames []string `protobuf:"bytes,4,rep,name=scheduler_names,json=schedulerNames,proto3" json:"scheduler_names,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindRevokedResponse) Reset() {
@@ -302,6 +326,27 @@ func (*FindRevokedResponse) Descriptor() ([]byte, []int) {
 func (x *FindRevokedResponse) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *FindRevokedResponse) GetListDigest() []byte {
+	if x != nil {
+		return x.ListDigest
+	}
+	return nil
+}
+
+func (x *FindRevokedResponse) GetListPage() []string {
+	if x != nil {
+		return x.ListPage
+	}
+	return nil
+}
+
+func (x *FindRevokedResponse) GetSchedulerNames() []string {
+	if x != nil {
+		return x.SchedulerNames
 	}
 	return nil
 }
@@ -415,11 +460,19 @@ const file_chunksched_v1_identity_proto_rawDesc = "" +
 	"\fRenewRequest\x12/\n" +
 	"\x13certificate_request\x18\x01 \x01(\fR\x12certificateRequest\"1\n" +
 	"\rRenewResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"*\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\x90\x01\n" +
 	"\x12FindRevokedRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"+\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12/\n" +
+	"\x11known_list_digest\x18\x02 \x01(\fH\x00R\x0fknownListDigest\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"list_after\x18\x03 \x01(\tR\tlistAfterB\x14\n" +
+	"\x12_known_list_digest\"\x92\x01\n" +
 	"\x13FindRevokedResponse\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xe9\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1f\n" +
+	"\vlist_digest\x18\x02 \x01(\fR\n" +
+	"listDigest\x12\x1b\n" +
+	"\tlist_page\x18\x03 \x03(\tR\blistPage\x12'\n" +
+	"\x0fscheduler_names\x18\x04 \x03(\tR\x0eschedulerNames\"\xe9\x01\n" +
 	"\tJoinToken\x12%\n" +
 	"\x0eca_fingerprint\x18\x01 \x01(\fR\rcaFingerprint\x12\x1e\n" +
 	"\n" +
@@ -476,6 +529,7 @@ func file_chunksched_v1_identity_proto_init() {
 	if File_chunksched_v1_identity_proto != nil {
 		return
 	}
+	file_chunksched_v1_identity_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
+)
+
+func TestClientRenewsALifetimeBelowAnHourRepeatedly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := pkitest.New(t)
+		cluster.Authority.CertificateLifetime = 10 * time.Minute
+		client := newTestClient(t, Config{Schedulers: []string{"scheduler"}})
+		// This role renews without a network.
+		credentials := cluster.Issue(pki.RoleScheduler, "s1")
+		client.config.credentials = credentials
+		for range 3 {
+			previousExpiry := credentials.ExpiresAt()
+			time.Sleep(5 * time.Minute)
+			client.renewCertificate(t.Context())
+			assert.Equal(t, previousExpiry.Add(5*time.Minute), credentials.ExpiresAt())
+		}
+	})
+}
+
+func TestExpiryIsFinalOnlyIfEverySchedulerReportsIt(t *testing.T) {
+	for _, refusingCount := range []int{2, 3} {
+		client := newTestClient(t, Config{Schedulers: []string{"s1", "s2", "s3"}})
+		client.lastAttemptAnswered.Store(true)
+		client.schedulerIndex.Store(0)
+		err := client.retryScheduler(t.Context(), func(_ []string, index int, _ time.Duration) error {
+			if index < refusingCount {
+				return connect.NewError(connect.CodeUnauthenticated, "expired")
+			}
+			return nil
+		})
+		if refusingCount == 2 {
+			assert.NoError(t, err)
+		} else {
+			assert.Equal(t, &RefusalError{Code: connect.CodeUnauthenticated, Message: "expired"}, err)
+		}
+	}
+}
