@@ -27,6 +27,10 @@ const (
 func buildFleet(t testing.TB, operatorCount, workersPerOperator, chunksPerWorker int) *statetest.Fixture {
 	fixture := statetest.New(t, nil)
 	fixture.HasOutdatedWorkers = true
+	return fillFleet(t, fixture, operatorCount, workersPerOperator, chunksPerWorker)
+}
+
+func fillFleet(t testing.TB, fixture *statetest.Fixture, operatorCount, workersPerOperator, chunksPerWorker int) *statetest.Fixture {
 	workers := make([]*state.Worker, operatorCount*workersPerOperator)
 	for index := range workers {
 		workers[index] = fixture.Connect(fixture.Register(fmt.Sprint("w", index), fmt.Sprint("o", index%operatorCount), int64(chunksPerWorker*chunkSize*4/3)))
@@ -84,13 +88,20 @@ func TestSettledFleetMovesNothing(t *testing.T) {
 }
 
 func TestAddedWorkersFillAtTheirBudget(t *testing.T) {
-	result := runForecast(t, buildFleet(t, 12, 2, 60), forecast.Request{AddedWorkerCount: 2})
+	t.Run("from the origin", func(t *testing.T) { checkAddedWorkersFill(t, buildFleet(t, 12, 2, 60)) })
+	t.Run("with peers", func(t *testing.T) { checkAddedWorkersFill(t, fillFleet(t, statetest.New(t, nil), 12, 2, 60)) })
+}
+
+func checkAddedWorkersFill(t *testing.T, fixture *statetest.Fixture) {
+	result := runForecast(t, fixture, forecast.Request{AddedWorkerCount: 2})
 	// Each receives 95% to 100% of the new mean, which is 24/26 of 60 chunks.
 	chunksPerJoiner := float64(result.BytesToMove) / chunkSize / 2
 	assert.InDelta(t, 54, chunksPerJoiner, 2)
 	assert.Equal(t, result.BytesToMove, result.BytesByReason["balance"])
 	assert.GreaterOrEqual(t, result.Seconds, chunksPerJoiner*transferSeconds)
-	assert.Less(t, result.Seconds, 1.3*chunksPerJoiner*transferSeconds)
+	// Only the joiners have an upload limit, and an upload takes their budget too.
+	uploadsPerJoiner := float64(result.BytesToMove-result.OriginBytes) / chunkSize / 2
+	assert.Less(t, result.Seconds, 1.3*(chunksPerJoiner+uploadsPerJoiner)*transferSeconds)
 	assert.InDelta(t, 0.75*24/26, result.FinalMeanFill, 1e-9)
 	assert.True(t, result.FloorsMet)
 }

@@ -38,6 +38,8 @@ type simulation struct {
 	drained []*state.Worker
 
 	now, lastDownloadAt time.Duration
+	// reportedAt is when the idle workers last reported.
+	reportedAt time.Duration
 	// commits holds the commits above expiredNumber, oldest first.
 	commits       []commit
 	expiredNumber uint64
@@ -158,6 +160,17 @@ func (s *simulation) runCycle(interval time.Duration) (hasCommitted bool, err er
 }
 
 func (s *simulation) runWorkers(interval time.Duration, step *planner.Step) {
+	if s.now-s.reportedAt >= s.state.Settings().RepairDelay {
+		// The planner ends a worker's penalty only at one of its reports.
+		s.reportedAt = s.now
+		for record := range s.state.Workers() {
+			if worker := s.workers[record]; worker != nil {
+				s.observeWorker(worker)
+			}
+		}
+	}
+	// The order alternates, so that a worker's uploads and downloads share its budget.
+	slices.Reverse(s.active)
 	s.active = slices.DeleteFunc(s.active, func(worker *idealWorker) bool {
 		worker.isActive = len(worker.downloads) > 0
 		if worker.isActive {
