@@ -169,12 +169,12 @@ func (c *Core) explainReplica(version *state.Version, replica *state.Replica, no
 	}
 }
 
-// GetChunkSources returns a live version's origin URLs, as submitted, and the alive
+// GetChunkSources returns an unexpired version's origin URLs, as submitted, and the alive
 // workers that hold a complete copy. Any scheduler answers.
 func (c *Core) GetChunkSources(id uint64) (*pb.GetChunkSourcesResponse, error) {
 	version := c.state.Version(id)
-	if version == nil || !version.IsLive() {
-		return nil, state.Errorf(state.NotFound, "version %d is neither pending nor visible", id)
+	if version == nil || version.Phase == state.Expired {
+		return nil, state.Errorf(state.NotFound, "version %d is neither pending, visible nor retained", id)
 	}
 	sources := &pb.GetChunkSourcesResponse{Url: version.URL}
 	if version.Patch != nil {

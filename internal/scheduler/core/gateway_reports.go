@@ -83,7 +83,7 @@ func (l *leader) expireSilentGateways(now time.Duration) {
 // isGatewayLagging gives no verdict while the gateway may be changing schedulers.
 func (l *leader) isGatewayLagging(tracker *gatewayTracker, now time.Duration) bool {
 	limit := now - l.settings.SilenceTimeout()
-	mayBeReconnecting := l.isInGrace(now) && tracker.heardAt <= limit
+	mayBeReconnecting := l.formerInterval.isUsedBy(tracker.applied, now) || l.isInGrace(now) && tracker.heardAt <= limit
 	return tracker.firstHeardAt <= limit && !mayBeReconnecting && tracker.applied < l.core.commitTimes.GetNumberAt(limit)
 }
 

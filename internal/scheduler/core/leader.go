@@ -33,6 +33,8 @@ type leader struct {
 	restore restoreProgress
 	loss    lossCheck
 
+	formerInterval formerInterval
+
 	grace      gracePeriod
 	upgrade    upgradeTimers
 	lastTickAt time.Duration
@@ -120,6 +122,7 @@ func (l *leader) tick(now time.Duration) {
 	}
 	l.lastTickAt = now
 	l.expireSources(now)
+	l.renewFormerIntervalNodes(now)
 	l.runDueCycle(now)
 	isPeriodic := now >= l.nextBarrierAt
 	if isPeriodic || now >= l.extraBarrierAt {
@@ -157,14 +160,14 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 
 func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 	if commit.SettingsChanged {
-		// Nodes keep the old intervals until they have the new ones.
-		if l.state.Settings().HeartbeatInterval < l.settings.HeartbeatInterval {
-			l.extendGrace(now)
-		}
+		formerTimeout := l.settings.SilenceTimeout()
 		l.settings = l.state.Settings()
+		if l.settings.SilenceTimeout() < formerTimeout {
+			l.observeLoweredInterval(formerTimeout, now)
+		}
 		l.nextCycleAt, l.nextBarrierAt = min(l.nextCycleAt, now+l.settings.Cycle), min(l.nextBarrierAt, now+l.settings.HeartbeatInterval)
 		if commit.Command.GetInitialize() != nil {
-			l.grace = gracePeriod{}
+			l.grace, l.formerInterval = gracePeriod{}, formerInterval{}
 		}
 	}
 	// A fenced cycle of an earlier term is not the one in flight.

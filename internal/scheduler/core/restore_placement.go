@@ -139,7 +139,7 @@ func (l *leader) reclaimSpace(step *planner.Step) (isExhausted bool) {
 		if index >= 0 && version.CountEligible(state.Retired) == maxCopyCount && neededBytes > 0 && !step.IsFull() {
 			worker := version.Replicas[index].Worker
 			step.Add(&pb.Operation{Kind: state.OpDrop, Version: version.ID, Worker: worker.ID, Incarnation: worker.Incarnation})
-			neededBytes, p.isReclaiming, p.downloadAt, p.progressAt = neededBytes-version.Size, true, step.Now, step.Now
+			neededBytes, p.isReclaiming, p.downloadAt, p.progressAt = neededBytes-version.GetCopySize(&version.Replicas[index]), true, step.Now, step.Now
 		}
 	}
 	return maxCopyCount <= 1

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -30,6 +31,45 @@ func (l *leader) extendGrace(now time.Duration) {
 	}
 	length := l.settings.SilenceTimeout() + 2*l.settings.HeartbeatInterval
 	l.grace.length, l.grace.endsAt = max(l.grace.length, length), max(l.grace.endsAt, now+length)
+}
+
+// formerInterval describes a heartbeat_interval that the commit number has lowered. A node
+// that has not applied it is not silent before endsAt.
+type formerInterval struct {
+	number uint64
+	endsAt time.Duration
+}
+
+func (f formerInterval) isUsedBy(applied uint64, now time.Duration) bool {
+	return now < f.endsAt && applied < f.number
+}
+
+func (l *leader) observeLoweredInterval(formerTimeout, now time.Duration) {
+	l.formerInterval = formerInterval{l.state.Number(), max(l.formerInterval.endsAt, now+formerTimeout)}
+	// A running grace period continues at the new length.
+	l.grace.length, l.grace.endsAt = 0, min(l.grace.endsAt, now)
+	l.extendGrace(now)
+	l.grace.overloadEndsAt = min(l.grace.overloadEndsAt, l.grace.endsAt)
+}
+
+// renewFormerIntervalNodes restarts the silence of each node that may still use the former interval.
+func (l *leader) renewFormerIntervalNodes(now time.Duration) {
+	if now >= l.formerInterval.endsAt {
+		return
+	}
+	for _, tracker := range slices.Collect(l.workers.iterateTrackers(state.Alive)) {
+		// A worker that registers later gets the new interval with its first assignment.
+		if l.formerInterval.isUsedBy(max(tracker.applied, tracker.worker.Incarnation), now) {
+			tracker.heardAt = now
+			tracker.leaveQueue()
+			l.workers.setVerdict(tracker, state.Alive)
+		}
+	}
+	for _, tracker := range l.gateways.byName.Scan {
+		if l.formerInterval.isUsedBy(tracker.applied, now) {
+			tracker.heardAt = now
+		}
+	}
 }
 
 func (l *leader) observeOverload(now time.Duration) {

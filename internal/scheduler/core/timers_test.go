@@ -100,3 +100,24 @@ func TestExtraCyclesHaveABoundedRate(t *testing.T) {
 	}
 	assert.InDelta(t, 120, h.cycleCount, 5, "10 s have 10 periodic cycles, 100 extra ones and a burst of 10")
 }
+
+func TestLoweredHeartbeatIntervalAppliesToEachWorkerThatHasIt(t *testing.T) {
+	h := newHarness(t, 7)
+	setInterval := func(interval string) {
+		h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{"heartbeat_interval": interval}}}})
+		require.Equal(t, interval, h.machine.State().Settings().HeartbeatInterval.String())
+	}
+	setInterval("30s")
+	h.core.BecomeLeader(1, h.now)
+	h.runFor(5 * time.Second)
+	h.workers[0].isSilent = true
+	setInterval("2s")
+	h.runFor(15 * time.Second)
+	h.workers[1].isSilent = true
+	h.runFor(8 * time.Second)
+	assert.Equal(t, state.Suspect, h.getRecord(1).Liveness)
+	h.runFor(time.Minute)
+	assert.Equal(t, state.Alive, h.getRecord(0).Liveness, "within three former intervals")
+	h.runFor(20 * time.Second)
+	assert.Equal(t, state.Suspect, h.getRecord(0).Liveness)
+}

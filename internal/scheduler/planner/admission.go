@@ -37,58 +37,90 @@ func (p *Planner) getSpaceForChanges(change *state.Change) int64 {
 	return p.fleet.capacity - p.state.Totals().Bytes[state.Listed] - p.getHeadroom(change.IsBulk())
 }
 
+// getSpaceAfterChange grows with the fleet, with each deletion and with a lower floor.
+func (p *Planner) getSpaceAfterChange(change *state.Change) int64 {
+	return p.getSpaceForChanges(change) - getFootprint(change)
+}
+
 func getFootprint(change *state.Change) int64 {
 	return change.AddedBytes * int64(change.Dataset.Replicas)
 }
 
-func getLargestSize(change *state.Change) int64 {
-	var size int64
-	for _, version := range change.Adds {
-		size = max(size, version.Size)
-	}
-	return size
+func findLargestAddition(change *state.Change) *state.Version {
+	return slices.MaxFunc(change.Adds, func(a, b *state.Version) int { return cmp.Compare(a.Size, b.Size) })
 }
 
-// startChanges starts waiting changes, oldest first, as far as their whole
-// footprints fit. It starts no more than the fleet can soon download.
+// changeReasons names the queue of demands for each index of admission.waiting.
+var changeReasons = [...]pb.Reason{smallChange, largeChange, bulkChange}
+
+// startChanges starts waiting changes, oldest first, as far as their whole footprints fit.
 func (p *Planner) startChanges() {
-	a := &p.admission
 	p.resynchronizeChanges()
+	p.retryPostponedChanges()
+	for i, reason := range changeReasons {
+		p.startWaitingChanges(p.admission.waiting[i], reason)
+	}
+}
+
+// admissionVisits is the share of a step's visits for the retries, and for each set of waiting changes.
+const admissionVisits = maxVisitsPerStep / 8
+
+// retryPostponedChanges takes them in turn. One that is still blocked does not rejoin
+// the waiting changes, where it would precede every younger one.
+func (p *Planner) retryPostponedChanges() {
+	a, minVisitsLeft := &p.admission, p.visitsLeft-admissionVisits
 	for current := range a.timers.popDue(p.now) {
-		if current.change.IsPending() && !current.isStarted {
-			a.getWaiting(current).Set(current.change.ID, current)
+		if !current.change.IsPending() || current.isStarted || p.now < current.retryAt {
+			continue
+		}
+		if reason := p.findStartBlocker(current); reason != "" {
+			p.postponeChange(current, reason, p.settings.HeartbeatInterval)
+		} else {
+			a.getWaiting(current).addChange(current)
+		}
+		if p.visitsLeft <= minVisitsLeft {
+			return
 		}
 	}
-	for i, reason := range []pb.Reason{smallChange, largeChange, bulkChange} {
-		versionsLeft := maxReviewsPerStep/2 - len(p.queues[reason].demands)
-		// The queue does not drain while downloads are paused, but adoption must go on.
-		adoptsOnly := versionsLeft <= 0 && p.settings.PauseDownloads
-		if p.settings.PauseDownloads {
-			versionsLeft = maxReviewsPerStep / 2
-		}
-		for a.waiting[i].Len() > 0 && versionsLeft > 0 && p.visitsLeft > maxVisitsPerStep/2 && !p.step.IsFull() {
-			_, current, _ := a.waiting[i].PopMin()
-			versionsLeft--
-			if adoptsOnly && len(current.change.Adds) > 0 && countHeldBytes(current.change) == 0 {
-				p.postponeChange(current, "queued behind changes that wait for downloads", p.settings.SilenceTimeout())
-				continue
-			}
-			if reason := p.findStartBlocker(current); reason != "" {
-				p.postponeChange(current, reason, p.settings.HeartbeatInterval)
-				continue
-			}
+}
+
+// startWaitingChanges starts no more of a dataset than the fleet can soon download. Each
+// dataset has its own limit, because the demands of another may wait for one stalled worker.
+func (p *Planner) startWaitingChanges(waiting waitingChanges, reason pb.Reason) {
+	minVisitsLeft, startedCounts := p.visitsLeft-admissionVisits, map[*state.Dataset]int{}
+	isQueueFull := func(dataset *state.Dataset) bool {
+		return startedCounts[dataset]+p.queues[reason].counts[dataset] >= maxReviewsPerStep/2
+	}
+	// The queue does not drain while downloads are paused, but adoptions and links must go on.
+	isSkipped := func(dataset *state.Dataset) bool {
+		return isQueueFull(dataset) && (!p.settings.PauseDownloads || startedCounts[dataset] >= maxReviewsPerStep/2)
+	}
+	for current := range waiting.popOldest(isSkipped) {
+		change := current.change
+		if isQueueFull(change.Dataset) && len(change.Adds) > 0 && countHeldBytes(change) == 0 && !p.canLink(change.Adds[0]) {
+			p.postponeChange(current, "queued behind changes that wait for downloads", p.settings.SilenceTimeout())
+		} else if blocker := p.findStartBlocker(current); blocker != "" {
+			p.postponeChange(current, blocker, p.settings.HeartbeatInterval)
+		} else {
 			p.startChange(current)
+			startedCounts[change.Dataset]++
 			if current.reason == reason {
-				versionsLeft -= len(current.change.Adds)
+				startedCounts[change.Dataset] += len(change.Adds)
 			}
+		}
+		if p.visitsLeft <= minVisitsLeft || p.step.IsFull() {
+			return
 		}
 	}
 }
 
 func (p *Planner) postponeChange(current *changeTask, reason string, delay time.Duration) {
-	current.waitingReason = reason
+	// postponementVisits stands for the work on a change that examines no worker.
+	const postponementVisits = 8
+	p.visitsLeft -= postponementVisits
+	current.waitingReason, current.retryAt = reason, p.now+delay
 	p.updateSums(current)
-	p.admission.timers.push(p.now+delay, current)
+	p.admission.timers.push(current.retryAt, current)
 }
 
 func (p *Planner) startChange(current *changeTask) {
@@ -98,7 +130,7 @@ func (p *Planner) startChange(current *changeTask) {
 	p.admission.clearStarved(current)
 	for _, change := range current.change.Dependents {
 		if dependent := p.admission.changes[change]; dependent != nil && !dependent.isStarted {
-			p.admission.getWaiting(dependent).Set(change.ID, dependent)
+			p.admission.getWaiting(dependent).addChange(dependent)
 		}
 	}
 	// A correction to a hot chunk places its extra replicas along with its floor.
@@ -112,6 +144,7 @@ func (p *Planner) startChange(current *changeTask) {
 			if current.inheritedExtras == nil {
 				current.inheritedExtras = map[*state.Version]int{}
 			}
+			p.hotspots.trackSuccessor(added, removed)
 			current.inheritedExtras[added] += (int(removed.ExtraReplicas) + len(successors) - 1) / len(successors)
 			p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: added.ID, Amount: int64(current.inheritedExtras[added])})
 		}
@@ -123,8 +156,7 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	a, change := &p.admission, current.change
 	if p.hasBlockedDependency(change) && !p.state.CanSupersede(change, p.lacksCapacity) {
 		// It cannot use disk space now, so it must not keep others from it.
-		current.noSpaceSince = 0
-		a.clearStarved(current)
+		a.releaseClaim(current)
 		return fmt.Sprintf("waiting for change %d, which overlaps it", change.FindPendingDependency().ID)
 	}
 	if len(change.Adds) == 0 {
@@ -132,41 +164,49 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	}
 	if p.state.IsAdoptionOnly(change) {
 		// It needs no disk space, so it must not keep others from it.
-		current.noSpaceSince = 0
-		a.clearStarved(current)
+		a.releaseClaim(current)
 		if hasRetiredCopy(change) {
 			return ""
 		}
 		return migrationReason
 	}
-	if p.now < current.restartAt && p.getSpaceForChanges(change) <= current.spaceAtSuspension && current.waitingReason != "" {
+	if current.hasLostCapacity {
+		// Its retired copies must not make it fit: repairs and drains need their space.
+		if reason := p.explainNoCapacity(change); reason != "" {
+			a.releaseClaim(current)
+			return reason
+		}
+	}
+	if p.now < current.restartAt && p.getSpaceAfterChange(change) <= current.spaceAtSuspension && current.waitingReason != "" {
 		return current.waitingReason
 	}
 	if len(change.Adds) > 1 && !p.canSpreadOverOperators(change) {
-		current.noSpaceSince = 0
-		a.clearStarved(current)
+		a.releaseClaim(current)
 		return cmp.Or(p.explainNoCapacity(change), fmt.Sprintf(noCapacityPrefix+"%d copies of %s do not fit on distinct operators",
 			change.Dataset.Replicas, units.FormatSize(change.AddedBytes)))
 	}
 	if a.starved != nil && a.starved.outranks(current) {
 		return fmt.Sprintf("waiting for disk space, which change %d gets first", a.starved.change.ID)
 	}
-	largestSize := getLargestSize(change)
+	largestSize := findLargestAddition(change).Size
 	hasSpace := func(candidate *node) bool { return candidate.getFreeBytes() >= largestSize }
 	// A change whose copies are all held takes none of the headroom.
 	if getFootprint(change) <= max(p.getSpareBytes(change.IsBulk()), 0)+countHeldBytes(change) && p.countOperators(p.fleet.usable, change, hasSpace) >= change.Dataset.Replicas {
 		return ""
 	}
 	if reason := p.explainNoCapacity(change); reason != "" {
-		current.noSpaceSince = 0
-		a.clearStarved(current)
+		a.releaseClaim(current)
 		return reason
+	}
+	if count := p.countOperatorsWithCapacity(p.fleet.usable, change); count < change.Dataset.Replicas {
+		// It lacks a worker, which no disk space replaces.
+		a.releaseClaim(current)
+		return fmt.Sprintf("waiting for connected workers of %d operators with disk space; there are %d", change.Dataset.Replicas, count) + p.describeUnusableWorkers()
 	}
 	// Younger changes overtake it for one retention, in which the copies that
 	// are now retired are dropped. It gets the space that they free from then on.
 	if waited := current.recordNoSpace(p.now); waited > 3*p.state.Retention() {
-		current.noSpaceSince = 0
-		a.clearStarved(current)
+		a.releaseClaim(current)
 	} else if waited > p.state.Retention() {
 		a.setStarved(current)
 	}
@@ -206,7 +246,7 @@ func countHeldBytes(change *state.Change) int64 {
 }
 
 // countOperators counts, up to the change's floor, the operators that have a
-// matching worker in the index or a copy of its first addition.
+// matching worker in the index or a copy of its largest addition.
 func (p *Planner) countOperators(index nodeIndex, change *state.Change, matches func(*node) bool) int {
 	var operators []string
 	addOperator := func(worker *state.Worker) {
@@ -214,7 +254,7 @@ func (p *Planner) countOperators(index nodeIndex, change *state.Change, matches 
 			operators = append(operators, worker.Operator)
 		}
 	}
-	for _, replica := range change.Adds[0].Replicas {
+	for _, replica := range findLargestAddition(change).Replicas {
 		if replica.State == state.Retired && replica.Worker.IsMember() {
 			addOperator(replica.Worker)
 		}
@@ -227,6 +267,12 @@ func (p *Planner) countOperators(index nodeIndex, change *state.Change, matches 
 		return len(operators) < change.Dataset.Replicas
 	})
 	return len(operators)
+}
+
+// countOperatorsWithCapacity is countOperators as if only the listed replicas remained.
+func (p *Planner) countOperatorsWithCapacity(index nodeIndex, change *state.Change) int {
+	r := request{version: findLargestAddition(change)}
+	return p.countOperators(index, change, r.allowsAfterDrops)
 }
 
 // canSpreadOverOperators is false if the change would not fit even if only the listed
@@ -248,13 +294,9 @@ func (p *Planner) canSpreadOverOperators(change *state.Change) bool {
 // explainNoCapacity returns why the change would not fit even if only the listed
 // replicas remained, or "". Such a change reserves nothing and blocks nothing.
 func (p *Planner) explainNoCapacity(change *state.Change) string {
-	largestSize := getLargestSize(change)
-	hasSpace := func(candidate *node) bool {
-		return candidate.worker.Spec.GetCapacity()-candidate.worker.Usage.Bytes[state.Listed] >= largestSize
-	}
-	if count := p.countOperators(p.fleet.members, change, hasSpace); count < change.Dataset.Replicas {
+	if count := p.countOperatorsWithCapacity(p.fleet.members, change); count < change.Dataset.Replicas {
 		return fmt.Sprintf(noCapacityPrefix+"a chunk of %s does not fit on workers of %d distinct operators, only of %d",
-			units.FormatSize(largestSize), change.Dataset.Replicas, count)
+			units.FormatSize(findLargestAddition(change).Size), change.Dataset.Replicas, count)
 	}
 	if space := p.getSpaceForChanges(change); getFootprint(change) > space {
 		return fmt.Sprintf(noCapacityPrefix+"the change needs %s and does not fit in the %s that the fleet has for changes",

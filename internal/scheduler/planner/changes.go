@@ -36,6 +36,8 @@ type changeTask struct {
 	// isStarted includes a start that the last step proposed.
 	isStarted     bool
 	waitingReason string
+	// retryAt is the end of its last postponement.
+	retryAt time.Duration
 	// inheritedExtras holds the extra replicas of its additions that replace hot chunks.
 	inheritedExtras map[*state.Version]int
 
@@ -47,10 +49,12 @@ type changeTask struct {
 	// noSpaceSince is when it first lacked disk space that it could get, or zero.
 	noSpaceSince time.Duration
 	// After backoffCount suspensions for lack of space, it does not start again before
-	// restartAt, unless the fleet's space for changes exceeds spaceAtSuspension.
+	// restartAt, unless getSpaceAfterChange exceeds spaceAtSuspension.
 	backoffCount      int
 	restartAt         time.Duration
 	spaceAtSuspension int64
+	// hasLostCapacity means that it was suspended because it no longer fitted in the fleet.
+	hasLostCapacity bool
 	// proposedIn is the last step with an operation on the change.
 	proposedIn uint64
 }
@@ -65,7 +69,7 @@ type admission struct {
 	started     changeSet
 	// waiting holds the unstarted changes to consider: corrections, appends and bulk
 	// changes apart. The others are in timers.
-	waiting [3]changeSet
+	waiting [len(changeReasons)]waitingChanges
 	timers  timerQueue[*changeTask]
 	// publishable holds the changes that may be ready.
 	publishable changeSet
@@ -82,7 +86,9 @@ type admission struct {
 	starved *changeTask
 }
 
-func newAdmission() admission { return admission{changes: map[*state.Change]*changeTask{}} }
+func newAdmission() admission {
+	return admission{changes: map[*state.Change]*changeTask{}, waiting: [...]waitingChanges{{}, {}, {}}}
+}
 
 // getUnplacedBytes returns the size of the replicas that pending changes have yet to be assigned.
 func (a *admission) getUnplacedBytes() int64 { return a.reservedBytes + a.waitingBytes }
@@ -106,14 +112,14 @@ func (p *Planner) updateSums(current *changeTask) {
 	current.replicaCount, current.footprint, current.waitingBytes = replicaCount, footprint, waitingBytes
 }
 
-func (a *admission) getWaiting(current *changeTask) *changeSet {
+func (a *admission) getWaiting(current *changeTask) waitingChanges {
 	switch {
 	case current.change.IsBulk():
-		return &a.waiting[2]
+		return a.waiting[2]
 	case current.isAppend:
-		return &a.waiting[1]
+		return a.waiting[1]
 	default:
-		return &a.waiting[0]
+		return a.waiting[0]
 	}
 }
 
@@ -150,7 +156,7 @@ func (p *Planner) observeChange(change *state.Change) {
 	if !change.IsPending() {
 		if current != nil {
 			p.setStarted(current, false)
-			a.getWaiting(current).Delete(change.ID)
+			a.getWaiting(current).removeChange(change)
 			p.updateSums(current)
 			setCountedFlag(&current.isAppend, &a.appendCount, false)
 			delete(a.changes, change)
@@ -176,7 +182,7 @@ func (p *Planner) observeChange(change *state.Change) {
 		a.publishable.Set(change.ID, current)
 	}
 	if !change.Started && current.waitingReason == "" {
-		a.getWaiting(current).Set(change.ID, current)
+		a.getWaiting(current).addChange(current)
 	}
 }
 
@@ -194,7 +200,7 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 		current.reason, current.waitingReason, current.noSpaceSince = p.classifyChange(current), "", 0
 		a.started.Set(change.ID, current)
 		a.publishable.Set(change.ID, current)
-		a.getWaiting(current).Delete(change.ID)
+		a.getWaiting(current).removeChange(change)
 	} else {
 		a.started.Delete(change.ID)
 	}

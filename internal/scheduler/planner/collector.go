@@ -103,6 +103,8 @@ func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 	c.retries.push(step.Now+c.state.Settings().SilenceTimeout(), entry)
 	operation := &pb.Operation{Version: version.ID, Worker: worker.ID, Incarnation: worker.Incarnation}
 	switch {
+	case worker.Liveness == state.Dead && isRetained(version, replica):
+		operation.Kind = state.OpForget
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
 		operation.Kind = state.OpDrop
 	case version.Phase == state.Visible && worker.IsEligible() && version.CountEligible(state.Listed) < version.Floor():

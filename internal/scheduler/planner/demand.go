@@ -11,23 +11,46 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// The rest of a queue is left for the next step once this many demands have found
+// The rest of a dataset's demands is left for the next step once this many have found
 // every suitable worker busy, or have examined this many workers in vain.
 const (
 	maxBlockedDemands = 8
 	maxBlockedVisits  = 1000
+	// maxBlockedDatasets times these limits apply to a whole queue.
+	maxBlockedDatasets = 16
 )
+
+// blockedWork sums the demands that a scan has left waiting.
+type blockedWork struct{ demandCount, visitCount int }
+
+func (b blockedWork) addDemand(visitCount int) blockedWork {
+	return blockedWork{b.demandCount + 1, b.visitCount + visitCount}
+}
+
+func (b blockedWork) exceedsLimit(factor int) bool {
+	return b.demandCount >= factor*maxBlockedDemands || b.visitCount >= factor*maxBlockedVisits
+}
 
 // servingOrder is the order in which the queues get the free download slots.
 var servingOrder = []pb.Reason{unavailable, lastCopy, smallChange, repair, largeChange, drain, hot, bulkChange, balance}
 
 // demandQueue holds the versions that wait for a destination: the most read first,
 // because the most queries depend on them, then the oldest, and spares last.
-type demandQueue struct{ demands []demand }
+type demandQueue struct {
+	demands []demand
+	// counts holds the number of demands of each dataset that has any.
+	counts map[*state.Dataset]int
+	// resumeIndex is where the next step continues behind the blocked demands, because
+	// those there may need other workers.
+	resumeIndex int
+}
 
 // demand is obsolete unless its task's queuedAs names its queue.
 type demand struct {
-	task *task
+	task    *task
+	dataset *state.Dataset
+	// needsTransfer means that serveLinks has found no worker with its bytes.
+	needsTransfer bool
 	// readRate is the version's reported reads per second when it was queued.
 	readRate float64
 	// batch orders demands by age, with spares last, and rank orders those of one batch.
@@ -42,11 +65,21 @@ func compareDemands(a, b demand) int {
 func (q *demandQueue) insert(added demand) {
 	index := sort.Search(len(q.demands), func(i int) bool { return compareDemands(q.demands[i], added) > 0 })
 	q.demands = slices.Insert(q.demands, index, added)
+	if q.counts == nil {
+		q.counts = map[*state.Dataset]int{}
+	}
+	q.counts[added.dataset]++
+}
+
+func (q *demandQueue) countRemoval(removed demand) {
+	if q.counts[removed.dataset]--; q.counts[removed.dataset] == 0 {
+		delete(q.counts, removed.dataset)
+	}
 }
 
 func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
 	// A worker runs the downloads of one commit in the order of their IDs.
-	added := demand{task: task, readRate: p.hotspots.rates[task.version.ID], batch: p.stepCount, rank: task.version.ID}
+	added := demand{task: task, dataset: task.version.Dataset, readRate: p.hotspots.rates[task.version.ID], batch: p.stepCount, rank: task.version.ID}
 	switch {
 	case isSpare:
 		added.batch, added.rank = math.MaxUint64, 0
@@ -63,7 +96,7 @@ func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
 }
 
 func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
-	if task.version.Phase == state.Visible {
+	if task.version.Phase != state.Pending {
 		task.firstQueuedAt = cmp.Or(task.firstQueuedAt, p.now)
 	}
 	isSpare := p.needsOnlySpare(task, c)
@@ -90,29 +123,55 @@ func (p *Planner) serveDemands() {
 
 func (p *Planner) serveQueue(reason pb.Reason) {
 	queue := &p.queues[reason]
-	var blocked []demand
-	index, blockedVisits := 0, 0
-	for index < len(queue.demands) && len(blocked) < maxBlockedDemands && blockedVisits < maxBlockedVisits && p.canContinue() {
-		task, visitsBefore := queue.demands[index].task, p.visitsLeft
-		if task.queuedAs != reason {
+	var total, resumed blockedWork
+	byDataset := map[*state.Dataset]blockedWork{}
+	// The demands that stay are collected at the start of the queue.
+	index, keptCount, blockedDatasetCount, resumeIndex := 0, 0, 0, queue.resumeIndex
+	for index < len(queue.demands) && p.canContinue() {
+		entry, visitsBefore := queue.demands[index], p.visitsLeft
+		isQueueBlocked := blockedDatasetCount == len(queue.counts) || total.exceedsLimit(maxBlockedDatasets)
+		if isQueueBlocked && resumed.exceedsLimit(1) {
+			break
+		}
+		isBehindBlocked := isQueueBlocked || byDataset[entry.dataset].exceedsLimit(1)
+		if isBehindBlocked && (index < resumeIndex || resumed.exceedsLimit(1)) {
+			queue.demands[keptCount] = entry
+			index, keptCount = index+1, keptCount+1
+			continue
+		}
+		if entry.task.queuedAs != reason {
+			queue.countRemoval(entry)
 			index++
 			continue
 		}
-		outcome := p.serveDemand(task, reason, p.getFreeSeconds(reason, len(queue.demands)-index))
-		switch outcome {
+		switch p.serveDemand(entry.task, reason, p.getFreeSeconds(reason, len(queue.demands)-index+keptCount)) {
 		case demandEnded:
-			task.queuedAs = noReason
+			entry.task.queuedAs = noReason
+			queue.countRemoval(entry)
 		case demandBlocked:
-			p.balancer.largestBlockedSize = max(p.balancer.largestBlockedSize, task.version.Size)
-			blocked, blockedVisits = append(blocked, queue.demands[index]), blockedVisits+visitsBefore-p.visitsLeft
+			p.balancer.largestBlockedSize = max(p.balancer.largestBlockedSize, entry.task.version.Size)
+			queue.demands[keptCount] = entry
+			keptCount++
+			visitCount := visitsBefore - p.visitsLeft
+			if isBehindBlocked {
+				resumed, queue.resumeIndex = resumed.addDemand(visitCount), keptCount
+				break
+			}
+			total, byDataset[entry.dataset] = total.addDemand(visitCount), byDataset[entry.dataset].addDemand(visitCount)
+			if byDataset[entry.dataset].exceedsLimit(1) {
+				blockedDatasetCount++
+			}
 		case demandContinues:
 			p.interleaveDemand(queue.demands[index:])
 			continue
 		}
 		index++
 	}
-	index -= len(blocked)
-	copy(queue.demands[index:], blocked)
+	if !resumed.exceedsLimit(1) {
+		queue.resumeIndex = 0
+	}
+	index -= keptCount
+	copy(queue.demands[index:], queue.demands[:keptCount])
 	clear(queue.demands[:index])
 	queue.demands = queue.demands[index:]
 }
@@ -156,7 +215,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason, freeSeconds float64)
 		}
 		task.reviewedIn, task.planned = p.stepCount, nil
 	}
-	if version.Phase != state.Visible && (task.change == nil || !task.change.isStarted || p.isAdoptionOnly(task)) {
+	if version.Phase != state.Visible && !p.isRepairable(version) && (task.change == nil || !task.change.isStarted || p.isAdoptionOnly(task)) {
 		return demandEnded
 	}
 	c := p.classifyReplicas(task)

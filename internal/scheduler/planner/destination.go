@@ -111,13 +111,36 @@ func (p *Planner) relaxPlacement(r *request) bool {
 			r.requiredOperator = ""
 		case r.isHot:
 			r.isHot = false
-		case len(r.excludedOperators) > 0 && (isEmergency(r.reason) || r.reason == repair || r.reason == drain):
+		case len(r.excludedOperators) > 0 && (isEmergency(r.reason) || r.reason == repair || r.reason == drain && !p.canAwaitOperator(r)):
 			r.excludedOperators = nil
 		default:
 			return false
 		}
 	}
 	return true
+}
+
+// canAwaitOperator reports whether a drain waits for a worker of another operator that is
+// silent, lagging or starting, or has yet to drop retired copies.
+func (p *Planner) canAwaitOperator(r *request) bool {
+	return r.age < stalledRepairDelays*p.settings.RepairDelay.Seconds() && p.containsNode(p.fleet.members, func(candidate *node) bool {
+		return r.allowsAfterDrops(candidate) && !candidate.isLost() && !candidate.health.hasDiskFault() && !slices.Contains(r.failedOn, candidate.worker)
+	})
+}
+
+// allowsAfterDrops reports whether the candidate could take the replica once its retired copies are dropped.
+func (r *request) allowsAfterDrops(candidate *node) bool {
+	worker := candidate.worker
+	return worker.Spec.GetCapacity()-worker.Usage.Bytes[state.Listed] >= r.version.Size && !slices.Contains(r.excludedOperators, worker.Operator)
+}
+
+func (p *Planner) containsNode(index nodeIndex, matches func(*node) bool) (isFound bool) {
+	index.Scan(func(item indexItem) bool {
+		p.visitsLeft--
+		isFound = matches(item.node)
+		return !isFound
+	})
+	return isFound
 }
 
 func (p *Planner) isFeasible(r *request) (isFeasible bool) {
@@ -180,11 +203,10 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 	return cheapest
 }
 
-// canBuildLocally accepts a lagging holder, whose delay is part of its cost, and a
-// draining one for a correction, which has to be moved away in either version.
+// canBuildLocally accepts a lagging holder, whose delay is part of its cost. It refuses a
+// draining one, because each new copy would prolong the drain by a retention.
 func (p *Planner) canBuildLocally(r *request, holder *node) bool {
 	worker := holder.worker
 	isWorking := worker.IsEligible() && holder.isHeard && !p.fleet.overdue[worker] && !holder.health.hasDiskFault()
-	takesCopies := !worker.Draining || r.reason == smallChange
-	return isWorking && takesCopies && hasCurrentFeatures(worker) && r.allows(holder)
+	return isWorking && !worker.Draining && hasCurrentFeatures(worker) && r.allows(holder)
 }

@@ -212,7 +212,7 @@ func (p *Planner) pruneDownloads(current *node) {
 		if replica != nil && replica.State == state.Assigned {
 			return false
 		}
-		if replica != nil && (replica.State == state.Confirmed || replica.State == state.Listed) {
+		if replica != nil && (replica.State == state.Confirmed || replica.State == state.Listed || replica.State == state.Retired) {
 			p.recordCompletion(entry)
 		}
 		p.setSource(entry, nil)

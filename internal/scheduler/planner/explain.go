@@ -59,9 +59,12 @@ func (p *Planner) SumRemainingBytes() (remainingBytes int64) {
 	return remainingBytes
 }
 
-// ExplainWorker returns why the worker's downloads keep failing, or "". It takes constant time.
+// ExplainWorker returns why the worker's start or downloads keep failing, or "". It takes constant time.
 func (p *Planner) ExplainWorker(worker *state.Worker) string {
 	if current := p.fleet.nodes[worker]; current != nil {
+		if current.hasStartTimedOut && worker.Liveness == state.Alive {
+			return startTimeoutReason
+		}
 		return current.health.describeFailures()
 	}
 	return ""
@@ -109,7 +112,7 @@ func (p *Planner) ExplainVersion(version *state.Version) string {
 	}
 	task := p.tasks[version]
 	switch {
-	case task == nil || !version.IsLive():
+	case task == nil || version.Phase == state.Expired:
 		return ""
 	case task.queuedAs != noReason && p.settings.PauseDownloads:
 		return "downloads are paused"

@@ -17,6 +17,9 @@ type health struct {
 	// overrunSeconds is the time by which its next completion is late.
 	completedAt    time.Duration
 	overrunSeconds float64
+	// lastOverrunSeconds is that of its last completion, at succeededAt.
+	lastOverrunSeconds float64
+	succeededAt        time.Duration
 
 	// failureCount downloads in a row have failed or stalled, the last with lastFailure.
 	failureCount int
@@ -40,6 +43,7 @@ func (h *health) hasDiskFault() bool { return h.diskError != "" }
 func (h *health) getPenalty() float64 { return h.overrunSeconds + h.penalty.Seconds() }
 
 func (h *health) recordSuccess(entry *download, now time.Duration) {
+	h.succeededAt, h.lastOverrunSeconds = now, h.overrunSeconds
 	h.completedAt, h.overrunSeconds = now, 0
 	if entry.isFromOrigin() || !h.failedAtOrigin {
 		h.failureCount, h.penalty, h.penaltyCount = 0, 0, 0

@@ -54,6 +54,36 @@ type hotVersion struct {
 	version *state.Version
 	// neededAt is when the load last justified its extra replicas.
 	neededAt time.Duration
+	// shrunkAt is when they were last reduced to its load.
+	shrunkAt time.Duration
+	// predecessors pass neededAt on to it while it is pending.
+	predecessors []*hotVersion
+}
+
+// inheritNeed keeps a correction from restarting the time after which the extras shrink.
+func (v *hotVersion) inheritNeed(now time.Duration) {
+	if len(v.predecessors) == 0 && v.version.Phase == state.Pending {
+		v.neededAt = now
+	}
+	for _, predecessor := range v.predecessors {
+		v.neededAt = max(v.neededAt, predecessor.neededAt)
+	}
+	if v.version.Phase != state.Pending {
+		v.predecessors = nil
+	}
+}
+
+func (h *hotspots) trackSuccessor(added, removed *state.Version) {
+	predecessor, found := h.tracked.Get(removed.ID)
+	if !found {
+		return
+	}
+	successor, found := h.tracked.Get(added.ID)
+	if !found {
+		successor = &hotVersion{version: added}
+		h.tracked.Set(added.ID, successor)
+	}
+	successor.predecessors = append(successor.predecessors, predecessor)
 }
 
 func newHotspots() hotspots { return hotspots{rates: map[uint64]float64{}} }
@@ -63,7 +93,7 @@ func (h *hotspots) track(version *state.Version, now time.Duration) {
 		return
 	}
 	if _, found := h.tracked.Get(version.ID); !found {
-		h.tracked.Set(version.ID, &hotVersion{version, now})
+		h.tracked.Set(version.ID, &hotVersion{version: version, neededAt: now})
 	}
 }
 
@@ -111,6 +141,7 @@ func (p *Planner) adjustExtraReplicas() {
 	}
 	h.evaluatedAt = p.now
 	p.sumReadRates()
+	p.reviewReadReplacedVersions()
 	replicaLoad := p.getReplicaLoad()
 	var busyIDs []uint64
 	for id, rate := range h.rates {
@@ -136,16 +167,16 @@ func (p *Planner) adjustExtraReplicas() {
 	}
 	for _, tracked := range h.tracked.Values() {
 		version := tracked.version
+		tracked.inheritNeed(p.now)
 		switch needed := h.rates[version.ID] / replicaLoad; {
 		case !version.IsLive() || version.ExtraReplicas == 0:
 			h.tracked.Delete(version.ID)
 		case version.Phase == state.Pending:
-			tracked.neededAt = p.now
 			p.addHotLoad(version, replicaLoad)
 		case needed >= shrinkShare*float64(getTarget(version)):
 			tracked.neededAt = p.now
-		case p.now-tracked.neededAt > coolingDelays*p.settings.RepairDelay:
-			tracked.neededAt = p.now
+		case p.now-max(tracked.neededAt, tracked.shrunkAt) > coolingDelays*p.settings.RepairDelay:
+			tracked.shrunkAt = p.now
 			p.resizeExtras(version, needed)
 		}
 	}

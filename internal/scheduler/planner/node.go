@@ -43,6 +43,9 @@ type node struct {
 	condition condition
 	// isHeard means that the worker has reported to this leader.
 	isHeard, isLagging bool
+	// startDeadline is zero unless it has been alive since it was last connected; see start_timeout.go.
+	startDeadline    time.Duration
+	hasStartTimedOut bool
 	// hasDeferredAdoption means that a review passed over one of its copies because it lags.
 	hasDeferredAdoption bool
 	// delay is the highest recent Lag.Delay beyond a cycle, which holds until delayUntil.
@@ -180,6 +183,7 @@ func (p *Planner) observeAssignment(delta state.WorkerAssignment) {
 			p.observeDownload(version, version.FindReplica(worker))
 		}
 	}
+	p.observeStart(current, 0)
 	if updated := getCondition(worker); updated != current.condition {
 		current.condition, current.health.completedAt = updated, p.now
 		p.reviewDownloads(current)

@@ -16,6 +16,9 @@ const stalledRepairDelays = 30
 
 // placeReplica returns demandContinues if it has assigned the replica.
 func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demandOutcome {
+	if p.settings.PauseDownloads {
+		return p.placeLink(task, c, r)
+	}
 	isFeasible := p.relaxUntilFeasible(r)
 	var selected offer
 	if isFeasible && task.drawsAtRandom {
@@ -130,7 +133,7 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 	}
 	p.backOff(task, reason+p.describeUnusableWorkers())
 	if task.change != nil && !r.isExtra {
-		p.resolveStarvation(task.change)
+		p.resolveStarvation(task.change, r)
 	}
 }
 

@@ -52,6 +52,8 @@ type Planner struct {
 	sweep  sweepQueue
 	timers timerQueue[*task]
 	queues [reasonCount]demandQueue
+	// startTimers holds the nodes by startDeadline.
+	startTimers timerQueue[*node]
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
 	overdueChanges []*state.Worker
 	// confirming holds the replicas that the current step confirms, and adopting the
@@ -66,6 +68,9 @@ type Planner struct {
 	// originSuccessAt is when a download from the origin was last completed.
 	originSuccessAt time.Duration
 	originFailures  originFailures
+	// commonOverrun caches getCommonOverrun for the step commonOverrunStep.
+	commonOverrun     float64
+	commonOverrunStep uint64
 	// drawCount seeds the pseudorandom choice of workers.
 	drawCount uint32
 
@@ -136,6 +141,7 @@ func New(current *state.State, now time.Duration) *Planner {
 	}
 	for worker := range current.Workers() {
 		p.fleet.markStale(p.fleet.getNode(worker))
+		p.observeStart(p.fleet.getNode(worker), current.GetCommitAge(worker.Incarnation))
 	}
 	for change := range current.PendingChanges() {
 		p.observeChange(change)
@@ -171,6 +177,9 @@ func (p *Planner) ObserveCommit(result *state.Result, now time.Duration) {
 	if p.settings.Migrating != p.state.Settings().Migrating {
 		p.reviewStartedChanges()
 	}
+	if p.settings.AreDeletionsPaused() && !p.state.Settings().AreDeletionsPaused() {
+		p.admission.endBackoffs()
+	}
 	p.now, p.settings = now, p.state.Settings()
 	for _, delta := range result.Assignments {
 		p.observeAssignment(delta)
@@ -204,6 +213,7 @@ func (p *Planner) Plan(step *Step) {
 	p.refreshFleet()
 	p.collectConfirmations()
 	p.collectLosses()
+	p.expireStarts()
 	if p.state.IsRestoring() {
 		p.reviewVersions()
 		if step.HasInventories && !p.settings.PauseDownloads {
@@ -216,6 +226,7 @@ func (p *Planner) Plan(step *Step) {
 	p.reviewVersions()
 	p.publishChanges()
 	if p.settings.PauseDownloads {
+		p.serveLinks()
 		return
 	}
 	p.serveDemands()

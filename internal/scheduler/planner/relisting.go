@@ -10,7 +10,7 @@ import "github.com/fathom-archive/chunksched/internal/scheduler/state"
 func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 	version := task.version
 	// A dirty task has operations in this step, which c does not show.
-	isStable := !task.isDirty && c.reportingCount == len(c.holders) && len(c.holders) == version.Floor()
+	isStable := version.Phase == state.Visible && !task.isDirty && c.reportingCount == len(c.holders) && len(c.holders) == version.Floor()
 	if !isStable || !p.canRebalance() {
 		return
 	}

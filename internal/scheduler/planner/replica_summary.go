@@ -7,7 +7,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// replicaSummary classifies the replicas of a live version, as the current step leaves them.
+// replicaSummary classifies the replicas of an unexpired version, as the current step leaves them.
 type replicaSummary struct {
 	// holders have a complete copy that is expected to stay.
 	holders []*state.Worker
@@ -37,7 +37,11 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 		worker := version.Replicas[i].Worker
 		switch p.getState(version, &version.Replicas[i]) {
 		case state.Confirmed, state.Listed:
-			c.addCopy(version, worker, p.fleet.isReporting(worker))
+			p.addCopy(&c, version, worker)
+		case state.Retired:
+			if version.Phase == state.Replaced {
+				p.addCopy(&c, version, worker)
+			}
 		case state.Assigned:
 			entry := p.findDownload(version, worker)
 			switch {
@@ -55,7 +59,7 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 // isAbandoned reports whether the download is cancelled without waiting for a replacement.
 func isAbandoned(entry *download) bool {
 	worker := entry.destination.worker
-	return isLost(worker) || entry.hasFailed || (worker.Draining && !isUrgent(entry.reason))
+	return entry.destination.isLost() || entry.hasFailed || (worker.Draining && !isUrgent(entry.reason))
 }
 
 func (p *Planner) isStraggling(entry *download) bool {
@@ -70,10 +74,11 @@ func (p *Planner) isStraggling(entry *download) bool {
 	return current.isLagging && entry.written == 0
 }
 
-func (c *replicaSummary) addCopy(version *state.Version, worker *state.Worker, isReporting bool) {
-	if isLost(worker) {
+func (p *Planner) addCopy(c *replicaSummary, version *state.Version, worker *state.Worker) {
+	if !worker.IsEligible() && p.fleet.getNode(worker).isLost() {
 		return
 	}
+	isReporting := p.fleet.isReporting(worker)
 	if worker.Liveness == state.Alive {
 		c.aliveCount++
 	}
@@ -83,7 +88,7 @@ func (c *replicaSummary) addCopy(version *state.Version, worker *state.Worker, i
 	switch {
 	case version.Phase == state.Pending:
 		// Nothing waits for repair_delay before the change is visible.
-		if isReporting {
+		if isReporting && worker.IsEligible() {
 			c.holders = append(c.holders, worker)
 		}
 	case worker.IsMember():
@@ -111,6 +116,9 @@ func listOperators(groups ...[]*state.Worker) []string {
 // getDeficit returns the most urgent reason to add a replica if the given downloads finish.
 func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []*state.Worker) pb.Reason {
 	version := task.version
+	if version.Phase == state.Replaced {
+		return p.getReplacedDeficit(version, c.aliveCount+len(incoming))
+	}
 	floor, count := version.Floor(), len(c.holders)+len(incoming)
 	lacksOperators := len(listOperators(c.holders, incoming)) < floor
 	if version.Phase == state.Pending {

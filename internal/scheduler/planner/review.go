@@ -26,7 +26,7 @@ func (p *Planner) review(task *task) {
 	p.releaseUselessRecords(task)
 	p.updateAvailability(task)
 	task.change = p.admission.findStarted(version.Change, task)
-	if version.Phase != state.Visible && task.change == nil {
+	if version.Phase != state.Visible && task.change == nil && !p.isRepairable(version) {
 		p.finishTask(task)
 		return
 	}
@@ -87,7 +87,9 @@ func (p *Planner) releaseUselessRecords(task *task) {
 	for i := range version.Replicas {
 		worker, replicaState := version.Replicas[i].Worker, p.getState(version, &version.Replicas[i])
 		if worker.Liveness == state.Dead && replicaState != state.Listed {
-			p.emit(task, state.OpForget, worker, noReason)
+			if !isRetained(version, &version.Replicas[i]) || p.state.IsRevoked(worker.Name) {
+				p.emit(task, state.OpForget, worker, noReason)
+			}
 		} else if replicaState == state.Assigned {
 			if entry := p.findDownload(version, worker); entry != nil && isAbandoned(entry) {
 				p.emit(task, state.OpCancel, worker, noReason)
@@ -142,7 +144,7 @@ func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *state.Wor
 	var selectedScore []float64
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
-		if replica.State != state.Listed || !state.CanUnlist(version, worker) || (worker.IsMember() && !isSurplusHolder(version, c, worker)) {
+		if replica.State != state.Listed || !state.CanUnlist(version, worker) || (slices.Contains(c.holders, worker) && !isSurplusHolder(version, c, worker)) {
 			continue
 		}
 		score := p.getSurplusScore(task, c, worker)
@@ -164,7 +166,7 @@ func (p *Planner) getSurplusScore(task *task, c *replicaSummary, worker *state.W
 		return 0
 	}
 	return []float64{
-		toScore(isLost(worker)), toScore(worker.Draining), toScore(!worker.IsEligible()),
+		toScore(current.isLost()), toScore(worker.Draining), toScore(!worker.IsEligible()),
 		-float64(spread.misplacedCount), toScore(current == task.moveSource), float64(len(spread.occupied)), current.entry.fill,
 	}
 }
@@ -272,7 +274,7 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 		}
 		others := removeWorker(c.incoming, worker)
 		// A site that lacks the chunk would need the same download again.
-		isNeededAtSite := slices.Contains(p.getSiteSpread(version, c.holders, others).lacking, p.fleet.getNode(worker).entry.site)
+		isNeededAtSite := version.IsLive() && slices.Contains(p.getSiteSpread(version, c.holders, others).lacking, p.fleet.getNode(worker).entry.site)
 		if p.getDeficit(task, c, others) == noReason && (!isNeededAtSite || replica.Reason == balance) {
 			p.emit(task, state.OpCancel, worker, noReason)
 			c.incoming = others

@@ -20,6 +20,8 @@ const (
 	// comparisonTransfers is the interval, in mean transfers, at which a download that is on
 	// time is compared too, because other workers join or become idle.
 	comparisonTransfers = 2
+	// overrunSpread is the factor by which overruns of one cause may exceed their median.
+	overrunSpread = 2
 )
 
 // updateFinishTimes estimates the end of each of the worker's downloads after a report.
@@ -138,8 +140,37 @@ func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *dow
 		// Both would run, so the bytes would be moved twice, as by a later move.
 		wastePrice = policies[entry.reason].fillWeight * typicalFillPrice * model.transferSeconds
 	}
+	if current.health.overrunSeconds > 0 {
+		// An idle worker has shown no overrun only because it has had no download.
+		replacement.wait += overrunSpread * p.getCommonOverrun()
+	}
 	isSooner := minReplacementGain*replacement.getFinishTime()+model.slackSeconds < remainingSeconds
 	return isSooner && replacement.cost+wastePrice < remainingSeconds+p.getPlacementPrice(&r, current, entry.isLocal)
+}
+
+// getCommonOverrun returns the median overrun of the workers that have a download, or have just
+// completed one. It is positive if most are late, as on a shared disk or with a slow origin.
+// An unfinished download counts up to the silence timeout, so workers that hang together are replaced too.
+func (p *Planner) getCommonOverrun() float64 {
+	if p.commonOverrunStep == p.stepCount {
+		return p.commonOverrun
+	}
+	timeout := p.settings.SilenceTimeout()
+	var overruns []float64
+	for _, current := range p.fleet.nodes {
+		h := &current.health
+		overrun := min(h.overrunSeconds, timeout.Seconds())
+		if h.succeededAt != 0 && p.now-h.succeededAt < timeout {
+			overruns = append(overruns, max(overrun, h.lastOverrunSeconds))
+		} else if overrun > 0 {
+			overruns = append(overruns, overrun)
+		}
+	}
+	p.commonOverrunStep, p.commonOverrun = p.stepCount, 0
+	if slices.Sort(overruns); len(overruns) > 1 {
+		p.commonOverrun = overruns[(len(overruns)-1)/2]
+	}
+	return p.commonOverrun
 }
 
 // cancelStragglers is called once their replacements are assigned. It keeps those that

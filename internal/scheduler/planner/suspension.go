@@ -36,9 +36,15 @@ func (a *admission) clearStarved(current *changeTask) {
 	}
 }
 
+// releaseClaim is for a change that cannot use disk space now.
+func (a *admission) releaseClaim(current *changeTask) {
+	current.noSpaceSince = 0
+	a.clearStarved(current)
+}
+
 // resolveStarvation handles a started change for which no worker has space,
 // because the reserved space is fragmented or has left the fleet.
-func (p *Planner) resolveStarvation(current *changeTask) {
+func (p *Planner) resolveStarvation(current *changeTask, r *request) {
 	a := &p.admission
 	waited := current.recordNoSpace(p.now)
 	if waited < p.settings.RepairDelay || current.proposedIn == p.stepCount {
@@ -46,8 +52,16 @@ func (p *Planner) resolveStarvation(current *changeTask) {
 	}
 	if reason := p.explainNoCapacity(current.change); reason != "" {
 		// Admission keeps it suspended for as long as this reason holds.
-		current.backoffCount = 0
-		p.suspendWithBackoff(current, reason)
+		current.backoffCount, current.restartAt, current.hasLostCapacity = 0, 0, true
+		p.suspendChange(current, reason)
+		return
+	}
+	if !p.containsNode(p.fleet.usable, r.allowsAfterDrops) && p.containsNode(p.fleet.members, r.allowsAfterDrops) {
+		// It lacks a worker, which no disk space replaces.
+		a.clearStarved(current)
+		if waited > p.settings.RepairDelay+3*p.state.Retention() {
+			p.suspendChange(current, "waiting for a worker with disk space"+p.describeUnusableWorkers())
+		}
 		return
 	}
 	if waited > p.settings.RepairDelay+3*p.state.Retention() {
@@ -73,16 +87,22 @@ func (p *Planner) resolveStarvation(current *changeTask) {
 func (p *Planner) suspendWithBackoff(current *changeTask, reason string) {
 	const maxDoublings = 3
 	current.restartAt = p.now + 3*p.state.Retention()<<min(current.backoffCount, maxDoublings)
-	current.spaceAtSuspension = p.getSpaceForChanges(current.change)
+	current.spaceAtSuspension = p.getSpaceAfterChange(current.change)
 	current.backoffCount++
 	p.suspendChange(current, reason)
+}
+
+// endBackoffs follows the end of a pause of deletions, which may have caused the lack of space.
+func (a *admission) endBackoffs() {
+	for _, current := range a.changes {
+		current.restartAt = 0
+	}
 }
 
 func (p *Planner) suspendChange(current *changeTask, reason string) {
 	p.proposeOnChange(current, state.OpSuspendChange, "")
 	p.setStarted(current, false)
-	p.admission.clearStarved(current)
-	current.noSpaceSince = 0
+	p.admission.releaseClaim(current)
 	p.postponeChange(current, reason, max(p.settings.HeartbeatInterval, 2*p.settings.Cycle))
 	p.suspendDependents(current)
 }

@@ -52,7 +52,7 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 			ClusterId: s.clusterID, Number: s.number, Term: s.term, Watermark: s.watermark,
 			LastVersion: s.lastVersion, LastChange: s.lastChange, LastWorker: s.lastWorker, HistoryStart: s.historyStart,
 			Settings: s.encodeSettings(), HeldRetentionNanoseconds: int64(s.heldRetention), HeldSince: s.heldSince,
-			Restoring: s.restoring, LostNumber: s.lostNumber, RevokedNodes: s.revoked, Gateways: s.gateways, SilentGateways: s.silentGateways,
+			Restoring: s.restoring, LostNumber: s.lostNumber, RevokedNodes: s.revoked, Gateways: s.gateways, SilentGateways: s.silentGateways, DrainedWorkers: s.drainedWorkers,
 			LastAmbiguousChange: s.lastAmbiguousChange,
 			ProofsRequired:      s.proofsRequired, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
 		},

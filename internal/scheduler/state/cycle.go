@@ -125,6 +125,7 @@ func (s *State) applyVersionOperation(operation *pb.Operation, version *Version,
 
 func (s *State) expireVersion(version *Version) {
 	s.touchVersion(version)
+	s.releaseReplicas(version)
 	version.Phase = Expired
 	s.addUploadReferences(version, -1)
 	s.replaced.Delete(version.ID)

@@ -193,6 +193,7 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.heldRetention, s.heldSince = time.Duration(header.GetHeldRetentionNanoseconds()), header.GetHeldSince()
 	s.historyStart, s.restoring, s.lostNumber = header.GetHistoryStart(), header.GetRestoring(), header.GetLostNumber()
 	s.revoked, s.gateways, s.silentGateways = header.GetRevokedNodes(), header.GetGateways(), header.GetSilentGateways()
+	s.drainedWorkers = header.GetDrainedWorkers()
 	s.proofsRequired, s.elapsed, s.commitTimes = header.GetProofsRequired(), time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
 	s.lastAmbiguousChange = header.GetLastAmbiguousChange()
 	for index, dataset := range header.GetDatasets() {
@@ -255,7 +256,7 @@ func (s *State) loadVersion(record *pb.VersionRecord) (err error) {
 		if worker == nil || replica.GetState() <= Gone || replica.GetState() > Dropping {
 			return fmt.Errorf("version %d has an invalid replica on worker %d", version.ID, replica.GetWorker())
 		}
-		s.addRecord(version, Replica{Worker: worker, State: replica.GetState(), Reason: replica.GetReason(), Since: replica.GetSince(), Source: replica.GetSourceWorker()})
+		s.addRecord(version, Replica{Worker: worker, State: replica.GetState(), Reason: replica.GetReason(), Since: replica.GetSince(), Source: replica.GetSourceWorker(), sizeDifference: replica.GetSizeDifference()})
 	}
 	s.versions.Set(version.ID, version)
 	switch version.Phase {

@@ -22,8 +22,8 @@ func (s *State) checkWorkers() error {
 			if replica == nil || int(replica.index) != index || s.Version(version.ID) != version {
 				return fmt.Errorf("worker %s has a wrong index entry for version %d", worker.Name, version.ID)
 			}
-			usage.add(replica.State, version.Size, +1)
-			totals.add(replica.State, version.Size, +1)
+			usage.add(replica.State, version.GetCopySize(replica), +1)
+			totals.add(replica.State, version.GetCopySize(replica), +1)
 			checksum += version.hashEntry(replica.State)
 		}
 		if usage != worker.Usage || checksum != worker.checksum || s.workersByName[worker.Name] != worker {
@@ -47,7 +47,7 @@ func (s *State) checkVersions() error {
 		}
 		for _, replica := range version.Replicas {
 			isActive := replica.State == Assigned || replica.State == Confirmed || replica.State == Listed
-			isStarted := version.Phase == Visible || (version.Phase == Pending && version.Change.Started)
+			isStarted := version.Phase == Visible || (version.Phase == Pending && version.Change.Started) || (version.Phase == Replaced && replica.State == Assigned)
 			if (isActive && !isStarted) || (replica.State == Listed && version.Phase != Visible) || s.Worker(replica.Worker.ID) != replica.Worker {
 				return fmt.Errorf("%s version %d has a %s replica on worker %s", version.Phase, version.ID, replica.State, replica.Worker.Name)
 			}

@@ -18,9 +18,9 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 
 	var next pb.ReplicaState
 	switch kind, current := operation.GetKind(), replica.State; {
-	case kind == OpRecordComplete && isCurrentReport && current == Assigned:
+	case kind == OpRecordComplete && isCurrentReport && current == Assigned && version.IsLive():
 		next = Confirmed
-	case kind == OpRecordComplete && isCurrentReport && current == Cancelling:
+	case kind == OpRecordComplete && isCurrentReport && (current == Assigned || current == Cancelling):
 		next = Retired
 	case kind == OpRecordAbsent && isCurrentReport && current != Assigned:
 		next = Gone
@@ -50,7 +50,7 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 }
 
 func (s *State) assignReplica(version *Version, worker *Worker, replica *Replica, reason pb.Reason, source uint32) bool {
-	isPlaceable := version.Phase == Visible || (version.Phase == Pending && version.Change.Started)
+	isPlaceable := version.Phase == Visible || (version.Phase == Pending && version.Change.Started) || (version.Phase == Replaced && s.HasVersion3())
 	if !isPlaceable || !worker.IsEligible() {
 		return false
 	}
@@ -124,7 +124,12 @@ func (s *State) recordUnknownCopy(operation *pb.Operation, worker *Worker) bool 
 		return false
 	}
 	s.recordAdoption(version)
-	s.setReplica(version, worker, Retired)
+	record := Replica{Worker: worker, State: Retired, Since: s.transaction.number}
+	if s.HasVersion3() && version.Dataset == nil {
+		record.sizeDifference = size - version.Size
+	}
+	s.touchEntry(version, worker)
+	s.addRecord(version, record)
 	return true
 }
 

@@ -160,3 +160,42 @@ func TestOnlyABarrierThatLosesAGatewayTakesANumber(t *testing.T) {
 	assert.Nil(t, setGateways("b", "a"))
 	assert.NotNil(t, setGateways("a", "c"))
 }
+
+func TestEachWorkerIsChargedItsOwnSizeOfAnExpiredVersion(t *testing.T) {
+	f := newRerunFixture(t)
+	change := f.Put(f.NewChunk(0, 1, 24))
+	version := change.Adds[0]
+	f.RunCycle(&pb.Operation{Kind: state.OpFailChange, Change: change.ID})
+	workers, sizes := f.AddWorkers(3, 100), []int64{1e9, 24, 0}
+	for i, worker := range workers {
+		operation := f.NewOperation(state.OpRecordUnknown, version, worker)
+		operation.Amount = sizes[i]
+		f.RunCycle(operation)
+	}
+	for range 2 {
+		for i, worker := range workers {
+			assert.Equal(t, sizes[i], f.Worker(worker.ID).Usage.UsedBytes)
+		}
+		f.reloadCheckpoint()
+	}
+}
+
+func TestDrainOutlastsTheRemovalOfADeadWorker(t *testing.T) {
+	f := newRerunFixture(t)
+	setDraining := func(name string, isDraining bool) {
+		f.MustRun(&pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: name, Draining: isDraining}}})
+	}
+	workers := f.AddWorkers(3, 100)
+	setDraining(workers[0].Name, true)
+	setDraining(workers[1].Name, true)
+	f.RunCycle(f.NewOperation(state.OpDrainWorker, nil, workers[2]))
+	for _, worker := range workers {
+		f.SetLiveness(worker, state.Dead)
+		f.RunCycle(f.NewOperation(state.OpRemoveWorker, nil, worker))
+	}
+	f.reloadCheckpoint()
+	assert.True(t, f.Register(workers[0].Name, "operator", 100).Draining)
+	setDraining(workers[1].Name, false)
+	assert.False(t, f.Register(workers[1].Name, "operator", 100).Draining)
+	assert.False(t, f.Register(workers[2].Name, "operator", 100).Draining, "a worker repeats its own request to leave")
+}

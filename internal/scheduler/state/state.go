@@ -83,6 +83,8 @@ type State struct {
 
 	// These are sorted, and replaced rather than modified.
 	revoked, gateways, silentGateways []string
+	// drainedWorkers is replaced rather than modified; see pb.CheckpointHeader.
+	drainedWorkers []string
 
 	transaction transaction
 	checkpoints []*Checkpoint

@@ -79,7 +79,13 @@ type Replica struct {
 	index int32
 	// Source is the ID of the peer that an assigned replica is downloaded from, or zero for the origin.
 	Source uint32
+	// sizeDifference is the size that the worker reported, minus Version.Size. It is zero
+	// unless the version has no dataset, and so has the size that its first holder reported.
+	sizeDifference int64
 }
+
+// GetCopySize returns the bytes that the replica's worker is charged.
+func (v *Version) GetCopySize(replica *Replica) int64 { return v.Size + replica.sizeDifference }
 
 // IsLive reports whether the version is or may become visible.
 func (v *Version) IsLive() bool { return v.Phase <= Visible }
@@ -184,8 +190,8 @@ func (s *State) removeRecord(version *Version, replica *Replica) {
 }
 
 func (s *State) accountRecord(version *Version, replica *Replica, sign int64) {
-	replica.Worker.Usage.add(replica.State, version.Size, sign)
-	s.totals.add(replica.State, version.Size, sign)
+	replica.Worker.Usage.add(replica.State, version.GetCopySize(replica), sign)
+	s.totals.add(replica.State, version.GetCopySize(replica), sign)
 	replica.Worker.checksum += uint64(sign) * version.hashEntry(replica.State)
 }
 

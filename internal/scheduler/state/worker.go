@@ -128,7 +128,7 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 	worker := s.workersByName[name]
 	if worker == nil {
 		s.lastWorker++
-		worker = &Worker{ID: s.lastWorker, Name: name, Liveness: Alive}
+		worker = &Worker{ID: s.lastWorker, Name: name, Liveness: Alive, Draining: s.removeDrainedName(name)}
 		s.workers.Set(worker.ID, worker)
 		s.workersByName[name] = worker
 	} else if worker.Session == registration.GetSession() {
@@ -185,7 +185,21 @@ func (s *State) removeWorker(worker *Worker) bool {
 	s.touchStatus(worker)
 	s.workers.Delete(worker.ID)
 	delete(s.workersByName, worker.Name)
+	if s.HasVersion3() && worker.Draining && !worker.DrainIsVoluntary {
+		const maxDrainedNames = 10_000
+		names := append(slices.Clone(s.drainedWorkers), worker.Name)
+		s.drainedWorkers = names[max(len(names)-maxDrainedNames, 0):]
+	}
 	return true
+}
+
+// removeDrainedName reports whether a worker of this name was removed during its drain.
+func (s *State) removeDrainedName(name string) bool {
+	index := slices.Index(s.drainedWorkers, name)
+	if index >= 0 {
+		s.drainedWorkers = slices.Concat(s.drainedWorkers[:index], s.drainedWorkers[index+1:])
+	}
+	return index >= 0
 }
 
 func (s *State) requireWorker(name string) (*Worker, error) {
@@ -197,6 +211,9 @@ func (s *State) requireWorker(name string) (*Worker, error) {
 }
 
 func (s *State) applySetDraining(command *pb.SetDraining) error {
+	if !command.GetDraining() && s.removeDrainedName(command.GetName()) {
+		return nil
+	}
 	worker, err := s.requireWorker(command.GetName())
 	if err == nil {
 		s.setDraining(worker, command.GetDraining(), false)

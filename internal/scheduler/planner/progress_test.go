@@ -1,0 +1,233 @@
+package planner_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// These tests are about work that cannot progress, which must not delay work that can.
+
+func (h *harness) restartWithoutInventory(worker *state.Worker) {
+	h.Register(worker.Name, worker.Operator, worker.Spec.GetCapacity())
+}
+
+// putInOtherDataset creates a dataset, and submits count changes of one chunk each.
+func (h *harness) putInOtherDataset(floor uint32, count int64) {
+	h.MustRun(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "other", Replicas: floor}}})
+	var requests []*pb.ChangeRequest
+	for _, chunk := range h.newChunks(0, count) {
+		requests = append(requests, &pb.ChangeRequest{Dataset: "other", Add: []*pb.ChunkSpec{chunk}})
+	}
+	for _, command := range state.BuildSubmitCommands(requests, 1) {
+		h.MustRun(command)
+	}
+	require.EqualValues(h.t, count, h.PendingChangeCount())
+}
+
+func TestHolderThatNeverCompletesItsInventoryIsReplaced(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(6, 10*chunkSize)
+	version := h.addChunks(1, workers)[0]
+	h.restartWithoutInventory(workers[0])
+	h.runCycles(8)
+	require.Empty(t, h.assignedCount, "downloads before repair_delay")
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[1]))
+	for range 15 {
+		h.restartWithoutInventory(workers[0])
+		h.runCycles(5)
+	}
+	assert.Empty(t, workers[1].Versions)
+	assert.Equal(t, 3, version.CountEligible(state.Listed))
+	assert.NotContains(t, listWorkers(version, state.Listed), workers[0])
+	assert.Contains(t, h.planner.ExplainWorker(workers[0]), "has not completed its start")
+	h.Connect(workers[0])
+	assert.Empty(t, h.planner.ExplainWorker(workers[0]))
+}
+
+func TestChangeDoesNotWaitForAStartingHolder(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("repair_delay", "1h")
+	workers := h.AddWorkers(4, 10*chunkSize)
+	change := h.putChunks(0, 1, chunkSize)
+	h.Start(change)
+	h.Place(change.Adds[0], workers[0])
+	h.restartWithoutInventory(workers[0])
+	h.runUntilVisible(15, change)
+}
+
+func TestDrainEndsWhileItsChunkIsEdited(t *testing.T) {
+	for _, interval := range []int{3, 20} {
+		t.Run(fmt.Sprint("every ", interval, " cycles"), func(t *testing.T) {
+			h := newHarness(t)
+			workers := h.addCurrentWorkers(6, "", 100*chunkSize, 100)
+			version := h.addChunks(1, workers)[0]
+			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+			for range 100 / interval {
+				_, version = h.putEdit(version)
+				h.runCycles(interval)
+			}
+			assert.Zero(t, workers[0].Usage.UsedBytes)
+		})
+	}
+}
+
+func TestDrainWaitsForABrieflySilentOperator(t *testing.T) {
+	for liveness, operatorCount := range map[pb.Liveness]int{state.Alive: 3, state.Dead: 2} {
+		t.Run(liveness.String(), func(t *testing.T) {
+			h := newHarness(t)
+			workers := h.AddWorkers(4, 10*chunkSize)
+			h.Connect(h.Register("sibling", workers[1].Operator, 10*chunkSize))
+			version := h.addChunks(1, workers)[0]
+			h.SetLiveness(workers[3], state.Suspect)
+			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+			h.runCycles(9)
+			require.Empty(t, h.assignedCount)
+			h.SetLiveness(workers[3], liveness)
+			h.runUntil(80, func() bool { return len(workers[0].Versions) == 0 })
+			assert.Equal(t, operatorCount, version.CountOperators(func(replica *state.Replica) bool { return replica.State == state.Listed }))
+		})
+	}
+}
+
+func TestChangesThatCannotFitDelayNoOther(t *testing.T) {
+	h := newHarness(t)
+	h.AddWorkers(4, 100*chunkSize)
+	h.putInOtherDataset(5, 10_000)
+	h.runCycles(3)
+	h.runUntilVisible(15, h.putChunks(0, 1, chunkSize))
+}
+
+func TestDemandsForAStalledWorkerDelayNoOtherDataset(t *testing.T) {
+	for _, count := range []int64{40, 3000} {
+		t.Run(fmt.Sprint(count, " changes"), func(t *testing.T) {
+			h := newHarness(t)
+			h.addCurrentWorkers(3, "", 10_000*chunkSize, chunkSize)
+			h.stalled[h.AddWorkers(1, 10_000*chunkSize)[0]] = true
+			h.putInOtherDataset(4, count)
+			// The other workers have their copies, so every demand is for the stalled one.
+			for _, kind := range []pb.OperationKind{state.OpAssign, state.OpRecordComplete} {
+				var operations []*pb.Operation
+				for change := range h.PendingChanges() {
+					operations = append(operations, &pb.Operation{Kind: state.OpStartChange, Change: change.ID})
+					for worker := range h.Workers() {
+						if !h.stalled[worker] {
+							operations = append(operations, h.NewOperation(kind, change.Adds[0], worker))
+						}
+					}
+				}
+				h.TryCycle(operations...)
+			}
+			h.runCycles(20)
+			h.runUntilVisible(10, h.putChunks(0, 1, chunkSize))
+		})
+	}
+}
+
+func TestRepairsForASlowOperatorDelayNoOtherRepair(t *testing.T) {
+	h := newHarness(t)
+	fast, slow := h.addCurrentWorkers(2, "", 100*chunkSize, chunkSize), h.addCurrentWorkers(1, "", 100*chunkSize, 1)[0]
+	lost := h.AddWorkers(1, 100*chunkSize)[0]
+	h.addChunks(40, append(fast, lost))
+	last := h.AddVisible(1000, 1010, chunkSize, fast[0], slow, lost)
+	h.runCycles(1)
+	h.SetLiveness(lost, state.Dead)
+	h.runUntil(10, func() bool { return last.CountEligible(state.Listed) == 3 })
+}
+
+func TestChangeThatWaitsForALaggingWorkerClaimsNoDiskSpace(t *testing.T) {
+	for name, isStarted := range map[string]bool{"unstarted": false, "started": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.lagging[h.AddWorkers(4, 100*chunkSize)[0]] = true
+			h.putInOtherDataset(4, 1)
+			for change := range h.PendingChanges() {
+				if isStarted {
+					h.Start(change)
+				}
+			}
+			for key := range int64(16) {
+				h.runUntilVisible(25, h.putChunks(key, 1, chunkSize))
+			}
+			clear(h.lagging)
+			h.runUntil(30, func() bool { return h.PendingChangeCount() == 0 })
+		})
+	}
+}
+
+func TestSuspensionEndsWithItsCause(t *testing.T) {
+	h := newHarness(t)
+	h.AddWorkers(3, 100*chunkSize)
+	change := h.putChunks(0, 1, chunkSize)
+	h.runCycles(2)
+	h.setFloor(4)
+	h.runUntil(40, func() bool { return !change.Started })
+	h.setFloor(3)
+	h.runUntilVisible(20, change)
+}
+
+func TestRevertFromRetainedCopiesProceedsWhileDownloadsArePaused(t *testing.T) {
+	for _, queuedCount := range []int64{1, 3000} {
+		t.Run(fmt.Sprint("behind ", queuedCount, " changes"), func(t *testing.T) {
+			h := newHarness(t)
+			h.addChunks(1, h.AddWorkers(6, 10_000*chunkSize))
+			correction := h.Put(h.NewChunk(0, 10, chunkSize))
+			h.runUntilVisible(15, correction)
+			h.SetSetting("pause_downloads", "true")
+			h.putInOtherDataset(3, queuedCount)
+			h.runCycles(3)
+			status, err := h.Submit(&pb.ChangeRequest{RevertChange: correction.ID})
+			require.NoError(t, err)
+			revert := h.PendingChange(status.GetId())
+			h.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: revert.Adds[0].ID, ObjectState: state.ObjectVerified})
+			h.runUntilVisible(10, revert)
+			assert.Zero(t, h.Totals().Count[state.Assigned])
+		})
+	}
+}
+
+func TestExtraReplicasFollowTheReadsOfACorrectedChunk(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("worker_query_capacity", "100/s")
+	version := h.addChunks(1, h.AddWorkers(20, 10*chunkSize))[0]
+	correctRepeatedly := func(readCount uint32) {
+		for range 4 {
+			successor := h.Put(h.NewChunk(0, 10, chunkSize)).Adds[0]
+			for range 25 {
+				if successor.Phase == state.Visible {
+					version = successor
+				}
+				h.reportReads(&pb.VersionReads{Version: version.ID, ReadCount: readCount})
+				h.runCycles(1)
+			}
+		}
+	}
+	correctRepeatedly(200)
+	require.GreaterOrEqual(t, version.CountEligible(state.Listed), 7)
+	correctRepeatedly(0)
+	assert.Equal(t, 3, version.CountEligible(state.Listed))
+}
+
+func TestDownloadsThatAreAllLateAreNotReplaced(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("repair_delay", "2m")
+	h.SetSetting("grace_window", "10m")
+	h.SetSetting("heartbeat_interval", "20s")
+	workers := h.addCurrentWorkers(12, "", 10*chunkSize, chunkSize)
+	for _, worker := range workers {
+		h.hung[worker] = true
+	}
+	change := h.putChunks(0, 2, chunkSize)
+	h.runCycles(20)
+	for _, worker := range workers {
+		delete(h.hung, worker)
+		h.runCycles(1)
+	}
+	h.runUntilVisible(5, change)
+	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_CHANGE: 6}, h.assignedCount)
+}

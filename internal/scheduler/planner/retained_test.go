@@ -1,0 +1,93 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// newReplacedVersion returns a version whose retention of 40 cycles has just begun, and its holders.
+func newReplacedVersion(t *testing.T) (*harness, *state.Version, []*state.Worker) {
+	h := newHarness(t)
+	workers := h.AddWorkers(9, 10*chunkSize)
+	replaced := h.AddVisible(0, 10, chunkSize, workers[:3]...)
+	h.AddVisible(0, 10, chunkSize, workers[3:6]...)
+	h.runCycles(1)
+	return h, replaced, workers[:3]
+}
+
+func (h *harness) setLivenesses(workers []*state.Worker, liveness pb.Liveness) {
+	for _, worker := range workers {
+		h.SetLiveness(worker, liveness)
+	}
+}
+
+func TestDeadHoldersStayRoutedDuringTheRetention(t *testing.T) {
+	h, replaced, holders := newReplacedVersion(t)
+	h.setLivenesses(holders, state.Dead)
+	h.runCycles(15)
+	h.changeLeader()
+	h.runCycles(15)
+	assert.Subset(t, listWorkers(replaced, state.Retired), holders)
+	h.runUntil(60, func() bool { return h.Version(replaced.ID) == nil })
+}
+
+func TestDrainOfADeadWorkerEndsAfterTheRetention(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(4, 10*chunkSize)
+	version := h.addChunks(1, workers)[0]
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.SetLiveness(workers[0], state.Dead)
+	h.runCycles(40)
+	assert.Equal(t, workers[:1], listWorkers(version, state.Retired))
+	h.runUntil(30, func() bool { return len(workers[0].Versions) == 0 })
+}
+
+func TestReplacedVersionWithoutAResponsiveHolderGetsOneCopy(t *testing.T) {
+	h, replaced, holders := newReplacedVersion(t)
+	h.setLivenesses(holders[:2], state.Suspect)
+	h.runCycles(3)
+	require.Empty(t, h.assignedCount)
+	h.SetLiveness(holders[2], state.Suspect)
+	h.runCycles(3)
+	h.changeLeader()
+	h.runCycles(12)
+	assert.Equal(t, 1, replaced.CountEligible(state.Retired))
+	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_REPAIR: 1}, h.assignedCount)
+	h.setLivenesses(holders, state.Alive)
+	h.runCycles(60)
+	assert.Nil(t, h.Version(replaced.ID))
+	assert.NoError(t, h.planner.CheckSettled())
+}
+
+func TestMassFailureRepairsAReplacedVersionOnlyIfItIsRead(t *testing.T) {
+	h, replaced, holders := newReplacedVersion(t)
+	h.massFailure = true
+	h.setLivenesses(holders, state.Suspect)
+	h.runCycles(3)
+	require.Empty(t, h.assignedCount)
+	h.reportReads(&pb.VersionReads{Version: replaced.ID, ReadCount: 1})
+	h.runUntil(15, func() bool { return replaced.CountEligible(state.Retired) == 1 })
+}
+
+func TestRepairOfAReplacedVersionEndsWithItsNeed(t *testing.T) {
+	for name, isReturning := range map[string]bool{"a holder returns": true, "the version expires": false} {
+		t.Run(name, func(t *testing.T) {
+			h, replaced, holders := newReplacedVersion(t)
+			if !isReturning {
+				h.runCycles(34)
+			}
+			h.setLivenesses(holders, state.Suspect)
+			h.runCycles(2)
+			require.Equal(t, 1, replaced.CountEligible(state.Assigned))
+			if isReturning {
+				h.SetLiveness(holders[0], state.Alive)
+			}
+			h.runUntil(8, func() bool { return len(replaced.Replicas) == len(holders) })
+		})
+	}
+}

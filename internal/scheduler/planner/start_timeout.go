@@ -1,0 +1,35 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+// A worker that reports and never completes its inventory stays alive, but its copies count
+// toward no floor. After repair_delay, over all its sessions, they are replaced.
+
+const startTimeoutReason = "it has not completed its start within repair_delay, so its replicas are replaced; see its log"
+
+// isLost extends the function isLost to a worker whose start has timed out.
+func (n *node) isLost() bool { return isLost(n.worker) || n.hasStartTimedOut }
+
+// observeStart follows the status of a worker that has been starting for elapsed, if at all.
+func (p *Planner) observeStart(current *node, elapsed time.Duration) {
+	switch worker := current.worker; {
+	case worker.IsConnected():
+		current.startDeadline, current.hasStartTimedOut = 0, false
+	case worker.Liveness == state.Alive && current.startDeadline == 0:
+		current.startDeadline = p.now + max(p.settings.RepairDelay-elapsed, p.settings.HeartbeatInterval)
+		p.startTimers.push(current.startDeadline, current)
+	}
+}
+
+func (p *Planner) expireStarts() {
+	for current := range p.startTimers.popDue(p.now) {
+		if current.startDeadline != 0 && current.startDeadline <= p.now {
+			current.hasStartTimedOut = true
+			p.sweep.addWorker(current.worker)
+		}
+	}
+}
