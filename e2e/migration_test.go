@@ -183,8 +183,7 @@ func runMigration(w workspace, m migration) {
 	assert.Zero(t, heldRequestCount.Load()+otherRequestCount.Load(), "workers' origin requests during the migration")
 	waitForCount(t, "checks of sizes and hashes", 2*(m.heldCount-m.objectCount/1000), func() int { return int(checkCount.Load()) })
 
-	w.runCommand("pause rebalance")     // A later move would count as a download of a held object.
-	w.runCommand("config set cycle=3s") // A download that is six cycles late gets a replacement, which would count too.
+	w.runCommand("pause rebalance") // A later move would count as a download of a held object.
 	w.runCommand("migration finish")
 	waitForCount(t, "visible chunks", m.objectCount, countVisible)
 	logProgress("published every chunk")

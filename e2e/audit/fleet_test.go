@@ -31,13 +31,12 @@ func auditFleetLifecycle(t *testing.T, seed uint64) {
 	c.runCommand("dataset create events --replicas %d", replicaFloor)
 	c.runCommand("pause rebalance")
 	missingCount := c.migrateUnderFaults(random)
-	c.runCommand("config set cycle=3s") // A download that is six cycles late gets a replacement, which would count too.
 	c.runCommand("migration finish")
 	c.waitUntil("the import is visible", func() bool { return c.getStatus().PendingChanges == 0 })
 	require.NoError(t, c.ctx.Err())
 	assert.Equal(t, missingCount, c.countDownloads(), "downloads after the migration")
 
-	c.runCommand("config set max_query_duration=9s cycle=%s", cycle)
+	c.runCommand("config set max_query_duration=9s")
 	c.correctWithPausedSchedulers()
 	c.leaveUnderLoad(c.workers[random.IntN(workerCount)], 15*time.Second)
 	c.revokeOnOpenConnections()
