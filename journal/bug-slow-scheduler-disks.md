@@ -8,6 +8,6 @@
 
 **Fix.** Schedulers announce 16 times their disk latency in a response header, which the client adds to its timeouts. Waiting without a limit while probes are answered was rejected, because a stuck handler would hold the call. Votes are no longer stored, since every start abstains in the stored term: an election takes four fsyncs.
 
-**Cost.** While disks are slow, a client takes longer to report an outage.
+**Cost.** While disks are slow, a client takes longer to report an outage. At 1.7 s for each fsync, a put takes 55 to 60 s, or 78 to 85 s with an election.
 
 **Tests.** `TestSchedulersWithVerySlowDisksCommitACommand`, `TestSchedulersWithSlowDisksPublishAndElect`.

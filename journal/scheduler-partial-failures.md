@@ -39,3 +39,7 @@ Wrong guess: `recover` around `bbolt.Open`, after reading every key, would suffi
 ## Distant schedulers
 
 Raft waits for each heartbeat's response, so at 220 ms round trips the gaps reach the 250 ms lease. `TestLeaderIsStableAtIntercontinentalRoundTrips` failed 5 of 10 runs. A longer timeout would slow every failover. With up to four heartbeats in flight, it failed 0 of 10.
+
+## The model, corrected
+
+The model now creates a mark only once the node holds committed entries up to every reported position, and checks every pair for deadlock again. States that differ only in incarnation numbers are merged. So the small models include the bootstrap, and the rule with marks is checked with three restarts and one disk fault (7.8 million states), and with four terms (13.8 million). Three restarts with two disk faults exhausted 16 GB before the merging, and did not finish in 200 s after it. That model and five large ones still run without marks, and eight large ones without the bootstrap.
