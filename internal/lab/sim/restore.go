@@ -55,6 +55,28 @@ func (c *checker) observeRestore(restored replica) {
 	c.rewindChanges()
 }
 
+// checkReclaimedCopies ends the retention of a copy that a restore drops for lack of space. That
+// needs resumed deletions, a chunk without a replica, and another copy of the discarded version.
+func (c *checker) checkReclaimedCopies(commit *schedulercore.Commit) {
+	if !c.newestState.IsRestoring() {
+		return
+	}
+	for _, operation := range commit.Command.GetCycle().GetOperations() {
+		if operation.Kind != state.OpDrop || slices.Contains(commit.Skipped, operation) {
+			continue
+		}
+		hasUnplacedChunk := false
+		for chunk := range c.newest.Versions() {
+			hasUnplacedChunk = hasUnplacedChunk || isVisible(chunk) && c.newestState.Version(chunk.Version).CountEligible(state.Listed) == 0
+		}
+		hasOtherCopy := slices.ContainsFunc(c.newestState.Version(operation.Version).Replicas, func(replica state.Replica) bool { return replica.State == state.Retired })
+		if !hasUnplacedChunk || !hasOtherCopy || c.newest.Version(operation.Version) != nil || c.s.settings.AreDeletionsPaused() {
+			c.addViolation("P1", "a restore dropped a copy of version %d that was not surplus, or without need", operation.Version)
+		}
+		delete(c.workersByID[operation.Worker].audit.retainedUntil, operation.Version)
+	}
+}
+
 // rewindChanges tracks again the changes that the backup does not show. The
 // publisher then repeats all of its requests, in their first order.
 func (c *checker) rewindChanges() {
