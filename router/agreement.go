@@ -101,7 +101,7 @@ func (s *agreementStream) Read(buffer []byte) (int, error) {
 	if len(s.accepted.data) == 0 && !s.accepted.id.isLast && s.err == nil {
 		s.err = s.acceptNextBlock()
 	}
-	if len(s.accepted.data) > 0 && !s.query.restart.trySettle(stateCommitted) {
+	if len(s.accepted.data) > 0 && !s.query.tryStartAnswer() {
 		return 0, gatewaycore.ErrRestart
 	}
 	count := copy(buffer, s.accepted.data)

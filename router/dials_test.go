@@ -27,7 +27,11 @@ func TestStalledWorkerGetsFewHandshakes(t *testing.T) {
 	var dialCount atomic.Int64
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			dialCount.Add(1)
+			// After a pause of the process, one dial can open a second connection, on which it starts no handshake.
+			go func() {
+				byteCount, _ := connection.Read(make([]byte, 1))
+				dialCount.Add(int64(byteCount))
+			}()
 			context.AfterFunc(t.Context(), func() { connection.Close() })
 		}
 	}()

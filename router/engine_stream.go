@@ -6,30 +6,46 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
-// engineStream reads an engine's answer. A silent engine may be computing, and another may be
-// unable to repeat its bytes, so it is not abandoned. A backup reads the same answer from
-// another replica meanwhile, and the first to deliver the next byte continues.
+// backupWindowSize is the part of an answer for which a primary and a backup compete, and all that is buffered.
+const backupWindowSize = 256 << 10
+
+// engineStream reads an engine's answer. A silent or trickling engine may be computing, and another may
+// be unable to repeat its bytes, so it is not abandoned. A backup reads the same answer from
+// another replica meanwhile, and the first to complete the current window continues.
 type engineStream struct {
 	ctx           context.Context
 	primary       *replicaStream
 	cancelPrimary context.CancelFunc
-	// backupDelay is the silence before a backup starts. It doubles with each one, which
+	// backupDelay is the wait within one window before a backup starts. It doubles with each one, which
 	// bounds the repeated work for an engine that pauses regularly.
 	backupDelay time.Duration
+	// window is nil between two windows.
+	window *backupWindow
+	// unread precedes the next bytes of primary.
+	unread []byte
 }
 
-// engineBackup is a stream that has passed the primary's offset by data, or has ended there.
-type engineBackup struct {
-	stream *replicaStream
-	data   []byte
-	// err is nil or io.EOF.
-	err error
+// backupWindow is the race for backupWindowSize bytes from position on.
+type backupWindow struct {
+	position *replicaStream
+	// timer starts the backups. It runs only during a Read, for remainingDelay in total.
+	timer          *time.Timer
+	remainingDelay time.Duration
+	cancel         context.CancelFunc
+	group          sync.WaitGroup
+
+	mutex sync.Mutex
+	// offset and digest describe the bytes returned so far.
+	offset int64
+	digest uint64
+	// winner is a backup that has repeated those bytes, and passed them by unread or ended.
+	winner *replicaStream
+	unread []byte
 }
 
 // startEngineStream starts primary, and returns once a worker has started to answer.
@@ -45,75 +61,129 @@ func startEngineStream(ctx context.Context, primary *replicaStream) (*engineStre
 func (s *engineStream) getWorkerName() string { return s.primary.getWorkerName() }
 
 func (s *engineStream) closeStream() {
+	s.closeWindow()
 	s.primary.closeStream()
 	s.cancelPrimary()
 }
 
 func (s *engineStream) Read(buffer []byte) (int, error) {
+	if len(s.unread) > 0 {
+		byteCount := copy(buffer, s.unread)
+		s.unread = s.unread[byteCount:]
+		return byteCount, nil
+	}
 	if s.primary.offset == 0 || s.primary.err != nil {
 		// Before the first byte, the primary bypasses a silent worker by itself.
 		return s.primary.Read(buffer)
 	}
-	position := s.primary.clonePosition()
-	position.silentWorkers = append(position.silentWorkers, s.primary.transfer.attempt.worker.Name)
-	backupContext, cancelBackup := context.WithCancel(s.ctx)
-	var (
-		backup    *engineBackup
-		hasWinner atomic.Bool
-		group     sync.WaitGroup
-	)
-	group.Go(func() {
-		backup = s.awaitBackup(backupContext, position)
-		hasBackupWon := backup != nil && hasWinner.CompareAndSwap(false, true)
-		if hasBackupWon {
-			s.cancelPrimary()
+	if s.window == nil {
+		s.openWindow()
+	}
+	window, startedAt := s.window, time.Now()
+	window.timer.Reset(window.remainingDelay)
+	byteCount, err := s.primary.Read(buffer)
+	window.timer.Stop()
+	window.remainingDelay -= time.Since(startedAt)
+
+	window.mutex.Lock()
+	hasBackupWon := window.winner != nil
+	window.offset, window.digest = s.primary.offset, s.primary.engineDigest.Sum64()
+	isComplete := err != nil || window.offset >= window.position.offset+backupWindowSize
+	if isComplete && !hasBackupWon {
+		window.cancel()
+	}
+	window.mutex.Unlock()
+	if isComplete || hasBackupWon {
+		s.closeWindow()
+	}
+	if hasBackupWon {
+		return s.Read(buffer)
+	}
+	return byteCount, err
+}
+
+func (s *engineStream) openWindow() {
+	ctx, cancel := context.WithCancel(s.ctx)
+	window := &backupWindow{
+		position: s.primary.clonePosition(), timer: time.NewTimer(s.backupDelay), remainingDelay: s.backupDelay, cancel: cancel,
+		offset: s.primary.offset, digest: s.primary.engineDigest.Sum64(),
+	}
+	window.position.silentWorkers = append(window.position.silentWorkers, s.primary.latestWorker.Name)
+	s.window = window
+	window.group.Go(func() {
+		select {
+		case <-window.timer.C:
+			s.runBackups(ctx, window)
+		case <-ctx.Done():
 		}
 	})
-	byteCount, err := s.primary.Read(buffer)
-	hasPrimaryWon := hasWinner.CompareAndSwap(false, true)
-	if hasPrimaryWon {
-		cancelBackup()
-		group.Wait()
-		if backup != nil {
-			backup.stream.closeStream()
-		}
-		return byteCount, err
+}
+
+// closeWindow makes a backup that has won the primary.
+func (s *engineStream) closeWindow() {
+	window, router := s.window, s.primary.query.router
+	if window == nil {
+		return
 	}
-	group.Wait()
-	s.replacePrimary(backup.stream, cancelBackup)
-	return copy(buffer, backup.data), backup.err
+	s.window = nil
+	window.mutex.Lock()
+	if window.winner == nil {
+		window.cancel()
+	}
+	window.mutex.Unlock()
+	window.group.Wait()
+	if window.winner != nil {
+		router.metrics.resumes.Inc()
+		s.primary.read.RecordOvertakenWinner(router.getTime())
+		s.primary.closeStream()
+		s.primary, s.cancelPrimary, s.unread = window.winner, window.cancel, window.unread
+		s.primary.silentWorkers = nil
+	}
 }
 
-func (s *engineStream) replacePrimary(stream *replicaStream, cancel context.CancelFunc) {
-	router := stream.query.router
-	router.metrics.resumes.Inc()
-	s.primary.read.RecordOvertakenWinner(router.getTime())
-	s.primary.closeStream()
-	s.primary, s.cancelPrimary, stream.silentWorkers = stream, cancel, nil
-}
-
-// awaitBackup starts one backup after another until one has passed position. It returns nil if ctx ends.
-func (s *engineStream) awaitBackup(ctx context.Context, position *replicaStream) (backup *engineBackup) {
-	for backup == nil && ctxtime.Sleep(ctx, s.backupDelay) {
+// runBackups starts one backup after another, until one has won or ctx ends.
+func (s *engineStream) runBackups(ctx context.Context, window *backupWindow) {
+	for {
 		s.backupDelay *= 2
-		backup = runBackup(ctx, position.clonePosition())
+		if hasWon := window.runBackup(ctx); hasWon {
+			s.cancelPrimary()
+			return
+		}
+		if !ctxtime.Sleep(ctx, s.backupDelay) {
+			return
+		}
 	}
-	return backup
 }
 
-// runBackup returns nil if stream fails. If its worker is silent too, it gets a backup of its own.
-func runBackup(ctx context.Context, stream *replicaStream) *engineBackup {
-	started, err := startEngineStream(ctx, stream)
+// runBackup reports whether it has set winner. If its worker is slow too, it gets a backup of its own.
+func (w *backupWindow) runBackup(ctx context.Context) bool {
+	backup, err := startEngineStream(ctx, w.position.clonePosition())
 	if err != nil {
-		return nil
+		return false
 	}
-	data := make([]byte, 1)
-	byteCount, err := io.ReadFull(started, data)
-	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped EOF is a broken connection.
-		started.closeStream()
-		return nil
+	data, err := io.ReadAll(io.LimitReader(backup, backupWindowSize))
+	hasWon := err == nil && w.trySetWinner(ctx, backup.primary, data)
+	if !hasWon {
+		backup.closeStream()
 	}
-	return &engineBackup{stream: started.primary, data: data[:byteCount], err: err}
+	return hasWon
+}
+
+// trySetWinner takes the whole window as stream has read it.
+func (w *backupWindow) trySetWinner(ctx context.Context, stream *replicaStream, data []byte) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	returnedSize := w.offset - w.position.offset
+	if ctx.Err() != nil || returnedSize > int64(len(data)) {
+		return false
+	}
+	digest := w.position.clonePosition().engineDigest
+	_, _ = digest.Write(data[:returnedSize]) // It never fails.
+	if digest.Sum64() != w.digest {
+		return false
+	}
+	w.winner, w.unread = stream, data[returnedSize:]
+	return true
 }
 
 // clonePosition returns an unstarted stream that continues an engine's answer at the same offset.

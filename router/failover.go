@@ -132,12 +132,12 @@ func (s *replicaStream) awaitFirstAnswer() {
 	s.awaitAnswer()
 }
 
-// awaitAnswer runs the state machine until it sets s.winner or s.err.
+// awaitAnswer runs the state machine until an attempt has won, a replacement has ended, or s.err is set.
 func (s *replicaStream) awaitAnswer() {
 	getTime := s.query.router.getTime
 	timer := time.NewTimer(timeline.Never)
 	defer timer.Stop()
-	for s.err == nil {
+	for s.err == nil && (s.transfer.attempt == nil || s.read.IsReplacing()) {
 		var snapshotReplaced <-chan struct{}
 		if s.read.IsExhausted() {
 			// The channel is taken first, so that no snapshot is missed.
@@ -173,7 +173,9 @@ func (s *replicaStream) acceptResult(finished *attempt) bool {
 		s.recordFailure(finished.worker, finished.cause, finished.detail)
 	}
 	hasWon := s.read.AttemptFinished(finished.index, finished.outcome, router.getTime())
-	if hasWon {
+	if hasWon && s.transfer.attempt != nil {
+		s.replacement = finished
+	} else if hasWon {
 		s.startTransfer(finished)
 	}
 	return hasWon

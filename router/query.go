@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
@@ -17,7 +18,8 @@ import (
 // it is stale. It is safe for concurrent use, and needs no release.
 type Query struct {
 	pin
-	restart restartState
+	restart         restartState
+	isAnswerStarted atomic.Bool
 }
 
 type pin struct {

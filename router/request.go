@@ -44,6 +44,9 @@ func (s *replicaStream) findRoot(worker *Worker) *proof.Root {
 	return (*proof.Root)(&chunk.Root)
 }
 
+// getResumeOffset exceeds s.offset only during findReplacement.
+func (s *replicaStream) getResumeOffset() int64 { return s.offset + s.transfer.pendingSize }
+
 // newAttempt asks for the answer from the stream's offset on.
 func (s *replicaStream) newAttempt(index int, worker *Worker) *attempt {
 	a := &attempt{worker: worker, index: index, root: s.findRoot(worker), request: httpcodec.Request{Method: http.MethodGet}}
@@ -62,7 +65,7 @@ func (s *replicaStream) newAttempt(index int, worker *Worker) *attempt {
 }
 
 func (s *replicaStream) buildBytesRequest(a *attempt) {
-	start, end := s.target.from+s.offset, s.target.to
+	start, end := s.target.from+s.getResumeOffset(), s.target.to
 	if a.root != nil {
 		a.request.URI = workerapi.GetProofPath(s.chunk.Version, start, end)
 		return
@@ -76,18 +79,18 @@ func (s *replicaStream) buildRowsRequest(a *attempt) {
 	version, from, to := s.chunk.Version, s.target.from, s.target.to
 	switch {
 	case a.root == nil:
-		a.request.URI = fmt.Sprintf("%s&%s=%d", workerapi.GetKeyRangePath(version, workerapi.RowsSuffix, from, to), workerapi.SkipParameter, s.offset)
+		a.request.URI = fmt.Sprintf("%s&%s=%d", workerapi.GetKeyRangePath(version, workerapi.RowsSuffix, from, to), workerapi.SkipParameter, s.getResumeOffset())
 	case s.rowsResumeOffset > 0:
 		a.request.URI = fmt.Sprintf("%s&%s=%d", workerapi.GetRowsProofPath(version, from, to), workerapi.StartParameter, s.rowsResumeOffset)
 	default:
 		// Any bytes so far were unproven, and have no known offset in the file.
-		a.request.URI, a.repeatedSize = workerapi.GetRowsProofPath(version, from, to), s.offset
+		a.request.URI, a.repeatedSize = workerapi.GetRowsProofPath(version, from, to), s.getResumeOffset()
 	}
 }
 
 func (s *replicaStream) buildEngineRequest(a *attempt) {
 	engine := s.target.engine
-	a.repeatedSize = s.offset
+	a.repeatedSize = s.getResumeOffset()
 	a.request = httpcodec.Request{
 		Method: http.MethodPost, URI: workerapi.GetKeyRangePath(s.chunk.Version, workerapi.QuerySuffix, s.target.from, s.target.to), Body: engine.Body,
 		Fields: []httpcodec.Field{{Name: "Content-Type", Value: engine.ContentType}, {Name: "Accept", Value: engine.Accept}},

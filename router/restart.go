@@ -23,6 +23,12 @@ func (s *restartState) trySettle(expected int32) bool {
 	return s.state.CompareAndSwap(stateRestartable, expected) || s.state.Load() == expected
 }
 
+// tryStartAnswer precedes the return of bytes to the caller. It fails if the query restarts.
+func (q *Query) tryStartAnswer() bool {
+	q.isAnswerStarted.Store(true)
+	return q.restart.trySettle(stateCommitted)
+}
+
 // RunWithRestart calls run with a query on the same snapshot, and returns its error.
 //
 // The cluster does not repair a replaced version. So if no replica of one answers

@@ -29,8 +29,10 @@ type replicaStream struct {
 	group    attemptGroup
 	failures map[string]failure
 	// transfer receives the answer of the attempt that has won.
-	transfer   transfer
-	workerName string
+	transfer transfer
+	// replacement has won against the slow transfer, which ends with errSlowWorker.
+	replacement *attempt
+	workerName  string
 	// latestWorker is that of the latest transfer.
 	latestWorker *Worker
 
@@ -58,6 +60,7 @@ func (s *replicaStream) startRead(ctx context.Context) error {
 	s.ctx = ctx
 	q.router.reads.countRead(s.chunk.Version)
 	request := q.newReadRequest(s.chunk)
+	request.IsAnswerStarted = &q.isAnswerStarted
 	if s.target.kind == kindEngine {
 		request.Engine, request.Operator = true, s.target.operator
 		request.IsSkipped = func(worker *Worker) bool { return slices.Contains(s.silentWorkers, worker.Name) }
@@ -76,13 +79,18 @@ func (s *replicaStream) startRead(ctx context.Context) error {
 
 func (s *replicaStream) getWorkerName() string { return s.workerName }
 
-func (s *replicaStream) closeStream() { s.transfer.release() }
+func (s *replicaStream) closeStream() {
+	s.transfer.release()
+	if s.replacement != nil {
+		s.replacement.releaseConnection()
+	}
+}
 
 func (s *replicaStream) Read(buffer []byte) (int, error) {
 	for s.err == nil {
 		byteCount, err := s.transfer.readAnswer(buffer)
 		// A voter's bytes reach the caller only through its agreementStream.
-		if s.offset == 0 && byteCount > 0 && s.target.operator == "" && !s.query.restart.trySettle(stateCommitted) {
+		if s.offset == 0 && byteCount > 0 && s.target.operator == "" && !s.query.tryStartAnswer() {
 			s.err = gatewaycore.ErrRestart
 			break
 		}
@@ -92,7 +100,7 @@ func (s *replicaStream) Read(buffer []byte) (int, error) {
 		}
 		switch {
 		case err == io.EOF: //nolint:errorlint // A wrapped EOF is a broken connection.
-			s.transfer.release()
+			s.closeStream()
 			s.read.Complete(s.query.router.getTime())
 			s.err = io.EOF
 			return byteCount, io.EOF
@@ -108,28 +116,47 @@ func (s *replicaStream) Read(buffer []byte) (int, error) {
 // resumeAnswer replaces the transfer after its failure, or sets s.err.
 func (s *replicaStream) resumeAnswer(err error) {
 	router, worker := s.query.router, s.transfer.attempt.worker
-	hasProgressed := s.offset > s.transfer.startOffset
-	if hasProgressed {
-		s.rowsResumeOffset = s.transfer.getRowsResumeOffset()
-	}
+	hasProgressed := s.replacement == nil && s.recordProgress()
 	s.transfer.release()
 	now := router.getTime()
-	s.err = s.checkQueryEnd(now)
+	s.err = cmp.Or(s.err, s.checkQueryEnd(now))
 	if s.err != nil {
 		return
 	}
 	router.metrics.resumes.Inc()
-	if errors.Is(err, errSlowWorker) {
-		s.read.ReplaceSlowWinner(now)
-	} else {
-		outcome, cause := s.classifyTransferError(err)
-		if outcome == gatewaycore.InvalidProof {
-			router.logInvalidProof(worker, s.chunk, err)
-		}
-		s.recordFailure(worker, cause, fmt.Sprintf("the answer broke at offset %d: %v", s.offset, err))
-		s.read.FailTransfer(outcome, hasProgressed, now)
+	if s.replacement != nil {
+		s.startTransfer(s.replacement)
+		s.replacement = nil
+		return
 	}
+	outcome, cause := s.classifyTransferError(err)
+	if outcome == gatewaycore.InvalidProof {
+		router.logInvalidProof(worker, s.chunk, err)
+	}
+	s.recordFailure(worker, cause, fmt.Sprintf("the answer broke at offset %d: %v", s.offset, err))
+	s.read.FailTransfer(outcome, hasProgressed, now)
 	s.awaitAnswer()
+}
+
+// recordProgress reports whether the transfer has delivered bytes, after which new attempts then start.
+func (s *replicaStream) recordProgress() bool {
+	hasProgressed := s.getResumeOffset() > s.transfer.startOffset
+	if hasProgressed {
+		s.rowsResumeOffset = s.transfer.getRowsResumeOffset()
+	}
+	return hasProgressed
+}
+
+// findReplacement runs inside a read of the transfer. It returns nil if no faster replica has
+// answered, so that the transfer continues, and an incomplete row is not lost.
+func (s *replicaStream) findReplacement(now time.Duration) error {
+	s.recordProgress()
+	s.read.ReplaceSlowWinner(now)
+	s.awaitAnswer()
+	if s.replacement != nil {
+		return errSlowWorker
+	}
+	return s.err
 }
 
 func (s *replicaStream) classifyTransferError(err error) (outcome gatewaycore.Outcome, cause error) {
@@ -139,6 +166,8 @@ func (s *replicaStream) classifyTransferError(err error) (outcome gatewaycore.Ou
 	case errors.Is(err, errDifferentPrefix):
 		// Engines need not be deterministic.
 		return gatewaycore.Rejected, ErrEngineFailed
+	case errors.Is(err, errUnreadResponse):
+		return gatewaycore.Overloaded, ErrUnavailable
 	case s.target.kind == kindEngine && s.offset > 0:
 		return gatewaycore.Missing, ErrEngineFailed
 	}

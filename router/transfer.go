@@ -7,14 +7,18 @@ import (
 	"io"
 	"os"
 	"sync"
+	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 )
 
 var (
-	errSlowWorker    = errors.New("the worker is much slower than another replica")
-	errRevokedWorker = errors.New("the worker is revoked")
+	errSlowWorker     = errors.New("the worker is much slower than another replica")
+	errRevokedWorker  = errors.New("the worker is revoked")
+	errUnreadResponse = errors.New("the worker ended a response that the caller was slow to read")
 )
 
 var (
@@ -28,10 +32,14 @@ type transfer struct {
 	attempt     *attempt
 	startOffset int64
 	isStarted   bool
+	// pendingSize is the number of bytes that a running readAnswer is about to return.
+	pendingSize int64
 	body        responseBody
 	// One verifier is set if the attempt is proven.
 	byteVerifier *proof.Verifier
 	rowVerifier  *rows.Verifier
+	// bufferSize is the reserved memory of rowVerifier.
+	bufferSize int
 	// answer is that verifier, or else body.
 	answer io.Reader
 	// err is returned by every further readAnswer.
@@ -44,7 +52,7 @@ func (s *replicaStream) startTransfer(winner *attempt) {
 	}
 	s.latestWorker = winner.worker
 	t, target := &s.transfer, &s.target
-	*t = transfer{stream: s, attempt: winner, startOffset: s.offset, body: responseBody{stream: s, attempt: winner}}
+	*t = transfer{stream: s, attempt: winner, startOffset: s.offset, body: responseBody{stream: s, attempt: winner, readAt: s.query.router.getTime()}}
 	switch {
 	case winner.root == nil:
 		t.answer = &t.body
@@ -56,6 +64,7 @@ func (s *replicaStream) startTransfer(winner *attempt) {
 		t.rowVerifier = rowVerifiers.Get().(*rows.Verifier)
 		t.rowVerifier.Reset(&t.body, rows.Query{
 			Root: *winner.root, Size: s.chunk.Size, KeyField: target.keyField, From: target.from, To: target.to, ResumeOffset: s.rowsResumeOffset,
+			Memory: t,
 		})
 		t.answer = t.rowVerifier
 	}
@@ -70,7 +79,13 @@ func (t *transfer) readAnswer(buffer []byte) (byteCount int, err error) {
 	}
 	for t.err == nil && byteCount < len(buffer) {
 		var count int
+		t.pendingSize = int64(byteCount)
 		count, t.err = t.answer.Read(buffer[byteCount:])
+		t.pendingSize = 0
+		if t.stream.replacement != nil {
+			// The replacement's answer starts before these bytes.
+			count, t.err = 0, errSlowWorker
+		}
 		byteCount += count
 		if t.attempt.root == nil {
 			break
@@ -98,6 +113,16 @@ func (t *transfer) skipRepeatedBytes() error {
 	return err
 }
 
+// ReserveBuffer implements rows.MemoryLimit. A refusal ends the stream, because no other replica can help.
+func (t *transfer) ReserveBuffer(size int) error {
+	if err := memorybudget.GetAccount(t.stream.ctx).ResizeBuffer(t.bufferSize, size); err != nil {
+		t.stream.err = err
+		return err
+	}
+	t.bufferSize = size
+	return nil
+}
+
 func (t *transfer) getRowsResumeOffset() int64 {
 	if t.rowVerifier == nil {
 		return 0
@@ -118,6 +143,9 @@ func (t *transfer) release() {
 		t.rowVerifier.Reset(nil, rows.Query{})
 		rowVerifiers.Put(t.rowVerifier)
 	}
+	if t.bufferSize > 0 {
+		_ = t.ReserveBuffer(0) // A smaller size is never refused.
+	}
 	*t = transfer{}
 }
 
@@ -126,6 +154,8 @@ type responseBody struct {
 	stream       *replicaStream
 	attempt      *attempt
 	receivedSize int64
+	// unreadTime is the sum of the times between waits for the worker, of which the last ended at readAt.
+	unreadTime, readAt time.Duration
 	// err is returned by every further Read, because io.ReadFull drops one that comes with bytes.
 	err error
 }
@@ -162,15 +192,20 @@ func (b *responseBody) awaitBytes(buffer []byte) (int, error) {
 	connection.AbortOnCancel(s.ctx)
 	connection.SetDeadline(router.startedAt.Add(deadline))
 	byteCount, err := connection.Read(buffer)
+	now := router.getTime()
+	b.unreadTime, b.readAt = b.unreadTime+startedAt-b.readAt, now
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return byteCount, fmt.Errorf("no data for %s", timeout)
+	}
+	if err != nil && err != io.EOF && b.unreadTime >= workerapi.MinPreemptedStall/2 { //nolint:errorlint // A wrapped EOF is a broken connection.
+		return byteCount, fmt.Errorf("%w: %w", errUnreadResponse, err)
 	}
 	if err != nil || s.target.kind == kindEngine {
 		return byteCount, err
 	}
-	now, remaining := router.getTime(), b.attempt.response.ContentLength-b.receivedSize-int64(byteCount)
+	remaining := b.attempt.response.ContentLength - b.receivedSize - int64(byteCount)
 	if s.read.ObserveTransfer(byteCount, now-startedAt, remaining, now) {
-		return byteCount, errSlowWorker
+		return byteCount, s.findReplacement(now)
 	}
 	return byteCount, nil
 }

@@ -53,6 +53,13 @@ func (e *exchange) readBody() ([]byte, error) {
 	if e.request.ContentLength > limit {
 		return nil, newProblem(codeBodyTooLarge, "the body has %d bytes, above the limit of %d", e.request.ContentLength, limit)
 	}
+	reservedSize := int(e.request.ContentLength)
+	if reservedSize < 0 {
+		reservedSize = int(limit)
+	}
+	if err := e.ResizeBuffer(0, reservedSize); err != nil {
+		return nil, err
+	}
 	controller := http.NewResponseController(e.writer)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout))
 	body, err := io.ReadAll(http.MaxBytesReader(e.writer, e.request.Body, limit))
@@ -64,5 +71,5 @@ func (e *exchange) readBody() ([]byte, error) {
 	}
 	// An expired read deadline would cancel the request's context during the answer.
 	_ = controller.SetReadDeadline(time.Time{})
-	return body, nil
+	return body, e.ResizeBuffer(reservedSize, len(body))
 }

@@ -32,6 +32,13 @@ var (
 // writeGracePeriod is how long an answer may be sent after its query's deadline.
 const writeGracePeriod = time.Second
 
+// metadataGracePeriod replaces it for an answer that needs no worker, and so no retention.
+const metadataGracePeriod = 30 * time.Second
+
+// writeStallTimeout ends the query of a client that stops reading. It is long because
+// the kernel accepts more bytes only after a third of the send buffer has been read.
+const writeStallTimeout = 5 * time.Minute
+
 // exchange is one API request and its answer. It withholds the status until the
 // first byte of the body, so that any earlier failure is a problem document.
 type exchange struct {
@@ -46,10 +53,15 @@ type exchange struct {
 	// slot is valid once isAdmitted is set.
 	slot       admission.Slot
 	isAdmitted bool
+	// bufferBytes is reserved in bufferScope.
+	bufferBytes int
 
 	status     int
 	headerSent bool
 	sentBytes  int64
+	isMetadata bool
+	// writeDeadline is set with headerSent.
+	writeDeadline time.Time
 }
 
 // admitQuery must precede all work that costs more than a refusal. A second call has no effect.
@@ -70,6 +82,9 @@ func (e *exchange) admitQuery(class admission.Class) error {
 }
 
 func (e *exchange) releaseSlots() {
+	if e.bufferBytes > 0 {
+		e.server.memory.RemoveBytes(listScopes(bufferScope, e.client), e.bufferBytes)
+	}
 	if e.isAdmitted {
 		e.server.querySlots.Release(e.client)
 		e.slot.Release()
@@ -149,8 +164,11 @@ func (e *exchange) sendHeader() {
 	if e.isAdmitted {
 		e.slot.RecordProgress()
 	}
-	// The deadline ends the query of a client that stops reading. Every writer of net/http supports it.
-	_ = http.NewResponseController(e.writer).SetWriteDeadline(getWriteDeadline(e.query.Deadline(), time.Now()))
+	e.writeDeadline = getWriteDeadline(e.query.Deadline(), time.Now())
+	if e.isMetadata {
+		e.writeDeadline = e.writeDeadline.Add(metadataGracePeriod - writeGracePeriod)
+	}
+	setWriteDeadline(e.writer, e.writeDeadline)
 	e.writer.WriteHeader(e.status)
 }
 
@@ -174,6 +192,10 @@ func (e *exchange) sendBody(prefix, data []byte) error {
 		defer func() { e.slot.RecordWrite(e.sentBytes) }()
 	}
 	e.sendHeader()
+	if deadline := time.Now().Add(writeStallTimeout); deadline.Before(e.writeDeadline) {
+		setWriteDeadline(e.writer, deadline)
+		defer setWriteDeadline(e.writer, e.writeDeadline)
+	}
 	if len(prefix) > 0 {
 		_, _ = e.writer.Write(prefix) // The flush repeats an error.
 	}
@@ -191,7 +213,7 @@ func (e *exchange) convertWriteError(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return newProblem(codeQueryTimeout, "the client did not read the answer within max_query_duration")
+		return newProblem(codeQueryTimeout, "the client did not read the answer within max_query_duration, or read nothing for %s", writeStallTimeout)
 	}
 	return newProblem(codeClientClosed, "write to the client: %v", err)
 }
@@ -202,11 +224,15 @@ func (e *exchange) setContentLength(length int64) {
 
 // writeJSON sets a Content-Length, so that HTTP/1.0 clients detect a truncation too.
 func (e *exchange) writeJSON(document any) error {
+	e.isMetadata = true
 	body, err := json.Marshal(document)
 	if err != nil {
 		return err
 	}
 	body = append(body, '\n')
+	if err := e.ResizeBuffer(0, cap(body)); err != nil {
+		return err
+	}
 	e.writer.Header().Set("Content-Type", "application/json")
 	e.setContentLength(int64(len(body)))
 	_, err = e.Write(body)

@@ -55,6 +55,7 @@ func serveChunks(e *exchange) error {
 	if e.request.Method == http.MethodHead {
 		return nil
 	}
+	e.isMetadata = true
 	return e.writeListing(position, chunks, limit)
 }
 

@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	"github.com/fathom-archive/chunksched/router"
 )
+
+// maxDetailLength, in characters, keeps a document from multiplying the text of a request.
+const maxDetailLength = 4096
 
 // code identifies a kind of failure. The values are part of the API.
 type code string
@@ -110,7 +114,7 @@ func (p *problem) Error() string { return p.Detail }
 
 func newProblem(kind code, format string, arguments ...any) *problem {
 	status := statusByCode[kind]
-	return &problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: kind, Detail: fmt.Sprintf(format, arguments...)}
+	return &problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: kind, Detail: fmt.Sprintf("%.*s", maxDetailLength, fmt.Sprintf(format, arguments...))}
 }
 
 // The refusal of an overloaded gateway is built once, because thousands are sent each second.
@@ -154,6 +158,7 @@ func (p *problem) write(writer http.ResponseWriter) {
 	if p.Status == http.StatusServiceUnavailable || p.Status == http.StatusTooManyRequests {
 		header.Set("Retry-After", "1")
 	}
+	setWriteDeadline(writer, time.Now().Add(shortResponseTimeout))
 	writer.WriteHeader(p.Status)
 	document := overloadDocument
 	if p != overloadProblem {

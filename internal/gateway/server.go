@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/router"
@@ -43,6 +44,7 @@ type server struct {
 	metrics    *metrics
 	queryCount atomic.Int64
 	querySlots *httpserver.ClientLimit
+	memory     memorybudget.Budget
 	gate       *admission.Gate
 	isDraining atomic.Bool
 	// drainCount is the part of queryCount that started before isDraining was set.
@@ -77,9 +79,9 @@ func (s *server) buildHandler(monitoring httpserver.Monitoring) http.Handler {
 		})
 	}
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		newProblem(codeUnknownRoute, "unknown path %q: expected one of %s", request.URL.Path, strings.Join(patterns, ", ")).write(writer)
+		newProblem(codeUnknownRoute, "unknown path %.200q: expected one of %s", request.URL.Path, strings.Join(patterns, ", ")).write(writer)
 	})
-	return mux
+	return s.limitRequests(mux)
 }
 
 func listAllowedMethods(method string) string {
@@ -101,6 +103,8 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 	observe := s.metrics.newObserver(route.name)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		startedAt := time.Now()
+		// HTTP/2 resets a stream at its deadline even when no write is in progress.
+		setWriteDeadline(writer, time.Time{})
 		current := &exchange{server: s, writer: writer, request: request, client: httpserver.ParseClient(request.RemoteAddr), status: http.StatusOK}
 		err := s.serveExchange(route, current)
 		if err == nil {

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"sync"
 
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -35,6 +36,8 @@ type rowStream struct {
 	*exchange
 	// withheld consists of rowEndBytes, and precedes the next bytes.
 	withheld []byte
+	// reservedSize is the greatest length of withheld so far.
+	reservedSize int
 }
 
 // streamAnswers concatenates the answers for the chunks that overlap keys.
@@ -42,7 +45,7 @@ func (e *exchange) streamAnswers(dataset *router.Dataset, keys keyRange, open ro
 	first := dataset.Lookup(keys.Start)
 	isSingleChunk := first != nil && keys.End <= first.End
 	stream := rowStream{exchange: e}
-	for reader, err := range router.OpenInOrder(e.request.Context(), e.listChunks(dataset, keys), open) {
+	for reader, err := range router.OpenInOrder(memorybudget.WithAccount(e.request.Context(), e), e.listChunks(dataset, keys), open) {
 		if err != nil {
 			return err
 		}
@@ -92,6 +95,12 @@ func (s *rowStream) sendUntilMidRow(data []byte) error {
 		if err := s.sendBytes(sendable); err != nil {
 			return err
 		}
+	}
+	if size := len(s.withheld) + len(data) - len(sendable); size > s.reservedSize {
+		if err := s.ResizeBuffer(s.reservedSize, size); err != nil {
+			return err
+		}
+		s.reservedSize = size
 	}
 	s.withheld = append(s.withheld, data[len(sendable):]...)
 	return nil

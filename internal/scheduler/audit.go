@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
@@ -28,11 +29,15 @@ const (
 	// responseTimeoutFactor times getTimeout limits the wait for a read's header. It exceeds
 	// the sum of the timeouts of the dial and the handshake.
 	responseTimeoutFactor = 3
+	// overloadAttemptCount reads, spread over the response timeout, must all be refused for overload before
+	// an audit fails. A current worker exempts audits from its limits, and an earlier one admits some read.
+	overloadAttemptCount = 200
 )
 
 var (
 	errRefusedRead    = errors.New("the worker refused the read")
 	errUnansweredRead = errors.New("the worker did not answer the read")
+	errOverloadedRead = errors.New("the worker claims to be overloaded")
 )
 
 // AuditWorker implements schedulercore.Output.
@@ -69,8 +74,11 @@ func (s *server) auditWorker(audit schedulercore.Audit) schedulercore.AuditResul
 // auditCopies blames the worker for an unanswered read only if probe succeeds afterwards,
 // which excludes a pause or a partition.
 func (c workerClient) auditCopies(ctx context.Context, copies []schedulercore.StoredChunk, probe func() error) schedulercore.AuditResult {
-	for _, chunk := range copies {
+	for index, chunk := range copies {
 		err := c.auditCopy(ctx, chunk)
+		if index == 0 && errors.Is(err, errOverloadedRead) {
+			err = c.repeatOverloadedAudit(ctx, chunk)
+		}
 		isIgnored := errors.Is(err, errUnansweredRead) && probe() == nil
 		switch {
 		case errors.Is(err, proof.ErrInvalid) || errors.Is(err, errRefusedRead) || isIgnored:
@@ -80,6 +88,19 @@ func (c workerClient) auditCopies(ctx context.Context, copies []schedulercore.St
 		}
 	}
 	return schedulercore.AuditResult{Outcome: schedulercore.AuditPassed}
+}
+
+// repeatOverloadedAudit tells a busy worker from one that never serves.
+func (c workerClient) repeatOverloadedAudit(ctx context.Context, chunk schedulercore.StoredChunk) (err error) {
+	for range overloadAttemptCount {
+		if !ctxtime.Sleep(ctx, c.responseTimeout/overloadAttemptCount) {
+			return ctx.Err()
+		}
+		if err = c.auditCopy(ctx, chunk); !errors.Is(err, errOverloadedRead) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w %d times in %s: %w", errRefusedRead, overloadAttemptCount, c.responseTimeout, err)
 }
 
 // auditCopy reads a random byte range and, from JSON Lines, a random key range.
@@ -126,7 +147,7 @@ func (c workerClient) verifyRead(ctx context.Context, path string, newVerifier f
 		_, err = io.Copy(io.Discard, io.LimitReader(newVerifier(response.Body), maxAuditReadBytes))
 		return err
 	case workerapi.StatusOverloaded, http.StatusServiceUnavailable:
-		return fmt.Errorf("the worker is overloaded: status %d", response.StatusCode)
+		return fmt.Errorf("%w: status %d", errOverloadedRead, response.StatusCode)
 	default:
 		return fmt.Errorf("%w with status %d", errRefusedRead, response.StatusCode)
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,13 +40,20 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 		rowsEnd  int64
 		expected schedulercore.AuditOutcome
 	}{
-		"honest":         {http.StatusOK, object, size, schedulercore.AuditPassed},
-		"alters bytes":   {http.StatusOK, bytes.ToUpper(object), size, schedulercore.AuditFailed},
-		"omits last row": {http.StatusOK, object, size - int64(len(row)), schedulercore.AuditFailed},
-		"refuses":        {workerapi.StatusNotHeld, object, size, schedulercore.AuditFailed},
-		"overloaded":     {workerapi.StatusOverloaded, object, size, schedulercore.AuditInconclusive},
+		"honest":             {http.StatusOK, object, size, schedulercore.AuditPassed},
+		"alters bytes":       {http.StatusOK, bytes.ToUpper(object), size, schedulercore.AuditFailed},
+		"omits last row":     {http.StatusOK, object, size - int64(len(row)), schedulercore.AuditFailed},
+		"refuses":            {workerapi.StatusNotHeld, object, size, schedulercore.AuditFailed},
+		"always overloaded":  {workerapi.StatusOverloaded, object, size, schedulercore.AuditFailed},
+		"always unavailable": {http.StatusServiceUnavailable, object, size, schedulercore.AuditFailed},
+		"mostly overloaded":  {http.StatusOK, object, size, schedulercore.AuditPassed},
 	} {
+		var requestCount atomic.Int64
 		address := pkitest.Serve(t, authority.Issue(pki.RoleWorker, "worker").ServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if name == "mostly overloaded" && requestCount.Add(1) < 100 {
+				writer.WriteHeader(workerapi.StatusOverloaded)
+				return
+			}
 			writer.WriteHeader(worker.status)
 			// A write fails once the scheduler has seen enough.
 			if strings.HasSuffix(request.URL.Path, workerapi.RowsProofSuffix) {
@@ -56,8 +64,11 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 			end, _ := strconv.ParseInt(request.FormValue(workerapi.EndParameter), 10, 64)
 			_ = proof.Encode(writer, bytes.NewReader(worker.object), bytes.NewReader(tree), size, start, end)
 		}))
-		result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []schedulercore.StoredChunk{chunk}})
-		assert.Equal(t, worker.expected, result.Outcome, "%s: %v", name, result.Err)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []schedulercore.StoredChunk{chunk}})
+			assert.Equal(t, worker.expected, result.Outcome, "%v", result.Err)
+		})
 	}
 }
 

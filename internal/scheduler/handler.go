@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect/v2/connectinprocess"
 	"connectrpc.com/connect/v2/connectproto"
 
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/dashboard"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
@@ -38,7 +39,7 @@ type controllerKey struct{}
 func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	require := s.credentials.Require
 
-	budget := newMemoryBudget()
+	budget := new(memorybudget.Budget)
 	apiServer := connect.NewServer(convertErrors, s.authorizeCaller, limitCalls(maxAPICalls, getCaller), limitMemory(budget, getCaller), s.routeToLeader)
 	api.RegisterSchedulerServiceHandler(apiServer, apiService{s})
 	getNode := func(ctx context.Context) pki.Identity {

@@ -2,10 +2,10 @@ package scheduler
 
 import (
 	"fmt"
-	"sync"
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
@@ -23,72 +23,39 @@ const (
 	unaccountedMemory = 64 << 10
 )
 
-// memoryScope is a set of callers that share a limit.
-type memoryScope struct {
-	description string
-	limit       int
-}
-
 // listMemoryScopes returns the narrowest scope first.
-func listMemoryScopes(identity pki.Identity) []memoryScope {
-	role := fmt.Sprintf("all %ss", identity.Role)
-	switch identity.Role {
-	case pki.RoleWorker:
-		return []memoryScope{{identity.String(), maxNodeMemory}, {fmt.Sprintf("operator %q", identity.Operator), maxOperatorMemory}, {role, maxNodeRoleMemory}}
-	case pki.RoleGateway:
-		return []memoryScope{{identity.String(), maxNodeMemory}, {role, maxNodeRoleMemory}}
-	default:
-		return []memoryScope{{identity.String(), maxClientMemory}, {role, maxClientRoleMemory}}
+func listMemoryScopes(identity pki.Identity) []memorybudget.Scope {
+	caller := memorybudget.Scope{Description: identity.String(), Limit: maxNodeMemory}
+	role := memorybudget.Scope{Description: fmt.Sprintf("all %ss", identity.Role), Limit: maxNodeRoleMemory}
+	if identity.Role == pki.RoleWorker {
+		return []memorybudget.Scope{caller, {Description: fmt.Sprintf("operator %q", identity.Operator), Limit: maxOperatorMemory}, role}
 	}
-}
-
-// memoryBudget holds the reserved bytes of each scope.
-type memoryBudget struct {
-	mutex         sync.Mutex
-	reservedBytes map[memoryScope]int
-}
-
-func newMemoryBudget() *memoryBudget { return &memoryBudget{reservedBytes: map[memoryScope]int{}} }
-
-// addBytes changes all scopes or none. It never fails for a negative byteCount.
-func (b *memoryBudget) addBytes(scopes []memoryScope, byteCount int) error {
-	if byteCount == 0 {
-		return nil
+	if identity.Role != pki.RoleGateway {
+		caller.Limit, role.Limit = maxClientMemory, maxClientRoleMemory
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for _, scope := range scopes {
-		if b.reservedBytes[scope]+byteCount > scope.limit {
-			return connect.Errorf(connect.CodeUnavailable, "the calls in progress of %s exceed the memory limit of %d MiB", scope.description, scope.limit>>20)
-		}
-	}
-	for _, scope := range scopes {
-		if b.reservedBytes[scope] += byteCount; b.reservedBytes[scope] == 0 {
-			delete(b.reservedBytes, scope)
-		}
-	}
-	return nil
+	return []memorybudget.Scope{caller, role}
 }
 
 // memoryReservation is the memory of one message and its response. It is not safe for concurrent use.
 type memoryReservation struct {
-	budget    *memoryBudget
-	scopes    []memoryScope
+	budget    *memorybudget.Budget
+	scopes    []memorybudget.Scope
 	byteCount int
 }
 
 // reserveBytes precedes the allocation. It never waits.
 func (r *memoryReservation) reserveBytes(byteCount int) error {
 	total := r.byteCount + byteCount
-	if limit := r.scopes[0].limit; total > limit {
+	if limit := r.scopes[0].Limit; total > limit {
 		return connect.Errorf(connect.CodeResourceExhausted,
 			"the message has too many elements: it needs at least %d MiB, above the memory limit of %d MiB", total>>20, limit>>20)
 	}
-	err := r.budget.addBytes(r.scopes, max(total, unaccountedMemory)-max(r.byteCount, unaccountedMemory))
-	if err == nil {
-		r.byteCount = total
+	err := r.budget.AddBytes(r.scopes, max(total, unaccountedMemory)-max(r.byteCount, unaccountedMemory))
+	if err != nil {
+		return connect.Errorf(connect.CodeUnavailable, "%v", err)
 	}
-	return err
+	r.byteCount = total
+	return nil
 }
 
 func (r *memoryReservation) releaseBytes() {

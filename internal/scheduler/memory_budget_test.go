@@ -12,12 +12,13 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestMemoryBudgetBoundsOperatorsAndRoles(t *testing.T) {
-	budget := newMemoryBudget()
+	budget := new(memorybudget.Budget)
 	var reservations []*memoryReservation
 	reserveAs := func(role pki.Role, operator string, byteCount int) error {
 		identity := pki.Identity{Role: role, Name: fmt.Sprint("node-", len(reservations)), Operator: operator}
@@ -38,7 +39,7 @@ func TestMemoryBudgetBoundsOperatorsAndRoles(t *testing.T) {
 	for _, reservation := range reservations {
 		reservation.releaseBytes()
 	}
-	assert.Empty(t, budget.reservedBytes)
+	assert.True(t, budget.IsEmpty())
 }
 
 func TestLargestImportFitsInMemoryLimit(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
@@ -56,7 +57,7 @@ func attachMessageReader(next http.Handler) http.Handler {
 }
 
 // limitMemory refuses a call whose messages do not fit in the budget of the identity that getIdentity returns.
-func limitMemory(budget *memoryBudget, getIdentity func(context.Context) pki.Identity) connect.ServerInterceptor {
+func limitMemory(budget *memorybudget.Budget, getIdentity func(context.Context) pki.Identity) connect.ServerInterceptor {
 	return func(next connect.ServerFunc) connect.ServerFunc {
 		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 			reader, isRemote := ctx.Value(messageReaderKey{}).(*messageReader)
@@ -103,7 +104,7 @@ func (s *limitedStream) Send(message any) error {
 func (r *messageReader) reserveResponse(encodedBytes int) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.current.reserveBytes(max(min(memoryPerByte*encodedBytes, r.current.scopes[0].limit)-r.current.byteCount, 0))
+	return r.current.reserveBytes(max(min(memoryPerByte*encodedBytes, r.current.scopes[0].Limit)-r.current.byteCount, 0))
 }
 
 // reserveResponse is for a handler that can block while it holds a large part of its response.

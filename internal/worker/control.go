@@ -2,7 +2,6 @@ package worker
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"time"
 )
@@ -63,9 +62,7 @@ func (w *worker) setLimits(changes LimitChanges) error {
 		return err
 	}
 	if limits.UploadLimit != previous.UploadLimit {
-		if err := w.replaceQueryServer(limits.UploadLimit); err != nil {
-			return fmt.Errorf("apply upload limit %g: %w", limits.UploadLimit, err)
-		}
+		w.queryServer.SetUploadLimit(limits.UploadLimit)
 	}
 	w.logger.Info("the operator has changed the limits", "limits", limits)
 	w.runEvent(func(now time.Duration) { w.core.SetSpec(w.buildSpec(limits), now) })

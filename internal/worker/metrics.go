@@ -42,7 +42,7 @@ func (w *worker) collectStatus(output chan<- prometheus.Metric) {
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	toNumber := map[bool]float64{true: 1}
-	status, served := w.getStatus(false), w.queryServer.Load().GetStatistics()
+	status, served := w.getStatus(false), w.queryServer.GetStatistics()
 	collect(gauge, "ready", "1 if the worker is in contact, reconciled and reachable, and its disk works.", toNumber[status.Problem == ""])
 	collect(gauge, "in_contact", "1 if the worker receives heartbeats and has its assignment.", toNumber[status.InContact])
 	collect(gauge, "disk_failed", "1 while file operations persistently fail or hang.", toNumber[status.DiskError != ""])

@@ -14,20 +14,16 @@ import (
 
 // ServeHTTP serves a request that has passed authorization.
 func (w *worker) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	w.queryServer.Load().ServeHTTP(writer, request)
+	w.queryServer.ServeHTTP(writer, request)
 }
 
-// replaceQueryServer applies uploadLimit to all later requests.
-func (w *worker) replaceQueryServer(uploadLimit float64) error {
-	server, err := queryserver.New(queryserver.Config{
+func (w *worker) createQueryServer(uploadLimit float64) (err error) {
+	w.queryServer, err = queryserver.New(queryserver.Config{
 		Store: w.store, UploadLimit: uploadLimit, QueryCapacity: w.config.QueryCapacity, EngineURL: w.config.EngineURL,
-		IsRefused: w.isRefused, OnCorrupt: w.reportCorruption, IsPeer: isPeer, WaitPeerBudget: w.waitPeerBudget,
+		IsRefused: w.isRefused, OnCorrupt: w.reportCorruption, GetCaller: getCaller, WaitPeerBudget: w.waitPeerBudget, FinishPeerUpload: w.finishPeerUpload,
 		GetMaxQueryDuration: func() time.Duration { return w.settings.Load().MaxQueryDuration },
 		GetContactAge:       w.getContactAge,
 	})
-	if err == nil {
-		w.queryServer.Store(server)
-	}
 	return err
 }
 
@@ -39,9 +35,9 @@ func (w *worker) getContactAge() time.Duration {
 	return time.Since(w.startedAt) - heartbeatAt
 }
 
-func isPeer(request *http.Request) bool {
+func getCaller(request *http.Request) pki.Identity {
 	identity, _ := pki.GetIdentity(request.Context())
-	return identity.Role == pki.RoleWorker
+	return identity
 }
 
 func (w *worker) isRefused(version uint64, query workerapi.StaleQuery) bool {
@@ -50,8 +46,11 @@ func (w *worker) isRefused(version uint64, query workerapi.StaleQuery) bool {
 	return w.core.IsRefused(version, query, time.Since(w.startedAt))
 }
 
-// waitPeerBudget charges the bytes as sent, because the query server writes and
-// flushes them next.
+func (w *worker) finishPeerUpload(byteCount int) {
+	w.runEvent(func(now time.Duration) { w.core.FinishUpload(int64(byteCount), now) })
+}
+
+// waitPeerBudget charges the bytes as outstanding, until finishPeerUpload.
 func (w *worker) waitPeerBudget(ctx context.Context, maxByteCount int) (int, error) {
 	for {
 		var granted int64

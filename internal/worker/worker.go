@@ -41,7 +41,7 @@ type worker struct {
 	schedulers  *controlstream.Client
 	stream      *controlstream.WorkerStream
 	fetcher     *fetcher
-	queryServer atomic.Pointer[queryserver.Server]
+	queryServer *queryserver.Server
 	// settings lets a query read the core's settings without mutex.
 	settings atomic.Pointer[settings.Settings]
 	metrics  metrics
@@ -106,7 +106,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	w.revokedNodes.Store(&state.RevokedNodes)
 	w.refusals.Store(state.Refusals)
 	credentials.SetRevokedNames(state.RevokedNodes)
-	if err := w.replaceQueryServer(state.Limits.UploadLimit); err != nil {
+	if err := w.createQueryServer(state.Limits.UploadLimit); err != nil {
 		return nil, err
 	}
 	if w.schedulers, err = controlstream.NewClient(credentials, w.logger); err != nil {

@@ -6,13 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 )
 
 // verifierBufferSize holds a frame after an incomplete line of ordinary length.
 const verifierBufferSize = 2 * proof.GroupSize
+
+const (
+	// maxUnreservedSize is the largest buffer that needs no MemoryLimit.ReserveBuffer.
+	maxUnreservedSize  = 128 << 10
+	bufferGrowthFactor = 4
+)
+
+// MemoryLimit bounds the buffers of long lines.
+type MemoryLimit interface {
+	// ReserveBuffer precedes the allocation of a buffer, which replaces the previous one. Read returns its error.
+	ReserveBuffer(size int) error
+}
 
 // Query names the rows with keys in [From, To) of a valid JSON Lines object.
 type Query struct {
@@ -23,6 +34,8 @@ type Query struct {
 	From, To int64
 	// ResumeOffset, if not zero, is the result of Verifier.GetResumeOffset for the same query.
 	ResumeOffset int64
+	// Memory may be nil.
+	Memory MemoryLimit
 }
 
 // Verifier is an io.Reader of the rows of a Query. Its source is the output of
@@ -154,7 +167,9 @@ func (v *Verifier) readLines() ([]byte, error) {
 	if carriedSize < len(v.buffer) {
 		v.buffer = append(v.buffer[:0], v.incompleteLine...)
 	}
-	v.buffer = slices.Grow(v.buffer, proof.GroupSize+1)
+	if err := v.growBuffer(carriedSize + proof.GroupSize + 1); err != nil {
+		return nil, err
+	}
 	count, err := v.span.Read(v.buffer[carriedSize : carriedSize+proof.GroupSize])
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -169,6 +184,20 @@ func (v *Verifier) readLines() ([]byte, error) {
 	}
 	v.incompleteLine = v.buffer[size:]
 	return v.buffer[:size], nil
+}
+
+func (v *Verifier) growBuffer(minSize int) error {
+	if minSize <= cap(v.buffer) {
+		return nil
+	}
+	size := max(minSize, min(bufferGrowthFactor*cap(v.buffer), MaxLineSize+verifierBufferSize))
+	if size > maxUnreservedSize && v.query.Memory != nil {
+		if err := v.query.Memory.ReserveBuffer(size); err != nil {
+			return err
+		}
+	}
+	v.buffer = append(make([]byte, 0, size), v.buffer...)
+	return nil
 }
 
 // trimLeadingRow removes the row that precedes the answer. It permits only one, or a

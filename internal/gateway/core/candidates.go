@@ -37,6 +37,8 @@ type candidate struct {
 	state       candidateState
 	// failure is the outcome of the last failed attempt.
 	failure Outcome
+	// wasBusy means that the failure ended a transfer while the worker was completing others.
+	wasBusy bool
 }
 
 // refreshCandidates adds the version's replicas in the pinned and the newest
@@ -147,4 +149,14 @@ func (r *Read) drawFraction() float64 { return float64(r.random.Uint64()>>11) / 
 
 func (r *Read) hasCandidate(state candidateState) bool {
 	return slices.ContainsFunc(r.candidates, func(entry candidate) bool { return entry.state == state })
+}
+
+func (r *Read) resetFailedCandidates() {
+	for index := range r.candidates {
+		if entry := &r.candidates[index]; entry.state == candidateFailed {
+			entry.state = candidateReady
+		}
+	}
+	// Exclude again any worker that was revoked while its attempt was pending.
+	r.refreshedFrom = nil
 }

@@ -265,13 +265,15 @@ func TestUnreachableWorkerIsReportedUntilProbeSucceeds(t *testing.T) {
 	read := startRead(h.Selector(), fleet, 0, 0)
 	refused := read.attempts[0].worker.ID
 	read.finishLast(gatewaycore.Unreachable)
+	read.finishLast(gatewaycore.Succeeded)
+	control := read.attempts[1].worker.ID
 	for range 2 {
 		h.advanceTime(heartbeatInterval)
 		h.acknowledge(h.getLastReport().Sequence, 1)
 		assert.Equal(t, []uint32{refused}, h.getLastReport().UnreachableWorkers)
 		h.Selector().ProbeFinished(refused, false)
 	}
-	assert.Equal(t, []uint32{refused, refused}, h.probed)
+	assert.Equal(t, []uint32{refused, control, refused, control}, h.probed)
 	assert.Equal(t, refused, h.Selector().RankReplicas(newRequest(fleet, 0), h.now)[2].ID)
 
 	h.Selector().ProbeFinished(refused, true)

@@ -23,7 +23,9 @@ type ejection struct {
 	id uint32
 	// unreachable is true if the last connection attempt or probe failed.
 	unreachable bool
-	probeAt     time.Duration
+	// unreachableAt is when a read first found that.
+	unreachableAt time.Duration
+	probeAt       time.Duration
 	// fault is nil, or is reported until faultExpiresAt.
 	fault          *pb.WorkerFault
 	faultExpiresAt time.Duration
@@ -61,7 +63,7 @@ func (s *Selector) recordUnreachable(id uint32, now time.Duration) {
 	s.workers[id] = health
 	entry := s.ejectWorker(id, now)
 	if !entry.unreachable {
-		entry.unreachable, entry.probeAt = true, now
+		entry.unreachable, entry.unreachableAt, entry.probeAt = true, now, now
 	}
 }
 
@@ -130,14 +132,42 @@ func (s *Selector) startProbes(probe func(*snapshot.Worker), now time.Duration) 
 			entry.probeAt = now + interval
 			probe(worker)
 		}
-		if entry.unreachable {
+		// A gateway that reaches no other worker either has a fault of its own.
+		if entry.unreachable && s.reachedAt >= max(entry.unreachableAt, now-newest.Settings().SilenceTimeout()) {
 			unreachable = append(unreachable, entry.id)
 		}
 		if entry.fault != nil {
 			faults = append(faults, entry.fault)
 		}
 	}
+	if now-s.reachedAt >= newest.Settings().HeartbeatInterval && slices.ContainsFunc(s.ejections, func(entry ejection) bool { return entry.unreachable }) {
+		s.startControlProbe(probe, now)
+	}
 	return unreachable, faults
+}
+
+// startControlProbe tests the gateway's own network on the last worker reached, or else on each in turn.
+func (s *Selector) startControlProbe(probe func(*snapshot.Worker), now time.Duration) {
+	var candidates []*snapshot.Worker
+	for worker := range s.Snapshot().Workers() {
+		switch {
+		case worker.Liveness != pb.Liveness_LIVENESS_ALIVE || s.workers[worker.ID].ejected:
+		case worker.ID == s.reachedWorker && now-s.reachedAt < s.Snapshot().Settings().SilenceTimeout():
+			probe(worker)
+			return
+		default:
+			candidates = append(candidates, worker)
+		}
+	}
+	if len(candidates) > 0 {
+		probe(candidates[s.probeRoundCount%len(candidates)])
+	}
+}
+
+func (s *Selector) recordReached(id uint32, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reachedWorker, s.reachedAt = id, now
 }
 
 // forgetRemovedWorkers leaves no probe due for a worker that newest lacks or revokes.

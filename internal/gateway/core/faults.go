@@ -67,10 +67,20 @@ func (r *Read) Complete(now time.Duration) {
 	}
 	for index, entry := range r.candidates {
 		hasRefused := entry.failure == Missing || entry.failure == Broken
-		if hasRefused && index != r.winner && r.isStillListed(entry.worker.ID) {
+		switch {
+		case !hasRefused || index == r.winner || !r.isStillListed(entry.worker.ID):
+		case entry.failure == Broken && (entry.wasBusy || r.selector.isCongested()):
+			// Congestion at either end stalls the transfers of a healthy worker.
+			r.selector.RecordUnansweredRead(entry.worker.ID, r.request.Chunk.Version)
+		default:
 			r.selector.recordRefusal(entry.worker.ID, r.request.Chunk.Version, now)
 		}
 	}
+}
+
+// isCongested reports whether this gateway's reads are slow at most workers.
+func (s *Selector) isCongested() bool {
+	return s.throughput.getMean() < minExpectedThroughput/slowdownFactor || time.Duration(s.latencies.baseline.Load()) > s.getHeartbeatInterval()/minBypassDivisor
 }
 
 // isStillListed reports whether the worker is known to be listed for the version now.

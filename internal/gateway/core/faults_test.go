@@ -39,6 +39,46 @@ func TestOnlyPersistentRefusalsOfServedReadsAreFaults(t *testing.T) {
 	assert.Empty(t, newServingHarness(fleet).runReads(10*time.Second, false, outcomes{gatewaycore.Overloaded, gatewaycore.Rejected}), "for valid reasons")
 }
 
+func TestWorkerThatIsAlwaysOverloadedIsAudited(t *testing.T) {
+	h := newServingHarness(buildFleet(t, 3, 1))
+	for len(h.getLastReport().UnansweredReads) == 0 {
+		require.Less(t, h.now, time.Minute)
+		require.Empty(t, h.runReads(time.Second, false, [3]gatewaycore.Outcome{gatewaycore.Overloaded}))
+	}
+	assert.EqualValues(t, 1, h.getLastReport().UnansweredReads[0].Worker)
+}
+
+func TestCongestedGatewayReportsNoBrokenReadAsAFault(t *testing.T) {
+	for throughput, expectedFaultCount := range map[int]int{10e3: 0, 10e6: 2} {
+		h := newServingHarness(buildFleet(t, 3, 1))
+		read := startRead(h.Selector(), h.Snapshot(), 1, h.now)
+		read.finishLast(gatewaycore.Succeeded)
+		for range 60 {
+			read.ObserveTransfer(throughput, time.Second, 0, h.now)
+		}
+		for range 60 {
+			h.runReads(time.Second, false, [3]gatewaycore.Outcome{gatewaycore.Broken, gatewaycore.Broken})
+			h.ProbeFinished(1, true, h.now)
+			h.ProbeFinished(2, true, h.now)
+		}
+		assert.Len(t, h.getLastReport().WorkerFaults, expectedFaultCount)
+	}
+}
+
+func TestGatewayThatReachesNoWorkerReportsNone(t *testing.T) {
+	h := newServingHarness(buildFleet(t, 24, 1))
+	read := startRead(h.Selector(), h.Snapshot(), 1, h.now)
+	for range 3 {
+		read.finishLast(gatewaycore.Unreachable)
+	}
+	h.advanceTime(heartbeatInterval)
+	require.Empty(t, h.getLastReport().UnreachableWorkers)
+	require.Len(t, h.probed, 4, "three replicas and a control")
+	h.ProbeFinished(h.probed[3], true, h.now)
+	h.advanceTime(heartbeatInterval)
+	assert.Len(t, h.getLastReport().UnreachableWorkers, 3)
+}
+
 func TestFaultOutlastsProbesAndThenExpires(t *testing.T) {
 	h := newServingHarness(buildFleet(t, 3, 1))
 	require.Len(t, h.runReads(3*time.Second, false, [3]gatewaycore.Outcome{gatewaycore.InvalidProof}), 1)

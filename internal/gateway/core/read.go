@@ -19,6 +19,8 @@ const (
 	// bypassHedgeDelays makes the bypass delay grow with the fleet's latency, so that
 	// general overload does not multiply the reads.
 	bypassHedgeDelays = 4
+	// overloadAttemptTimeouts is how long a started answer waits for an overloaded replica.
+	overloadAttemptTimeouts = 4
 )
 
 // Read is the state machine of one chunk read. It tries every replica before it
@@ -45,6 +47,10 @@ type Read struct {
 	// A slow winner, of which there have been replacementCount, is kept until replaceableAt.
 	replaceableAt    time.Duration
 	replacementCount int
+	// replacementEndsAt is zero unless the winner's transfer is kept while faster replicas are asked.
+	replacementEndsAt time.Duration
+	// requiredSpeedup is how much faster than the winner a replacement must promise to be.
+	requiredSpeedup float64
 
 	// Each timer is Never unless it is running.
 	hedgeAt, bypassAt, retryAt time.Duration
@@ -81,6 +87,10 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		r.failRead(ErrDeadline)
 		return
 	}
+	if r.IsReplacing() {
+		r.continueReplacement(now)
+		return
+	}
 	next, _ := r.chooseCandidate(now)
 	if next != nil {
 		r.startAttempt(next, kind, now)
@@ -96,7 +106,7 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	hasTimedOut := now-r.failingSince >= r.selector.Snapshot().Settings().AttemptTimeout()
 	// backoffTime already includes the wait for a scheduled round.
 	hasRoundLeft := r.retryAt != timeline.Never || r.backoffTime < retryHeartbeats*r.selector.getHeartbeatInterval()
-	mayRetry := !hasTimedOut && hasRoundLeft
+	mayRetry := !hasTimedOut && hasRoundLeft || r.mustAwaitCapacity(now)
 	switch {
 	case r.hasCandidate(candidateFailed) && mayRetry:
 		r.scheduleRound(now)
@@ -106,6 +116,12 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	default:
 		r.failRead(ErrNoReplica)
 	}
+}
+
+func (r *Read) mustAwaitCapacity(now time.Duration) bool {
+	isOverloaded := func(entry candidate) bool { return entry.state == candidateFailed && entry.failure == Overloaded }
+	return r.request.IsAnswerStarted != nil && r.request.IsAnswerStarted.Load() && slices.ContainsFunc(r.candidates, isOverloaded) &&
+		now-r.failingSince < overloadAttemptTimeouts*r.selector.Snapshot().Settings().AttemptTimeout()
 }
 
 // scheduleRound waits longest if the budget is empty, so that the reads that pile up
@@ -183,6 +199,10 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 		}
 		r.discountPause(now)
 		r.recordFailure(entry, outcome, 0, now)
+		if !r.request.Engine && (outcome == Overloaded || outcome == Broken) && !r.selector.hasRecentCompletion(entry.worker.ID, now) {
+			// Only an audit can tell an overloaded worker from one that never serves.
+			r.selector.RecordUnansweredRead(entry.worker.ID, r.request.Chunk.Version)
+		}
 		r.continueRead(RetryAttempt, now)
 		break
 	}
@@ -205,7 +225,7 @@ func (r *Read) acceptWinner(index int, now time.Duration) {
 }
 
 func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now time.Duration) {
-	entry.state, entry.failure = candidateFailed, outcome
+	entry.state, entry.failure, entry.wasBusy = candidateFailed, outcome, false
 	switch outcome {
 	case InvalidProof:
 		entry.state = candidateExcluded
@@ -226,6 +246,7 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 
 // Cancel abandons all pending attempts and stops the timers.
 func (r *Read) Cancel() {
+	r.replacementEndsAt = 0
 	r.active, r.hedgeAt, r.bypassAt, r.retryAt = false, timeline.Never, timeline.Never, timeline.Never
 	for index := range r.candidates {
 		if entry := &r.candidates[index]; entry.state == candidatePending {
@@ -263,6 +284,9 @@ func (r *Read) NextDeadline() time.Duration {
 		return timeline.Never
 	}
 	deadline := min(r.request.Deadline, r.hedgeAt, r.bypassAt, r.retryAt)
+	if r.IsReplacing() {
+		deadline = min(deadline, r.replacementEndsAt)
+	}
 	for index := range r.candidates {
 		deadline = min(deadline, r.getAttemptDeadline(&r.candidates[index]))
 	}
@@ -275,17 +299,11 @@ func (r *Read) Tick(now time.Duration) {
 		return
 	}
 	r.discountPause(now)
-	mustContinue := now >= r.request.Deadline
+	mustContinue := now >= r.request.Deadline || r.IsReplacing() && now >= r.replacementEndsAt
 	if now >= r.retryAt {
 		r.retryAt, mustContinue = timeline.Never, true
 		r.roundCount++
-		for index := range r.candidates {
-			if entry := &r.candidates[index]; entry.state == candidateFailed {
-				entry.state = candidateReady
-			}
-		}
-		// Exclude again any worker that was revoked while its attempt was pending.
-		r.refreshedFrom = nil
+		r.resetFailedCandidates()
 	}
 	for index := range r.candidates {
 		if entry := &r.candidates[index]; now >= r.getAttemptDeadline(entry) {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
@@ -82,6 +83,9 @@ type ReadRequest struct {
 	Engine bool
 	// Stale marks a stale query, whose replicas may rightly have been deleted.
 	Stale bool
+	// IsAnswerStarted, if not nil, is true once the client has a byte of the query's answer. A failure then
+	// aborts that answer, so the read waits longer for an overloaded replica.
+	IsAnswerStarted *atomic.Bool
 	// Operator, if not empty, limits the read to the workers of that operator.
 	Operator string
 	// IsSkipped, if not nil, selects the replicas on which no attempt starts for now.

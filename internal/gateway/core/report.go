@@ -41,6 +41,9 @@ func (c *Core) CountReads(version uint64, readCount uint32) { c.reads.Add(versio
 // suspect until a report omits it, so a successful probe advances the next report.
 func (c *Core) ProbeFinished(id uint32, isReachable bool, now time.Duration) {
 	c.selector.ProbeFinished(id, isReachable)
+	if isReachable {
+		c.selector.recordReached(id, now)
+	}
 	_, wasReported := slices.BinarySearch(c.reportedUnreachable, id)
 	if wasReported && isReachable {
 		c.earlyReportAt = min(c.earlyReportAt, now+c.settings.HeartbeatInterval/maxReportsPerHeartbeat)

@@ -14,6 +14,7 @@ func TestSuccessfulProbeIsReportedBeforeTheNextHeartbeat(t *testing.T) {
 	read := startRead(h.Selector(), fleet, 0, 0)
 	refused := read.attempts[0].worker.ID
 	read.finishLast(gatewaycore.Unreachable)
+	read.finishLast(gatewaycore.Succeeded)
 	h.advanceTime(heartbeatInterval)
 	sequence := h.getLastReport().Sequence
 

@@ -65,13 +65,16 @@ type Selector struct {
 	// ejections are sorted by ID. They are exactly the workers whose health has ejected set.
 	ejections       []ejection
 	probeRoundCount int
+	// reachedWorker was the last to answer a read or a probe, at reachedAt.
+	reachedWorker uint32
+	reachedAt     time.Duration
 	// These have at most one entry for each worker, and are emptied by each report.
 	unansweredReads, outvotedReads []*pb.WorkerFault
 }
 
 // NewSelector returns a selector without observations. site may be empty.
 func NewSelector(newest *snapshot.Snapshot, site string) *Selector {
-	s := &Selector{site: site, workers: map[uint32]workerHealth{}}
+	s := &Selector{site: site, workers: map[uint32]workerHealth{}, reachedAt: unknownTime}
 	s.newest.Store(newest)
 	return s
 }
@@ -154,6 +157,7 @@ func (s *Selector) addPending(id uint32, change int32) {
 func (s *Selector) recordLatency(id uint32, latency, now time.Duration) {
 	s.latencies.addSample(latency)
 	s.updateHealth(id, func(health workerHealth) workerHealth {
+		s.reachedWorker, s.reachedAt = id, now
 		if s.hasRecentSample(health, now) {
 			latency = (latency + health.latency) / 2
 		}
@@ -175,6 +179,13 @@ func (s *Selector) recordCompletion(id uint32, now time.Duration) {
 	if wasEjected {
 		s.ProbeFinished(id, true)
 	}
+}
+
+func (s *Selector) hasRecentCompletion(id uint32, now time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	reachableUntil := s.workers[id].reachableUntil
+	return reachableUntil > 0 && now < reachableUntil+s.Snapshot().Settings().SilenceTimeout()
 }
 
 // recordOverload lowers the worker's share of the reads. Overload is not a reason to eject.

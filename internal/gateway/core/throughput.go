@@ -13,6 +13,9 @@ const (
 	// slowdownFactor is how much faster another replica must promise to be before
 	// a read leaves a worker in mid-stream.
 	slowdownFactor = 4
+	// longSlowdownFactor applies to a transfer that needs more than an attempt timeout or a
+	// quarter of the query's remaining time, and lateSlowdownFactor to one that would miss the deadline.
+	longSlowdownFactor, lateSlowdownFactor = 2, 1.25
 	// minExpectedThroughput is the least that an unmeasured replica is expected to send, in
 	// bytes per second, so that slow workers cannot make themselves the standard.
 	minExpectedThroughput = 1 << 20
@@ -46,7 +49,7 @@ func (r *Read) CountBufferedBytes(byteCount int) { r.sampleBytes += int64(byteCo
 
 // ObserveTransfer records that the driver waited for byteCount bytes of the
 // winner's answer, of which remaining are still to come. It returns true if the
-// winner is so slow that the driver must abandon it and call ReplaceSlowWinner.
+// winner is so slow that the driver must call ReplaceSlowWinner.
 //
 // A replica is expected to have the typical throughput until this read has
 // measured it. So if all are slow, the read tries each once and keeps a fast one.
@@ -63,22 +66,39 @@ func (r *Read) ObserveTransfer(byteCount int, waited time.Duration, remaining in
 	r.candidates[r.winner].throughput = throughput
 	// A new request does not pay for an answer that ends within another window.
 	isWorthReplacing := isWindowFull && float64(remaining) > throughput*window.Seconds()
+	r.requiredSpeedup = r.chooseRequiredSpeedup(float64(remaining)/throughput, now)
 	isSlow := isWorthReplacing && now >= r.replaceableAt && r.findFasterCandidate(now) != nil
 	r.selector.throughput.addSample(throughput)
 	return isSlow
 }
 
-// findFasterCandidate considers the replicas that are expected to have slowdownFactor
+func (r *Read) chooseRequiredSpeedup(remainingSeconds float64, now time.Duration) float64 {
+	available := r.request.Deadline - now
+	switch {
+	case remainingSeconds > available.Seconds():
+		return lateSlowdownFactor
+	case remainingSeconds > min(available/4, r.selector.Snapshot().Settings().AttemptTimeout()).Seconds():
+		return longSlowdownFactor
+	}
+	return slowdownFactor
+}
+
+// findFasterCandidate considers the replicas that are expected to have requiredSpeedup
 // times the winner's throughput. It returns the fastest of the lowest tier, or nil.
 func (r *Read) findFasterCandidate(now time.Duration) (best *candidate) {
 	r.refreshCandidates()
-	required := slowdownFactor * r.candidates[r.winner].throughput
+	required := r.requiredSpeedup * r.candidates[r.winner].throughput
 	typical := max(r.selector.throughput.getMean(), minExpectedThroughput)
+	if r.requiredSpeedup < slowdownFactor {
+		// Beside so long a transfer, a measurement of every replica costs little.
+		typical = math.MaxFloat64
+	}
 	bestTier, bestThroughput := tierDead, math.Inf(1)
 	for index := range r.candidates {
 		entry := &r.candidates[index]
 		expected := cmp.Or(entry.throughput, typical)
-		if entry.state == candidateExcluded || expected <= required || r.isSkipped(entry.worker) {
+		isUnavailable := entry.state == candidateExcluded || r.IsReplacing() && entry.state != candidateReady
+		if isUnavailable || expected <= required || r.isSkipped(entry.worker) {
 			continue
 		}
 		entryTier, _ := r.selector.rateWorker(entry.worker, now)
@@ -89,8 +109,8 @@ func (r *Read) findFasterCandidate(now time.Duration) (best *candidate) {
 	return best
 }
 
-// ReplaceSlowWinner continues on a faster replica. The slow one stays a candidate, so
-// the read returns to it if the others fail or hang. A replacement ends one transfer for
+// ReplaceSlowWinner asks the faster replicas. The driver keeps the winner's transfer, and continues
+// it if IsReplacing becomes false without another winner. A replacement ends one transfer for
 // each that it starts, so it needs no token: an empty budget must not bind a read to a trickle.
 func (r *Read) ReplaceSlowWinner(now time.Duration) {
 	r.active = true
@@ -99,12 +119,26 @@ func (r *Read) ReplaceSlowWinner(now time.Duration) {
 	r.replacementCount++
 	r.selector.recordOverload(r.candidates[r.winner].worker.ID, now)
 	r.selector.recordFailedAttempt(r.candidates[r.winner].worker.ID, 0, now)
+	r.replacementEndsAt = now + r.selector.Snapshot().Settings().SilenceTimeout()
+	r.resetFailedCandidates()
+	r.continueReplacement(now)
+}
+
+// IsReplacing reports whether ReplaceSlowWinner is still waiting for an answer.
+func (r *Read) IsReplacing() bool { return r.replacementEndsAt != 0 }
+
+func (r *Read) continueReplacement(now time.Duration) {
 	faster := r.findFasterCandidate(now)
-	if faster == nil {
-		r.continueRead(RetryAttempt, now)
-		return
+	switch {
+	case now >= r.replacementEndsAt:
+		// The transfer pauses during each such wait.
+		r.replaceableAt = now + r.selector.getHeartbeatInterval()/2<<maxReplacementDoublings
+		r.Cancel()
+	case faster != nil:
+		r.startAttempt(faster, HedgeAttempt, now)
+		// A hedge goes to whoever sends a header first, which may be the slow worker.
+		r.hedgeAt = timeline.Never
+	case !r.hasCandidate(candidatePending):
+		r.Cancel()
 	}
-	r.startAttempt(faster, HedgeAttempt, now)
-	// A hedge goes to whoever sends a header first, which may be the slow worker.
-	r.hedgeAt = timeline.Never
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 )
 
@@ -26,7 +27,7 @@ func streamAnswer(t *testing.T, throughputs ...int) (history []int) {
 			history = append(history, byWorker[worker])
 		}
 		h.now += time.Second
-		if h.ObserveTransfer(byWorker[worker], time.Second, 1<<40, h.now) {
+		if h.ObserveTransfer(byWorker[worker], time.Second, 10*int64(byWorker[worker]), h.now) {
 			h.ReplaceSlowWinner(h.now)
 		}
 	}
@@ -40,22 +41,44 @@ func TestSlowWinnerIsReplacedWithoutOscillation(t *testing.T) {
 	assert.Equal(t, []int{9000, 100, 10, 9000}, streamAnswer(t, 9000, 100, 10), "even slower workers")
 }
 
-func TestReadReturnsToSlowWorkerIfOthersFail(t *testing.T) {
+func startSlowRead(t *testing.T) *readHarness {
 	fleet := buildFleet(t, 3, 1)
 	h := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 1, 0)
 	h.finishLast(gatewaycore.Succeeded)
-	slow := h.attempts[0].worker
-	assert.False(t, h.ObserveTransfer(100, time.Minute, 1, h.now), "the answer is nearly complete")
-	for range 10 {
-		if !h.ObserveTransfer(100, time.Minute, 1<<40, h.now) {
-			assert.LessOrEqual(t, len(h.attempts), 5)
-			return
-		}
-		for h.ReplaceSlowWinner(h.now); h.attempts[len(h.attempts)-1].worker != slow; {
-			h.finishLast(gatewaycore.Missing)
+	return h
+}
+
+func TestReadKeepsSlowTransferIfOthersFail(t *testing.T) {
+	for outcome, expectedAttemptCount := range map[gatewaycore.Outcome]int{gatewaycore.Missing: 3, gatewaycore.Overloaded: 21} {
+		h := startSlowRead(t)
+		assert.False(t, h.ObserveTransfer(100, time.Minute, 1, h.now), "the answer is nearly complete")
+		for ; h.now < 10*time.Minute && h.ObserveTransfer(100, time.Minute, 1<<40, h.now); h.now += time.Minute {
+			h.ReplaceSlowWinner(h.now)
+			h.finishLast(outcome)
+			h.finishLast(outcome)
 			require.NoError(t, h.err)
+			require.Equal(t, timeline.Never, h.NextDeadline(), "the read must not wait for another answer")
 		}
-		h.finishLast(gatewaycore.Succeeded)
+		assert.Len(t, h.attempts, expectedAttemptCount)
 	}
-	t.Fatal("the read keeps leaving its only usable replica")
+}
+
+func TestSlowWorkerDoesNotBypassItsReplacement(t *testing.T) {
+	h := startSlowRead(t)
+	require.True(t, h.ObserveTransfer(100, time.Minute, 1<<20, h.now))
+	h.ReplaceSlowWinner(h.now)
+	for h.NextDeadline() < 5*time.Second {
+		h.now = h.NextDeadline()
+		h.Tick(h.now)
+	}
+	require.Len(t, h.attempts, 3)
+	assert.True(t, h.finish(1, gatewaycore.Succeeded))
+}
+
+func TestLongTransferMeasuresOtherReplicas(t *testing.T) {
+	for _, throughput := range []int{330e3, 5e6} {
+		h := startSlowRead(t)
+		assert.False(t, h.ObserveTransfer(throughput, time.Second, 10*int64(throughput), h.now))
+		assert.True(t, h.ObserveTransfer(throughput, time.Second, 100*int64(throughput), h.now))
+	}
 }

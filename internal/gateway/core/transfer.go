@@ -33,8 +33,12 @@ func (r *Read) FailTransfer(outcome Outcome, progressed bool, now time.Duration)
 	if progressed {
 		r.restartRetryPeriod()
 		winner.stalledTime = 0
+	} else {
+		// A header alone must not draw the read away from a working transfer again.
+		winner.throughput = 1
 	}
 	r.recordFailure(winner, outcome, 0, now)
+	winner.wasBusy = r.selector.hasRecentCompletion(winner.worker.ID, now)
 	if winner.stalledTime >= retryHeartbeats*r.selector.getHeartbeatInterval() {
 		winner.state = candidateExcluded
 	}

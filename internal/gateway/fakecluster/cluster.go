@@ -119,11 +119,17 @@ func (c *Cluster) PutChunks(bounds ...int64) uint64 {
 		delta.LastVersion++
 		stored := c.getContent(delta.LastVersion, bounds[index], end)
 		delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{
-			Version: delta.LastVersion, Dataset: Dataset, Start: bounds[index], End: end, Size: (end - bounds[index]) * RowSize,
+			Version: delta.LastVersion, Dataset: Dataset, Start: bounds[index], End: end, Size: int64(len(stored.data)),
 			Replicas: []uint32{1, 2, 3}, VisibleFrom: number, Sha256: stored.sha256[:], Root: stored.root[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES,
 		})
 	}
 	return c.Publish(delta)
+}
+
+// PutLargeRow publishes the chunk [0, 1), whose only row has size bytes.
+func (c *Cluster) PutLargeRow(size int) {
+	c.contents.Store(c.Snapshot().LastVersion()+1, newContent(fmt.Appendf(nil, "{\"key\":0,\"text\":%q}\n", bytes.Repeat([]byte("x"), size-len(`{"key":0,"text":""}`)-1))))
+	c.PutChunks(0, 1)
 }
 
 // FormatRows returns the rows of a version with keys in [from, to). Every key has one row.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type Fault struct {
 	Stall bool
 	// TrickleInterval, if not zero, precedes each byte of the body.
 	TrickleInterval time.Duration
+	// TrickleSize, if not zero, is the number of bytes after each TrickleInterval.
+	TrickleSize int
 	// Alter, if not nil, modifies a copy of the chunk's bytes, from which the worker then
 	// builds its tree and its answer. For an engine, it modifies the answer.
 	Alter func(data []byte) []byte
@@ -119,6 +122,9 @@ func (w *Worker) serveChunk(writer *faultyWriter, request *http.Request, chunk *
 		stored = newContent(fault.Alter(bytes.Clone(stored.data)))
 	}
 	rowsStart, rowsEnd := (from+fault.DroppedFirstRows-chunk.Start)*RowSize, (to-fault.DroppedLastRows-chunk.Start)*RowSize
+	if to-fault.DroppedLastRows == chunk.End {
+		rowsEnd = chunk.Size
+	}
 	data, tree := bytes.NewReader(stored.data), bytes.NewReader(stored.tree)
 	var answer bytes.Buffer
 	switch suffix {
@@ -150,11 +156,11 @@ type faultyWriter struct {
 
 func (w *faultyWriter) Write(data []byte) (int, error) {
 	if w.fault.TrickleInterval > 0 {
-		for index := range data {
+		for part := range slices.Chunk(data, max(w.fault.TrickleSize, 1)) {
 			time.Sleep(w.fault.TrickleInterval)
-			_, _ = w.ResponseWriter.Write(data[index : index+1])
+			_, _ = w.ResponseWriter.Write(part)
 			if err := http.NewResponseController(w.ResponseWriter).Flush(); err != nil {
-				return index, err
+				return 0, err
 			}
 		}
 		return len(data), nil

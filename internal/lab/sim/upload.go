@@ -94,6 +94,8 @@ func (u *upload) receive(any) {
 		limit, nextAt = min(limit, peer.host.getSlowPieceSize()), s.now+s.settings.Cycle/piecesPerCycle
 	}
 	granted, retryAt := peer.worker.ChargeUpload(limit, peer.readClock())
+	// The simulated network has no send buffers.
+	peer.worker.FinishUpload(granted, peer.readClock())
 	if granted < limit {
 		nextAt = max(nextAt, retryAt-peer.clockOffset)
 	}

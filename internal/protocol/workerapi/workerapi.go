@@ -42,6 +42,10 @@ const (
 	RowsContentType  = "application/x-ndjson"
 )
 
+// MinPreemptedStall is how long a gateway must have left a response unread before a worker
+// that is short of memory may abort it.
+const MinPreemptedStall = 2 * time.Second
+
 // ContactAgeHeader is the time since the worker's last heartbeat from a scheduler, in
 // the syntax of time.ParseDuration.
 const ContactAgeHeader = "Chunksched-Contact-Age"

@@ -59,7 +59,7 @@ const (
 	AuditPassed AuditOutcome = "passed"
 	// AuditFailed means that the worker refused or ignored a read, or sent an invalid proof.
 	AuditFailed AuditOutcome = "failed"
-	// AuditInconclusive means that the worker was unreachable or overloaded.
+	// AuditInconclusive means that the worker was unreachable, or overloaded after it had served a copy.
 	AuditInconclusive AuditOutcome = "inconclusive"
 )
 

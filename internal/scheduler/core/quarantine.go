@@ -17,7 +17,7 @@ import (
 // This file decides whose copies count toward no floor. A worker is quarantined on its
 // own statement (a disk error or a false root), after a failed audit, or when several
 // gateways report it at once. The report of one gateway, or of any number of workers,
-// only starts an audit. Only a passed audit ends a quarantine.
+// only starts an audit. Only a passed audit ends the quarantine of a worker that can prove reads.
 
 const (
 	minAccusingGateways = 2
@@ -184,6 +184,11 @@ func (l *leader) reviewFaultRecord(step *planner.Step, record *faultRecord) {
 	case record.verdict != nil:
 		l.addVerdict(step, record)
 	case record.isAuditing || now < record.nextAuditAt:
+	case worker.IsQuarantined() && isOutdated(worker):
+		// It cannot pass an audit. Gateways report it again if the fault persists.
+		if !l.state.AreProofsRequired() && worker.QuarantineReason != outdatedReason && worker.IsConnected() && l.canRelease(worker, now) {
+			record.verdict = new("")
+		}
 	case worker.IsQuarantined():
 		if l.canRelease(worker, now) {
 			l.startAudit(record, now)

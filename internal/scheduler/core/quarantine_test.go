@@ -110,6 +110,15 @@ func TestFailedAuditQuarantinesUntilOnePasses(t *testing.T) {
 	assert.True(t, h.getRecord(0).IsEligible())
 }
 
+func TestOutdatedWorkerIsReleasedWithoutAnAudit(t *testing.T) {
+	h := newUpgradedHarness(t)
+	h.reportFaults(h.buildFaults(0), h.machine.State().Number(), "a", "b")
+	h.runFor(20 * time.Second)
+	require.True(t, h.getRecord(0).IsQuarantined())
+	h.runFor(20 * time.Second)
+	assert.False(t, h.getRecord(0).IsQuarantined())
+}
+
 func TestRepeatedQuarantineLastsLongerAcrossRestarts(t *testing.T) {
 	h := newServingHarness(t)
 	h.addWorkers(5, false)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
 
 // maxHeldSize is the longest body that gets a Content-Length without declaring one, as in net/http.
@@ -118,6 +120,9 @@ func (r *response) SetWriteDeadline(deadline time.Time) error {
 	r.connection.setWriteDeadline(deadline)
 	return nil
 }
+
+// GetSocket returns the connection below TLS.
+func (r *response) GetSocket() *socket.Conn { return r.connection.socket }
 
 // SetReadDeadline has no effect, because the request has no body.
 func (r *response) SetReadDeadline(time.Time) error { return nil }

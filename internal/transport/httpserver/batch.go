@@ -12,11 +12,24 @@ import (
 // socketKey is the context key of a request's *socket.Conn.
 type socketKey struct{}
 
-func attachSocket(ctx context.Context, connection net.Conn) context.Context {
+func unwrapConnection(connection net.Conn) net.Conn {
 	if wrapper, ok := connection.(interface{ NetConn() net.Conn }); ok {
-		connection = wrapper.NetConn()
+		return wrapper.NetConn()
 	}
-	return context.WithValue(ctx, socketKey{}, connection)
+	return connection
+}
+
+func attachSocket(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, unwrapConnection(connection))
+}
+
+// GetSocket returns the request's connection, or nil unless its server has Config.FastPath.
+func GetSocket(writer http.ResponseWriter, request *http.Request) *socket.Conn {
+	if owner, ok := writer.(interface{ GetSocket() *socket.Conn }); ok {
+		return owner.GetSocket()
+	}
+	connection, _ := request.Context().Value(socketKey{}).(*socket.Conn)
+	return connection
 }
 
 // WriteAndFlush sends data, and the header if it is still buffered. On an

@@ -85,6 +85,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	defer listener.Close()
 	server := newServer(config)
 	defer server.Close()
+	lingerCtx, stopLingering := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopLingering()
+	closer := &lingeringCloser{ctx: lingerCtx}
+	server.ConnState = closer.wrapStateHook(server.ConnState)
 	var fastListener *fastpath.Listener
 	if config.FastPath {
 		fastListener = fastpath.NewListener(listener, server)
@@ -118,6 +122,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if fastListener != nil {
 		fastListener.Shutdown(shutdownCtx)
 	}
+	closer.awaitConnections(shutdownCtx)
 	return err
 }
 

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"net"
+	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -27,4 +28,31 @@ func IsClosedByPeer(connection net.Conn) (isClosed bool) {
 		isClosed = events[0].Revents&unix.POLLRDHUP != 0
 	})
 	return isClosed
+}
+
+// MeasureSendQueue returns the number of bytes that the peer has acknowledged, and of the written
+// ones that it has not. Both are zero if that cannot be determined, or the connection is closed.
+func MeasureSendQueue(connection net.Conn) (acknowledgedCount, queuedCount int64) {
+	ControlDescriptor(connection, func(descriptor int) {
+		// An acknowledgement between the two calls can only increase the sum.
+		queueSize, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.State != unix.BPF_TCP_CLOSE {
+			acknowledgedCount, queuedCount = int64(info.Bytes_acked), int64(queueSize)
+		}
+	})
+	return acknowledgedCount, queuedCount
+}
+
+// Duplicate returns a connection with its own descriptor of the same socket, or nil.
+// It avoids TCPConn.File, whose result makes the shared socket blocking for a moment.
+func Duplicate(connection net.Conn) (duplicate net.Conn) {
+	ControlDescriptor(connection, func(descriptor int) {
+		if copied, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+			file := os.NewFile(uintptr(copied), "socket")
+			defer file.Close()
+			duplicate, _ = net.FileConn(file) // It is nil after an error.
+		}
+	})
+	return duplicate
 }

@@ -6,3 +6,9 @@ import "net"
 
 // IsClosedByPeer returns false, because only Linux has POLLRDHUP.
 func IsClosedByPeer(net.Conn) bool { return false }
+
+// MeasureSendQueue returns zeros, because only Linux has SIOCOUTQ.
+func MeasureSendQueue(net.Conn) (acknowledgedCount, queuedCount int64) { return 0, 0 }
+
+// Duplicate returns nil, because only Linux is supported.
+func Duplicate(net.Conn) net.Conn { return nil }

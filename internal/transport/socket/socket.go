@@ -5,6 +5,7 @@ package socket
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fathom-archive/chunksched/internal/base/rawio"
 )
@@ -32,6 +33,8 @@ type Conn struct {
 	// unread is the part of readBuffer that Read has not returned.
 	readBuffer *[bufferSize]byte
 	unread     []byte
+
+	beforeClose atomic.Pointer[func()]
 }
 
 // Wrap takes ownership of connection.
@@ -122,4 +125,23 @@ func (c *Conn) CloseWrite() error {
 		return connection.CloseWrite()
 	}
 	return nil
+}
+
+// SetBeforeClose makes the first Close call hook while the connection is still open. Other calls wait for it.
+func (c *Conn) SetBeforeClose(hook func()) { c.beforeClose.Store(new(sync.OnceFunc(hook))) }
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	if hook := c.beforeClose.Load(); hook != nil {
+		(*hook)()
+	}
+	return c.Conn.Close()
+}
+
+// CloseWithReset discards the bytes that the kernel has not yet delivered.
+func (c *Conn) CloseWithReset() {
+	if connection, ok := c.Conn.(interface{ SetLinger(seconds int) error }); ok {
+		_ = connection.SetLinger(0) // It fails only on a closed socket.
+	}
+	_ = c.Conn.Close()
 }

@@ -184,7 +184,7 @@ func (c *Core) findExpiry(byteCount int64, after time.Duration) time.Duration {
 }
 
 // ChargeUpload returns how many of byteCount bytes the worker may now send to a peer, and
-// counts them as sent. If that is not all, the driver asks again at retryAt.
+// counts them as outstanding until FinishUpload. If that is not all, the driver asks again at retryAt.
 func (c *Core) ChargeUpload(byteCount int64, now time.Duration) (granted int64, retryAt time.Duration) {
 	cycle := c.settings.Cycle
 	c.budget.uploadDemandUntil = now + 2*cycle
@@ -196,11 +196,16 @@ func (c *Core) ChargeUpload(byteCount int64, now time.Duration) (granted int64, 
 		granted = max(0, min(byteCount, c.getCycleBudget()-downloaded-uploaded))
 	}
 	c.budget.uploads.outstanding += granted
-	c.budget.uploads.settle(granted, c.getBucketWidth(), now)
 	c.scheduleDownloads(now)
 	retryAt = min(c.findExpiry(1, now), now+cycle+1)
 	if now < c.getBudgetStart() {
 		retryAt = c.getBudgetStart()
 	}
 	return granted, retryAt
+}
+
+// FinishUpload records that byteCount bytes of ChargeUpload have reached the peer, or never will.
+func (c *Core) FinishUpload(byteCount int64, now time.Duration) {
+	c.budget.uploads.settle(byteCount, c.getBucketWidth(), now)
+	c.scheduleDownloads(now)
 }

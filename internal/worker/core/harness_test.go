@@ -324,6 +324,7 @@ func (h *harness) countTransferredBytes(from, to time.Duration) (byteCount int64
 
 func (h *harness) uploadBytes(byteCount int64) int64 {
 	granted, _ := h.core.ChargeUpload(byteCount, h.now)
+	h.core.FinishUpload(granted, h.now)
 	if granted > 0 {
 		h.recordTransfer(granted)
 		h.checkBudget(0)

@@ -132,10 +132,23 @@ func TestUrgentDownloadPreemptsUploads(t *testing.T) {
 	assert.EqualValues(t, testRate, h.uploadBytes(testRate))
 }
 
+func TestUndeliveredUploadKeepsItsBudget(t *testing.T) {
+	h := startIdleWorker(t)
+	granted, _ := h.core.ChargeUpload(testRate, h.now)
+	h.advanceTime(3 * h.settings.Cycle)
+	require.Zero(t, h.uploadBytes(1))
+	h.core.FinishUpload(granted, h.now)
+	h.advanceTime(h.settings.Cycle)
+	require.Zero(t, h.uploadBytes(1))
+	h.advanceTime(1)
+	require.EqualValues(t, testRate, h.uploadBytes(testRate))
+}
+
 func TestUploadRetryTimeYieldsWholeBudget(t *testing.T) {
 	h := startIdleWorker(t)
 	for range 10 {
 		granted, retryAt := h.core.ChargeUpload(2*testRate, h.now)
+		h.core.FinishUpload(granted, h.now)
 		require.EqualValues(t, testRate, granted)
 		require.LessOrEqual(t, retryAt-h.now, h.settings.Cycle+1)
 		h.advanceTime(retryAt - h.now)

@@ -63,6 +63,9 @@ func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, versi
 	if s.engine == nil {
 		return newStatusError(workerapi.StatusNoEngine, "the worker was started without --engine-url")
 	}
+	if response.isPeer() {
+		return newStatusError(http.StatusForbidden, "a worker cannot run engine queries")
+	}
 	from, to, err := parseRange(response.request.URL.RawQuery, workerapi.FromParameter, workerapi.ToParameter)
 	if err != nil {
 		return err
@@ -117,6 +120,15 @@ func (e *engine) runQuery(ctx context.Context, target string, body []byte, respo
 }
 
 func readQuery(response *response) ([]byte, error) {
+	size := response.request.ContentLength
+	if size < 0 || size > MaxQuerySize {
+		size = MaxQuerySize
+	}
+	if size > blockSize {
+		if err := response.reserveEngineMemory(int(size)); err != nil {
+			return nil, err
+		}
+	}
 	// Only writers without a connection lack deadlines.
 	_ = http.NewResponseController(response.writer).SetReadDeadline(response.deadline)
 	body, err := io.ReadAll(http.MaxBytesReader(response.writer, response.request.Body, MaxQuerySize))

@@ -50,7 +50,6 @@ func (s *Server) admitQuery(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, maxQueueDelay)
 	defer cancel()
 	if s.queryLimiter.Wait(ctx) != nil {
-		s.counters.overloads.Add(1)
 		return newStatusError(workerapi.StatusOverloaded, "the worker is at its query capacity of %g/s", s.config.QueryCapacity)
 	}
 	return nil

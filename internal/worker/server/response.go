@@ -1,6 +1,7 @@
 package server
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
 )
 
@@ -20,10 +22,18 @@ type response struct {
 	request    *http.Request
 	status     int
 	headerSent bool
-	isPeer     bool
+	caller     pki.Identity
+	// remainingSize is the unsent part of the Content-Length, or zero if there is none.
+	remainingSize int64
 	// deadline is zero if there is none.
 	deadline time.Time
+	memoryUse
+	// element is in responseTable.gatewayResponses, or nil.
+	element *list.Element
 }
+
+func (r *response) isPeer() bool    { return r.caller.Role == pki.RoleWorker }
+func (r *response) isGateway() bool { return !r.isPeer() && r.caller.Role != pki.RoleScheduler }
 
 // startDeadline keeps a client that stops reading from blocking a delete forever.
 func (r *response) startDeadline() {
@@ -43,6 +53,7 @@ func (r *response) newContext() (context.Context, context.CancelFunc) {
 
 // describeBody sets the headers of the body, and reports whether to send it.
 func (r *response) describeBody(contentType []string, size int64) bool {
+	r.remainingSize = size
 	header := r.writer.Header()
 	header["Content-Type"] = contentType
 	header["Content-Length"] = []string{strconv.FormatInt(size, 10)}
@@ -68,6 +79,11 @@ func (r *response) sendError(err error) {
 	} else if errors.Is(err, chunkstore.ErrCorrupt) {
 		status = workerapi.StatusCorrupt
 	}
+	if status == workerapi.StatusOverloaded {
+		r.server.counters.overloads.Add(1)
+	}
+	// An error holds no reservation, so its reader must not hold it for long.
+	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(deliveryTimeout))
 	if status != http.StatusRequestedRangeNotSatisfiable {
 		r.writer.Header().Del("Content-Range")
 	}
@@ -75,7 +91,7 @@ func (r *response) sendError(err error) {
 }
 
 func (r *response) Write(data []byte) (int, error) {
-	if r.server.uploadLimiter == nil && !r.isPeer {
+	if r.server.uploadLimiter.Load() == nil && !r.isPeer() {
 		return r.sendBytes(data)
 	}
 	ctx, cancel := r.newContext()
@@ -97,14 +113,14 @@ func (r *response) Write(data []byte) (int, error) {
 // waitForAllowance returns how many of count bytes may be sent now. The budget
 // comes last, because its grant is for the current cycle.
 func (r *response) waitForAllowance(ctx context.Context, count int) (int, error) {
-	limiter, waitPeerBudget := r.server.uploadLimiter, r.server.config.WaitPeerBudget
+	limiter, waitPeerBudget := r.server.uploadLimiter.Load(), r.server.config.WaitPeerBudget
 	if limiter != nil {
-		count = min(count, limiter.Burst())
-		if err := limiter.WaitN(ctx, count); err != nil {
+		var err error
+		if count, err = limiter.waitForTokens(ctx, r, count); err != nil {
 			return 0, err
 		}
 	}
-	if r.isPeer && waitPeerBudget != nil {
+	if r.isPeer() && waitPeerBudget != nil {
 		return waitPeerBudget(ctx, count)
 	}
 	return count, nil
@@ -113,8 +129,14 @@ func (r *response) waitForAllowance(ctx context.Context, count int) (int, error)
 // sendBytes buffers nothing, because buffered bytes would leave later than they were charged.
 func (r *response) sendBytes(data []byte) (int, error) {
 	r.sendHeader()
+	if r.isPeer() {
+		defer r.server.watchDelivery(httpserver.GetSocket(r.writer, r.request), len(data))()
+	}
+	r.writeStartedAt.Store(int64(r.server.getUptime()))
 	count, err := httpserver.WriteAndFlush(r.writer, r.request, data)
-	if r.isPeer {
+	r.writeStartedAt.Store(0)
+	r.remainingSize = max(r.remainingSize-int64(count), 0)
+	if r.isPeer() {
 		r.server.counters.peerBytes.Add(uint64(count))
 	} else {
 		r.server.counters.queryBytes.Add(uint64(count))

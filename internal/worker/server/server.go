@@ -10,11 +10,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
 )
 
@@ -26,12 +28,14 @@ type Config struct {
 	IsRefused func(version uint64, query workerapi.StaleQuery) bool
 	// OnCorrupt is called, possibly several times, for a copy found corrupt.
 	OnCorrupt func(version uint64, err error)
-	// IsPeer reports whether the caller is another worker, whose reads are
-	// charged to WaitPeerBudget and not to QueryCapacity.
-	IsPeer func(request *http.Request) bool
+	// GetCaller returns the authenticated caller. A worker's reads are charged to WaitPeerBudget
+	// and not to QueryCapacity. A scheduler's audits are never refused for overload.
+	GetCaller func(request *http.Request) pki.Identity
 	// WaitPeerBudget waits until some bytes may be sent to a peer, and charges
 	// them. It returns their count, from 1 to maxByteCount.
 	WaitPeerBudget func(ctx context.Context, maxByteCount int) (int, error)
+	// FinishPeerUpload follows each WaitPeerBudget, once its bytes have been delivered or discarded.
+	FinishPeerUpload func(byteCount int)
 	// GetMaxQueryDuration bounds how long a response can pin its copy.
 	GetMaxQueryDuration func() time.Duration
 	// GetContactAge returns the time since the last heartbeat from a scheduler.
@@ -48,10 +52,12 @@ type Config struct {
 type Server struct {
 	config Config
 	// The limiters and the engine are nil if they are not configured.
-	uploadLimiter *rate.Limiter
+	uploadLimiter atomic.Pointer[uploadLimiter]
 	queryLimiter  *rate.Limiter
 	engine        *engine
 	counters      counters
+	responses     responseTable
+	startedAt     time.Time
 }
 
 // statusError is a failure with its own HTTP status.
@@ -68,13 +74,11 @@ func newStatusError(status int, format string, arguments ...any) error {
 
 // New returns a Server, or an error that names the invalid part of config.
 func New(config Config) (*Server, error) {
-	server := &Server{config: config}
+	server := &Server{config: config, startedAt: time.Now()}
 	if config.UploadLimit < 0 || config.QueryCapacity < 0 {
 		return nil, fmt.Errorf("upload limit %g and query capacity %g must not be negative", config.UploadLimit, config.QueryCapacity)
 	}
-	if config.UploadLimit > 0 {
-		server.uploadLimiter = newLimiter(config.UploadLimit)
-	}
+	server.SetUploadLimit(config.UploadLimit)
 	if config.QueryCapacity > 0 {
 		server.queryLimiter = newLimiter(config.QueryCapacity)
 	}
@@ -125,12 +129,18 @@ func (s *Server) serveVersion(response *response) (uint64, error) {
 			return version, newStatusError(workerapi.StatusReplaced, "version %d has been replaced", version)
 		}
 	}
-	response.isPeer = s.config.IsPeer != nil && s.config.IsPeer(request)
-	if s.queryLimiter != nil && !response.isPeer {
+	if s.config.GetCaller != nil {
+		response.caller = s.config.GetCaller(request)
+	}
+	if s.queryLimiter != nil && response.isGateway() {
 		if err := s.admitQuery(request.Context()); err != nil {
 			return version, err
 		}
 	}
+	if err := response.admitResponse(); err != nil {
+		return version, err
+	}
+	defer response.releaseMemory()
 	pin, err := s.config.Store.Pin(version)
 	if err != nil {
 		return version, err

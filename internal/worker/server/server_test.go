@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	queryserver "github.com/fathom-archive/chunksched/internal/worker/server"
 	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -173,7 +174,7 @@ func TestCorruptionFailsOrAbortsResponse(t *testing.T) {
 
 func TestQueryCapacityQueuesBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, queryserver.Config{QueryCapacity: 90, IsPeer: isPeer}, "data")
+		f := newFixture(t, queryserver.Config{QueryCapacity: 90, GetCaller: getCaller}, "data")
 		var requests sync.WaitGroup
 		for range 100 {
 			requests.Go(func() {
@@ -187,12 +188,14 @@ func TestQueryCapacityQueuesBriefly(t *testing.T) {
 	})
 }
 
-func isPeer(request *http.Request) bool { return request.Header.Get("Role") == "worker" }
+func getCaller(request *http.Request) pki.Identity {
+	return pki.Identity{Role: pki.Role(request.Header.Get("Role")), Name: request.Header.Get("Name")}
+}
 
 func TestUploadLimitAndPeerBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		object, chargedBytes := generateRows(0, 1000), 0
-		f := newFixture(t, queryserver.Config{UploadLimit: 10_000, IsPeer: isPeer, WaitPeerBudget: func(_ context.Context, count int) (int, error) {
+		f := newFixture(t, queryserver.Config{UploadLimit: 10_000, GetCaller: getCaller, WaitPeerBudget: func(_ context.Context, count int) (int, error) {
 			chargedBytes += min(count, 700)
 			return min(count, 700), nil
 		}}, object)

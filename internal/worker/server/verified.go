@@ -12,6 +12,9 @@ import (
 const (
 	maxBatchSize  = 16 << 20
 	maxBatchDelay = time.Second
+	// responseMemory includes a batch of one block. A longer one reserves multiples of batchIncrement.
+	blockSize      = 64 << 10
+	batchIncrement = 1 << 20
 )
 
 // verifiedWriter withholds an engine's output until a verification of its file,
@@ -22,7 +25,11 @@ type verifiedWriter struct {
 	verify   func() error
 
 	mutex sync.Mutex
-	batch []byte
+	// batch consists of blocks, of which all but the last are full.
+	batch     [][]byte
+	batchSize int
+	// capacity is the memory reserved for batch.
+	capacity int
 	// timer is nil while the batch is empty.
 	timer *time.Timer
 	// err is the first failure to verify or send. Nothing is sent after it.
@@ -30,19 +37,48 @@ type verifiedWriter struct {
 }
 
 func newVerifiedWriter(response *response, verify func() error) *verifiedWriter {
-	return &verifiedWriter{response: response, verify: verify}
+	return &verifiedWriter{response: response, verify: verify, capacity: blockSize}
 }
 
 func (w *verifiedWriter) Write(data []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.batch = append(w.batch, data...)
-	if len(w.batch) >= maxBatchSize {
-		w.sendBatch()
-	} else if w.timer == nil {
+	for rest := data; len(rest) > 0 && w.err == nil; {
+		if w.batchSize == w.capacity {
+			w.growOrSendBatch()
+			continue
+		}
+		if w.batchSize%blockSize == 0 {
+			w.batch = append(w.batch, make([]byte, 0, blockSize))
+		}
+		last := &w.batch[len(w.batch)-1]
+		count := min(len(rest), blockSize-len(*last))
+		*last, rest, w.batchSize = append(*last, rest[:count]...), rest[count:], w.batchSize+count
+	}
+	if w.timer == nil {
 		w.timer = time.AfterFunc(maxBatchDelay, w.sendDelayedBatch)
 	}
 	return len(data), w.err
+}
+
+func (w *verifiedWriter) growOrSendBatch() {
+	switch {
+	case w.capacity < batchIncrement:
+		// Smaller batches would cost too many passes over the file, so only a begun answer continues with them.
+		err := w.response.reserveEngineMemory(batchIncrement)
+		switch {
+		case err == nil:
+			w.capacity = batchIncrement
+		case w.response.headerSent:
+			w.sendBatch()
+		default:
+			w.err = err
+		}
+	case w.capacity < maxBatchSize && w.response.server.responses.budget.AddBytes(largeBatchScopes, batchIncrement) == nil:
+		w.capacity += batchIncrement
+	default:
+		w.sendBatch()
+	}
 }
 
 func (w *verifiedWriter) sendDelayedBatch() {
@@ -65,10 +101,13 @@ func (w *verifiedWriter) sendBatch() {
 	if w.err == nil {
 		w.err = w.verify()
 	}
-	if w.err == nil && len(w.batch) > 0 {
-		_, w.err = w.response.Write(w.batch)
+	for _, block := range w.batch {
+		if w.err == nil {
+			_, w.err = w.response.Write(block)
+		}
 	}
-	w.batch, w.timer = w.batch[:0], nil
+	w.response.server.responses.budget.RemoveBytes(largeBatchScopes, max(w.capacity-batchIncrement, 0))
+	w.batch, w.batchSize, w.capacity, w.timer = nil, 0, min(w.capacity, batchIncrement), nil
 }
 
 // finish sends the last batch, unless the engine failed. It verifies the file in

@@ -1,0 +1,62 @@
+// Package memorybudget bounds the memory that callers can make a process hold, in total and for each of them.
+package memorybudget
+
+import (
+	"fmt"
+	"sync"
+)
+
+// Scope is a set of callers that share a limit.
+type Scope struct {
+	Description string
+	// Limit is in bytes.
+	Limit int
+}
+
+// LimitError names the scope that has refused a reservation.
+type LimitError struct{ Scope Scope }
+
+func (e *LimitError) Error() string {
+	return fmt.Sprintf("the calls in progress of %s exceed the memory limit of %d MiB", e.Scope.Description, e.Scope.Limit>>20)
+}
+
+// Budget holds the reserved bytes of each scope. The zero value is empty. It is safe for concurrent use.
+type Budget struct {
+	mutex         sync.Mutex
+	reservedBytes map[Scope]int
+}
+
+// AddBytes changes all scopes, or none with a *LimitError. It never waits.
+func (b *Budget) AddBytes(scopes []Scope, byteCount int) error {
+	if byteCount == 0 {
+		return nil
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, scope := range scopes {
+		if b.reservedBytes[scope]+byteCount > scope.Limit {
+			return &LimitError{scope}
+		}
+	}
+	if b.reservedBytes == nil {
+		b.reservedBytes = map[Scope]int{}
+	}
+	for _, scope := range scopes {
+		if b.reservedBytes[scope] += byteCount; b.reservedBytes[scope] == 0 {
+			delete(b.reservedBytes, scope)
+		}
+	}
+	return nil
+}
+
+// RemoveBytes undoes AddBytes.
+func (b *Budget) RemoveBytes(scopes []Scope, byteCount int) {
+	_ = b.AddBytes(scopes, -byteCount) // A negative count is never refused.
+}
+
+// IsEmpty reports whether no byte is reserved.
+func (b *Budget) IsEmpty() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.reservedBytes) == 0
+}

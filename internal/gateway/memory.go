@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+)
+
+const (
+	// A request takes requestMemory, and headerCopyCount times its header, which an error can repeat.
+	requestMemory   = 16 << 10
+	headerCopyCount = 4
+	// maxUnreservedHeaderSize exempts an ordinary HTTP/1.1 request, since connections have their own limit.
+	maxUnreservedHeaderSize = 4 << 10
+	// maxUnreservedBufferSize is about what every query takes anyway.
+	maxUnreservedBufferSize = 64 << 10
+
+	// A refusal aborts an answer that has started, so that waits longer for memory.
+	memoryTimeout, startedMemoryTimeout = time.Second, 30 * time.Second
+	memoryPollInterval                  = 50 * time.Millisecond
+	// shortResponseTimeout limits the write of every response but the answer of a query.
+	shortResponseTimeout = 10 * time.Second
+)
+
+var (
+	requestScope = memorybudget.Scope{Description: "requests", Limit: 256 << 20}
+	// refusalScope has the requests that requestScope refuses, until their error is sent.
+	refusalScope = memorybudget.Scope{Description: "refusals", Limit: 16 << 20}
+	// bufferScope has long rows and the bodies of engine queries.
+	bufferScope = memorybudget.Scope{Description: "buffers", Limit: 256 << 20}
+)
+
+// listScopes gives one client most of total, because it may be a load balancer.
+func listScopes(total memorybudget.Scope, client httpserver.Client) []memorybudget.Scope {
+	return []memorybudget.Scope{{Description: total.Description + " of " + netip.Addr(client).String(), Limit: total.Limit / 4 * 3}, total}
+}
+
+func measureHeader(request *http.Request) int {
+	const fieldOverhead = 32
+	size := len(request.Method) + len(request.Host) + len(request.RequestURI)
+	for name, values := range request.Header {
+		for _, value := range values {
+			size += len(name) + len(value) + fieldOverhead
+		}
+	}
+	return size
+}
+
+// setWriteDeadline cannot fail: every writer of net/http supports it. The zero time removes the deadline.
+func setWriteDeadline(writer http.ResponseWriter, deadline time.Time) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(deadline)
+}
+
+// limitRequests bounds the memory and the duration of requests of every kind, including those that are no query.
+func (s *server) limitRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		setWriteDeadline(writer, time.Now().Add(shortResponseTimeout))
+		headerSize := measureHeader(request)
+		if request.ProtoMajor == 1 && headerSize <= maxUnreservedHeaderSize {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		client, size := httpserver.ParseClient(request.RemoteAddr), requestMemory+headerCopyCount*headerSize
+		if scopes := listScopes(requestScope, client); s.memory.AddBytes(scopes, size) == nil {
+			defer s.memory.RemoveBytes(scopes, size)
+			next.ServeHTTP(writer, request)
+		} else if scopes := listScopes(refusalScope, client); s.memory.AddBytes(scopes, size) == nil {
+			defer s.memory.RemoveBytes(scopes, size)
+			newMemoryProblem(requestScope).write(writer)
+		} else {
+			panic(http.ErrAbortHandler)
+		}
+		// Otherwise net/http would wait for the client after the release.
+		_ = http.NewResponseController(writer).Flush()
+	})
+}
+
+func newMemoryProblem(total memorybudget.Scope) *problem {
+	return newProblem(codeTooManyQueries, "the gateway's %d MiB for %s, or this client's share of them, are in use", total.Limit>>20, total.Description)
+}
+
+// ResizeBuffer implements memorybudget.Account. releaseSlots frees what remains.
+func (e *exchange) ResizeBuffer(oldSize, newSize int) error {
+	growth := max(newSize, maxUnreservedBufferSize) - max(oldSize, maxUnreservedBufferSize)
+	if growth == 0 {
+		return nil
+	}
+	scopes, startedAt := listScopes(bufferScope, e.client), time.Now()
+	for e.server.memory.AddBytes(scopes, growth) != nil {
+		timeout := memoryTimeout
+		if e.headerSent {
+			timeout = startedMemoryTimeout
+		}
+		if time.Since(startedAt) >= timeout || !ctxtime.Sleep(e.request.Context(), memoryPollInterval) {
+			return newMemoryProblem(bufferScope)
+		}
+	}
+	e.bufferBytes += growth
+	return nil
+}
