@@ -232,8 +232,11 @@ func (p *Planner) lacksCapacity(change *state.Change) bool {
 
 // isNextInOrder reports whether no dependency keeps a ready change from its publication.
 func (p *Planner) isNextInOrder(change *state.Change) bool {
-	isUnstarted := func(other *state.Change) bool { return !p.admission.changes[other].isStarted }
-	return change.FindPendingDependency() == nil || p.state.CanSupersede(change, isUnstarted)
+	return change.FindPendingDependency() == nil || p.state.CanSupersede(change, p.isUnstarted)
+}
+
+func (p *Planner) isUnstarted(change *state.Change) bool {
+	return !p.admission.changes[change].isStarted
 }
 
 // countHeldBytes returns the size of the copies that the change can adopt.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -147,4 +148,41 @@ func TestCorrectionLeavesSpaceToTheBulkChangeThatItWaitsFor(t *testing.T) {
 	assert.False(t, correction.Started)
 	h.SetSetting("pause_downloads", "false")
 	h.runUntilVisible(15, backfill)
+}
+
+func TestChangeThatCanNoLongerSupersedeIsTriedAgain(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(1)
+	h.AddWorkers(1, 2*chunkSize)
+	first := h.putChunks(0, 1, 3*chunkSize)
+	h.putChunks(0, 1, 100*chunkSize)
+	last := h.putChunks(0, 1, chunkSize)
+	h.runUntil(10, func() bool { return last.Started })
+	// The first change now fits, and is still downloading when the last is ready.
+	h.AddWorkers(1, 4*chunkSize)
+	h.runUntilVisible(40, first)
+	h.runUntilVisible(20, last)
+}
+
+func TestFreedSpaceGoesToAnUnavailableChunkBeforeAChange(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(1)
+	remaining, silent := h.AddWorkers(1, 2*chunkSize)[0], h.AddWorkers(1, 10*chunkSize)[0]
+	h.fillWorker(remaining, 0, 1)
+	h.fillWorker(remaining, 0, 1)
+	unavailable := h.AddVisible(1, 2, chunkSize, silent)
+	h.SetLiveness(silent, state.Suspect)
+	h.putChunks(2, 1, chunkSize)
+	h.runUntil(60, func() bool { return unavailable.CountEligible(state.Listed) == 1 })
+}
+
+func TestRevertFromRetainedCopiesNeedsNoFreeSpace(t *testing.T) {
+	testenv.ExpectFailure(t, "the revert waits: .*disk space")
+	h := newHarness(t)
+	h.addChunks(1, h.AddWorkers(3, 25*chunkSize/10))
+	correction := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runUntilVisible(15, correction)
+	revert := h.revertChange(correction)
+	h.runCycles(15)
+	assert.False(t, revert.IsPending(), "the revert waits: %s", h.getWaitingReason(revert))
 }

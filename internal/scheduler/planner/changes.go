@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -277,7 +278,14 @@ func (p *Planner) publishChanges() {
 	for a.publishable.Len() > 0 && !p.step.IsFull() {
 		_, current, _ := a.publishable.PopMin()
 		change := current.change
-		if !current.isStarted || current.readyCount < int64(len(change.Adds)) || !p.isNextInOrder(change) {
+		if !current.isStarted || current.readyCount < int64(len(change.Adds)) {
+			continue
+		}
+		if !p.isNextInOrder(change) {
+			if change.HasPendingDependency(p.isUnstarted) {
+				// It started in order to supersede that change, which may need its space.
+				p.suspendChange(current, fmt.Sprintf("waiting for change %d, which overlaps it", change.FindPendingDependency().ID))
+			}
 			continue
 		}
 		if current.readySince == 0 {

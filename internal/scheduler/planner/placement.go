@@ -135,6 +135,22 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 	if task.change != nil && !r.isExtra {
 		p.resolveStarvation(task.change, r)
 	}
+	if isEmergency(r.reason) && !task.isAwaitingSpace {
+		task.isAwaitingSpace = true
+		p.awaitingSpace.push(uint64(task.version.Size), task)
+	}
+}
+
+// retryEmergencies ends the backoff of those that may fit in space that was just freed, which a change would otherwise take.
+func (p *Planner) retryEmergencies() {
+	emptiest, found := p.fleet.usable.Max()
+	if !found {
+		return
+	}
+	for task := range p.awaitingSpace.popDue(uint64(emptiest.key)) {
+		task.isAwaitingSpace, task.retryAt = false, 0
+		p.markDirty(task)
+	}
 }
 
 func (t *task) describeFailure() string {

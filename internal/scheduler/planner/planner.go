@@ -52,6 +52,8 @@ type Planner struct {
 	sweep  sweepQueue
 	timers timerQueue[*task]
 	queues [reasonCount]demandQueue
+	// awaitingSpace holds the emergencies for which no worker had space, by size.
+	awaitingSpace priorityQueue[uint64, *task]
 	// startTimers holds the nodes by startDeadline.
 	startTimers timerQueue[*node]
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
@@ -98,6 +100,8 @@ type task struct {
 	retryAt       time.Duration
 	retryCount    int
 	waitingReason string
+	// isAwaitingSpace means that it is in Planner.awaitingSpace.
+	isAwaitingSpace bool
 
 	// firstQueuedAt is when it was first queued as a visible version, or zero.
 	firstQueuedAt time.Duration
@@ -210,7 +214,11 @@ func (p *Planner) Plan(step *Step) {
 	p.step, p.now, p.settings = step, step.Now, p.state.Settings()
 	p.stepCount++
 	p.visitsLeft = maxVisitsPerStep
+	freeBytes := p.fleet.operators.totalFree
 	p.refreshFleet()
+	if p.fleet.operators.totalFree > freeBytes {
+		p.retryEmergencies()
+	}
 	p.collectConfirmations()
 	p.collectLosses()
 	p.expireStarts()

@@ -30,6 +30,15 @@ func (h *harness) putInOtherDataset(floor uint32, count int64) {
 	require.EqualValues(h.t, count, h.PendingChangeCount())
 }
 
+// revertChange submits the revert of a change of one chunk, and commits the check of its object.
+func (h *harness) revertChange(change *state.Change) *state.Change {
+	status, err := h.Submit(&pb.ChangeRequest{RevertChange: change.ID})
+	require.NoError(h.t, err)
+	revert := h.PendingChange(status.GetId())
+	h.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: revert.Adds[0].ID, ObjectState: state.ObjectVerified})
+	return revert
+}
+
 func TestHolderThatNeverCompletesItsInventoryIsReplaced(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(6, 10*chunkSize)
@@ -181,11 +190,7 @@ func TestRevertFromRetainedCopiesProceedsWhileDownloadsArePaused(t *testing.T) {
 			h.SetSetting("pause_downloads", "true")
 			h.putInOtherDataset(3, queuedCount)
 			h.runCycles(3)
-			status, err := h.Submit(&pb.ChangeRequest{RevertChange: correction.ID})
-			require.NoError(t, err)
-			revert := h.PendingChange(status.GetId())
-			h.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: revert.Adds[0].ID, ObjectState: state.ObjectVerified})
-			h.runUntilVisible(10, revert)
+			h.runUntilVisible(10, h.revertChange(correction))
 			assert.Zero(t, h.Totals().Count[state.Assigned])
 		})
 	}
