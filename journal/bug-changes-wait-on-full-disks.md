@@ -1,0 +1,17 @@
+# Changes wait for an hour on full disks
+
+**Found by** earlier simulations; see [the planner's worst cases](planner-worst-cases.md). The question was whether a fleet that is 75% full is affected.
+
+Each row has atomic edits of 120 chunks and their reverts, on two or three seeds.
+
+| simulated fleet | slowest correction | slowest atomic edit or revert | slowest repair |
+| --- | --- | --- | --- |
+| 100 workers of 200 GB, 75% full, 5% churn an hour | 38 s | 39 s | 379 s |
+| reverts-on-full-disks.yaml with 3,600 chunks: 75% full | 317 s | 494 s | no sample |
+| that file unchanged: 86% full, and outages take 12% | 1.2 h | 1.4 h | no sample |
+
+**Cause.** In the last row, repairs fill the remaining disks. A correction then needs space that only the end of a retention frees, and an earlier drop would break the grace window. A revert needs no space, since it links retained copies, but both the state and the worker charge each link in full.
+
+**Open.** A fix must charge copies with the same bytes once, in the state's capacity rule and in the worker's, and only on workers that do so. It was not attempted. The random fleets 47 and 78 were not run again.
+
+**Test.** `TestRevertFromRetainedCopiesNeedsNoFreeSpace` is expected to fail.
