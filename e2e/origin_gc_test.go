@@ -172,15 +172,18 @@ func TestOriginGCReportsNoObjectThatWasNeverStored(t *testing.T) {
 	w.startWithRows(1, 1, shortRetention)
 	w.writeFile("dry.jsonl", buildRows(100, 200, 0))
 	w.runCommand("chunk put events dry.jsonl --range 100:200 --dry-run")
-	replacedURL := w.listChunks()[0].URL
-	w.putRows(100, 1)
-	var output string
-	waitUntil(t, "an object is deleted", func() bool {
-		output = w.runCommand("origin gc --older-than 0s")
-		return !strings.Contains(output, "deleted 0 objects")
-	})
-	assert.Contains(t, output, "deleted 1 object ")
-	assert.Contains(t, output, replacedURL)
+	// The second correction's retention certainly outlasts that of the dry run's registration.
+	for revision := 1; revision <= 2; revision++ {
+		replacedURL := w.listChunks()[0].URL
+		w.putRows(100, revision)
+		var output string
+		waitUntil(t, "an object is deleted", func() bool {
+			output = w.runCommand("origin gc --older-than 0s")
+			return !strings.Contains(output, "deleted 0 objects")
+		})
+		assert.Contains(t, output, "deleted 1 object ")
+		assert.Contains(t, output, replacedURL)
+	}
 }
 
 func TestOriginGCContinuesAfterARefusedObject(t *testing.T) {
