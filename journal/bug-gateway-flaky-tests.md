@@ -6,3 +6,5 @@
 - **Fix:** Answers that need no worker get 30 s. The test counts handshakes: with an immediate hedge, it failed 5 of 5 runs before, and none after.
 - **Cost:** None.
 - **Test:** `TestListingOutlastsAPauseAfterTheDeadline`.
+
+`TestFaultyWorkersAreBypassedAndReported` also failed 2 of 8 runs under the race detector on a loaded machine. A forger that loses one hedge gets almost no reads for a minute, and so is not caught. The faulty workers are now at the gateway's site, and so are asked first.

@@ -67,13 +67,14 @@ func flipByte(offset int) func([]byte) []byte {
 
 func listForgeries() map[string]fakecluster.Fault {
 	const middle = 2000 * fakecluster.RowSize
+	otherVersion := fakecluster.FormatRows(2, 0, 5000)
 	return map[string]fakecluster.Fault{
 		"flipped byte":    {Alter: flipByte(middle + 10)},
 		"first row":       {DroppedFirstRows: 1},
 		"middle row":      {Alter: func(data []byte) []byte { return slices.Delete(data, middle, middle+fakecluster.RowSize) }},
 		"last row":        {DroppedLastRows: 1},
 		"all rows":        {DroppedLastRows: endKey - firstKey},
-		"another version": {Alter: func([]byte) []byte { return fakecluster.FormatRows(2, 0, 5000) }},
+		"another version": {Alter: func([]byte) []byte { return otherVersion }},
 	}
 }
 
@@ -85,7 +86,9 @@ func TestFaultyWorkersAreBypassedAndReported(t *testing.T) {
 	faults["stall"] = fakecluster.Fault{BreakAfter: 40000, Stall: true}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
-			r := startRouter(t, nil, router.Config{})
+			// Without the sites, one slow answer of a faulty worker steers all reads away from it for a minute.
+			r := startRouter(t, nil, router.Config{Site: "near"})
+			r.updateWorkers(func(worker *pb.RoutingWorker) { worker.Site = []string{"near", "near", "far"}[worker.Id-1] })
 			r.cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) fakecluster.Fault {
 				if worker == r.cluster.Workers[2] {
 					return fakecluster.Fault{}
