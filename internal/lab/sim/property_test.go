@@ -50,6 +50,17 @@ func TestRandomClusters(t *testing.T) {
 	})
 }
 
+// TestSeedsThatFoundFaults repeats seeds beyond those of TestRandomClusters.
+func TestSeedsThatFoundFaults(t *testing.T) {
+	for _, seed := range []uint64{1424, 3170} {
+		for _, isSatisfiable := range []bool{false, true} {
+			if err := runRandomCluster(seed, isSatisfiable); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+		}
+	}
+}
+
 func runSeeds(t *testing.T, count uint64, runSeed func(seed uint64) error) {
 	// The live heap is tiny, so the default would collect several times in each seed.
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))

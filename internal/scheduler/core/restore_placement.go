@@ -118,7 +118,7 @@ func (l *leader) reclaimSpace(step *planner.Step) (isExhausted bool) {
 		}
 	}
 	for _, version := range p.unplaced {
-		if countListed(version)+version.CountEligible(state.Assigned)+version.CountEligible(state.Confirmed) > 0 {
+		if countListed(version)+version.CountEligible(state.Assigned)+version.CountEligible(state.Confirmed)+version.CountEligible(state.Retired) > 0 {
 			continue
 		}
 		if isWaiting = true; version.Size > maxFreeBytes {
