@@ -61,7 +61,7 @@ func (c *checker) checkFiles(worker string, scans []*diskScan) {
 }
 
 // checkBudget bounds the bytes of the downloads that started and ended between two scans.
-// The slack is one cycle for a partly covered cycle, and one for bytes that were not yet in a file.
+// A partly covered cycle counts as a whole one.
 func (c *checker) checkBudget(worker string, scans []*diskScan) {
 	const maxWindowScans = 20
 	for index, first := range scans {
@@ -75,7 +75,7 @@ func (c *checker) checkBudget(worker string, scans []*diskScan) {
 					downloadedBytes += size
 				}
 			}
-			limit := int64((last.End - first.Start + 2*cycle).Seconds() * budgetBytesPerSecond)
+			limit := int64((last.End - first.Start + cycle).Truncate(cycle).Seconds() * budgetBytesPerSecond)
 			c.checkRule("P5 budget", downloadedBytes <= limit, "%s stored %d bytes from %s to %s", worker, downloadedBytes, first.Start, last.End)
 			c.counts["peak budget percent"] = max(c.counts["peak budget percent"], int(100*downloadedBytes/limit))
 		}

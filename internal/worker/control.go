@@ -1,9 +1,12 @@
 package worker
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
 func (w *worker) newControlHandler() http.Handler {
@@ -39,7 +42,22 @@ func newChangeHandler[T any](w *worker, apply func(value T) error) http.HandlerF
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
+		if request.URL.Path == limitsPath {
+			w.waitForBytesInFlight(request.Context())
+		}
 		w.serveStatus(writer, request)
+	}
+}
+
+// waitForBytesInFlight returns once a lowered budget holds on the network.
+func (w *worker) waitForBytesInFlight(ctx context.Context) {
+	const pollsPerCycle = 10
+	for {
+		var hasExcess bool
+		w.runEvent(func(now time.Duration) { hasExcess = w.core.HasExcessInFlight(now) })
+		if !hasExcess || !ctxtime.Sleep(ctx, w.settings.Load().Cycle/pollsPerCycle) {
+			return
+		}
 	}
 }
 

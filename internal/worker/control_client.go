@@ -53,7 +53,8 @@ func (c *ControlClient) SetLeaving(ctx context.Context, leaving bool) (*Status, 
 	return c.sendRequest(ctx, http.MethodPut, leavingPath, leaving)
 }
 
-// SetLimits changes limits at once, and for later starts with the same Config.
+// SetLimits changes limits at once, and for later starts with the same Config. After
+// lowering the budget, it waits for the bytes in flight.
 func (c *ControlClient) SetLimits(ctx context.Context, changes LimitChanges) (*Status, error) {
 	return c.sendRequest(ctx, http.MethodPatch, limitsPath, changes)
 }

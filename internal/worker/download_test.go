@@ -2,12 +2,15 @@ package worker
 
 import (
 	"fmt"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -206,4 +209,42 @@ func TestAdoptedFilesAreOfferedAndNeverAltered(t *testing.T) {
 	w.setState(2, stateDropping)
 	w.waitUntilAbsent(2)
 	assert.NoFileExists(t, w.getPath("chunks", 2))
+}
+
+func TestLoweringTheBudgetWaitsForTheBytesInFlight(t *testing.T) {
+	f := newFixture(t)
+	f.scheduler.settings.Cycle, f.scheduler.settings.HeartbeatInterval = time.Second, time.Second
+	w := f.createWorker("alpha").startProcess()
+	f.addObject(1, 4<<20)
+	f.interceptOrigin(func(_ http.ResponseWriter, request *http.Request) bool {
+		<-request.Context().Done()
+		return true
+	})
+	w.setState(1, stateAssigned)
+	w.waitUntil(func() bool { return len(f.takeRequests()) > 0 })
+	startedAt := time.Now()
+	_, err := w.control.SetLimits(t.Context(), LimitChanges{DownloadBudget: new(1000.0)})
+	require.NoError(t, err)
+	assert.GreaterOrEqual(t, time.Since(startedAt), f.scheduler.settings.Cycle, "cancelled ranges can arrive for a cycle")
+}
+
+func TestResumedDownloadWaitsACycleAfterItsFirstConnection(t *testing.T) {
+	f := newFixture(t)
+	f.scheduler.settings.Cycle, f.scheduler.settings.HeartbeatInterval = 500*time.Millisecond, 500*time.Millisecond
+	var connectedAt, requestedAt atomic.Pointer[time.Time]
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestedAt.CompareAndSwap(nil, new(time.Now()))
+		f.serveOrigin(writer, request)
+	}))
+	server.Config.ConnState = func(net.Conn, http.ConnState) { connectedAt.CompareAndSwap(nil, new(time.Now())) }
+	server.Start()
+	t.Cleanup(server.Close)
+	f.originURL = server.URL
+	f.addObject(1, 1000)
+	w := f.createWorker("alpha").startProcess()
+	w.stop()
+	require.NoError(t, os.WriteFile(w.getPath("partial", 1), nil, 0o644))
+	w.startProcess().placeReplica(1)
+	// The server accepts the connection later than the worker has it.
+	assert.Greater(t, requestedAt.Load().Sub(*connectedAt.Load()), f.scheduler.settings.Cycle/5)
 }

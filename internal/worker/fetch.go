@@ -85,20 +85,16 @@ func classifyFetchError(result *workercore.FetchResult, err error, source pb.Tra
 
 // fetchRange sets the fields of result that do not describe an error.
 func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore.FetchRequest, result *workercore.FetchResult) (err error) {
-	startedAt := time.Now()
-	sentAt := startedAt
-	// The request is sent after this hook. Its connection may reach a nearer server than earlier ones.
-	delayRequest := func(info httptrace.GotConnInfo) {
-		result.RoundTrip = getMinRoundTrip(info.Conn)
-		ctxtime.Sleep(ctx, request.MinDelay-result.RoundTrip-time.Since(startedAt))
+	sentAt := time.Now()
+	tracedContext := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		w.waitForPredecessor(ctx)
 		sentAt = time.Now()
-	}
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: delayRequest})
+	}})
 	var body io.ReadCloser
 	if request.Source == sourcePeer {
-		body, result.PeerID, err = w.fetcher.openPeerRange(ctx, &t.sources, request)
+		body, result.PeerID, err = w.fetcher.openPeerRange(tracedContext, &t.sources, request)
 	} else {
-		body, err = w.fetcher.openOriginRange(ctx, &t.sources, request)
+		body, err = w.fetcher.openOriginRange(tracedContext, &t.sources, request)
 	}
 	if err != nil {
 		return err
@@ -110,9 +106,17 @@ func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore
 	if err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}
-	ctxtime.Sleep(ctx, request.MinDelay-time.Since(startedAt))
 	result.Received, err = w.storeRange(destination, body, request)
 	return err
+}
+
+// waitForPredecessor covers the ranges of an earlier process, which a stalled link can deliver
+// at any time until a new connection has crossed it. They may use the cycle that follows.
+func (w *worker) waitForPredecessor(ctx context.Context) {
+	if w.hasInterruptedDownloads {
+		w.resumeAt.CompareAndSwap(nil, new(time.Now().Add(w.settings.Load().Cycle)))
+		ctxtime.Sleep(ctx, time.Until(*w.resumeAt.Load()))
+	}
 }
 
 func (w *worker) storeRange(destination io.WriterAt, body io.Reader, request workercore.FetchRequest) (received int64, err error) {

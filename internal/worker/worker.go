@@ -53,6 +53,9 @@ type worker struct {
 	saveRequests chan struct{}
 	// sourcesCheckedAt belongs to inspectCopies.
 	sourcesCheckedAt time.Time
+	// hasInterruptedDownloads means that the start has found partial files. No range is then requested before resumeAt.
+	hasInterruptedDownloads bool
+	resumeAt                atomic.Pointer[time.Time]
 	// fetchLog and diskLog limit the log during an outage of the origin or the disk.
 	fetchLog, diskLog rate.Sometimes
 
@@ -118,7 +121,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	if err != nil {
 		return nil, err
 	}
-	w.startedAt = time.Now()
+	w.startedAt, w.hasInterruptedDownloads = time.Now(), len(coreConfig.Partials) > 0
 	w.core = workercore.New(coreConfig, w, 0)
 	for _, held := range coreConfig.Copies {
 		if store.IsUnreadable(held.Version) && w.core.CopyUnreadable(held.Version, 0) {

@@ -39,8 +39,8 @@ type window struct {
 	bytes      int64
 }
 
-// getRate returns the bytes per cycle, with one extra cycle for arrival jitter.
-func (w window) getRate() float64 { return float64(w.bytes) / float64(w.cycleCount+1) }
+// getRate returns the bytes per cycle.
+func (w window) getRate() float64 { return float64(w.bytes) / float64(max(w.cycleCount, 1)) }
 
 func (c *Checker) checkBudgets() {
 	for _, name := range slices.Sorted(maps.Keys(c.workers)) {
@@ -56,8 +56,7 @@ func (c *Checker) checkBudgets() {
 			c.report(ruleBudget, densest.start, "%s downloaded and uploaded %d bytes in %d cycles with a budget of %.0f bytes per cycle",
 				name, densest.bytes, densest.cycleCount, budget)
 		}
-		writes := c.findLargestWriteExcess(worker)
-		if writes.getExcess(worker.DownloadBudget) > budget {
+		if writes, found := c.findExcessiveWrites(worker, budget); found {
 			c.report(ruleBudgetOnDisk, writes.start, "the downloaded files of %s grew by %d bytes in %s with a budget of %.0f bytes per cycle",
 				name, writes.bytes, (writes.end - writes.start).Duration(), budget)
 		}

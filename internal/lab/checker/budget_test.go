@@ -27,14 +27,14 @@ func TestDensestWindowMatchesExhaustiveSearch(t *testing.T) {
 						bytes += contained.bytes
 					}
 				}
-				expected = max(expected, float64(bytes)/float64(max(0, last.end-first.start)/cycle+2))
+				expected = max(expected, float64(bytes)/float64(max(0, last.end-first.start)/cycle+1))
 			}
 		}
 		assert.InDelta(t, expected, findDensestWindow(transfers, cycle).getRate(), 1e-9)
 	})
 }
 
-// computeRequestRate returns the most bytes requested in any n cycles, divided by n + 1.
+// computeRequestRate returns the most bytes requested in any n cycles, divided by n.
 // The requests are in time order.
 func computeRequestRate(requests []transfer) (rate float64) {
 	for offset := Time(0); offset < second; offset += second / windowPhases {
@@ -43,7 +43,7 @@ func computeRequestRate(requests []transfer) (rate float64) {
 			for _, last := range requests[index:] {
 				bytes += last.bytes
 				cycleCount := (last.start+offset)/second - (first.start+offset)/second + 1
-				rate = max(rate, float64(bytes)/float64(cycleCount+1))
+				rate = max(rate, float64(bytes)/float64(cycleCount))
 			}
 		}
 	}

@@ -42,8 +42,8 @@ var violatingHistories = []historyCase{
 	{"gateway lists other replicas", ruleConflictingListing, func(h testHistory) { h["listing"].Listing.Chunks[0].Replicas = []string{"w1"} }},
 	{"gateway lists another version", ruleConflictingListing, func(h testHistory) { h["listing"].Listing.Chunks[0].Version = 1 }},
 	{"unpublished snapshot", ruleUnpublishedSnapshot, func(h testHistory) { h["new"] = newQuery(60*second, 3, 0, 5, 103) }},
-	{"burst", ruleBudget, func(h testHistory) { h["origin2"].Origin.Bytes = 201 }},
-	{"burst from peers", ruleBudgetOnDisk, func(h testHistory) { h.addWrites(101, 100, 100) }},
+	{"burst", ruleBudget, func(h testHistory) { h["origin2"].Origin.Bytes = 101 }},
+	{"burst from peers", ruleBudgetOnDisk, func(h testHistory) { h.addWrites(51, 50) }},
 	{"sustained excess from peers", ruleBudgetOnDisk, func(h testHistory) { h.addWrites(80, 80, 80, 80) }},
 	{"wrong bytes", ruleWrongBytes, func(h testHistory) { h["query1"].Query.Mismatch = "byte 7 differs" }},
 	{"wrong bytes from a worker", ruleWrongBytes, func(h testHistory) { h["probe"].Probe.Result = ProbeWrongBytes }},
@@ -91,14 +91,14 @@ var violatingHistories = []historyCase{
 	{"edited row of the base", ruleWrongVersion, func(h testHistory) { h.deriveCorrection(2, 5); h["query2"].Query.Objects[0] = 101 }},
 	{"edited row too early", ruleWrongVersion, func(h testHistory) { h.deriveCorrection(5); h["query1"].Query.Objects[0] = 103 }},
 	{"download from a peer", ruleBudget, func(h testHistory) {
-		h["peer"] = &Event{Time: 9 * second, Peer: &PeerTransfer{Worker: "w1", Source: "w2", Requested: 2 * second, Bytes: 101}}
+		h["peer"] = &Event{Time: 9 * second, Peer: &PeerTransfer{Worker: "w1", Source: "w2", Requested: 2 * second, Bytes: 1}}
 	}},
-	{"uploads to peers", ruleBudget, func(h testHistory) { h.addUploads(13 * second) }},
+	{"uploads to peers", ruleBudget, func(h testHistory) { h.addUploads(12*second + second/2) }},
 	{"delayed burst of uploads", ruleBudget, func(h testHistory) {
-		h.addUploads(15 * second)
+		h.addUploads(14*second + second/2)
 		h["upload to w1"].Peer.SentAfter, h["upload to w3"].Peer.SentAfter = 14*second, 14*second
 	}},
-	{"patch beyond the budget", ruleBudget, func(h testHistory) { h.addPatchRequest(); h["patch"].Origin.Bytes = 201 }},
+	{"patch beyond the budget", ruleBudget, func(h testHistory) { h.addPatchRequest(); h["patch"].Origin.Bytes = 101 }},
 	{"edit written without its patch", ruleBudgetOnDisk, func(h testHistory) { h.deriveCorrection(5); h.addFastBuild() }},
 	{"edit written without its base", ruleBudgetOnDisk, func(h testHistory) {
 		h.deriveCorrection(5)
@@ -165,14 +165,14 @@ func TestValidHistoriesAreAccepted(t *testing.T) {
 		"scan past max_query_duration": func(h testHistory) { h.addFailure().Query.Paced = 20 * second },
 		"slow observer":                func(h testHistory) { h["snap2"].Time = 45 * second },
 		"probe after W":                func(h testHistory) { h["probe"].Time, h["probe"].Probe.Result = 30*second, ProbeMissing },
-		"writes at the budget":         func(h testHistory) { h.addWrites(100, 50, 50, 50, 100) },
+		"writes at the budget":         func(h testHistory) { h.addWrites(100, 0, 50, 50, 50) },
 		"old disk with more bytes": func(h testHistory) {
 			h.addWrites(300)
 			h["write0"].Disk.Injected = true
 		},
 		"URL fails after the retention": func(h testHistory) { h.addFailedURLRead(50*second + 1) },
 		"rows that an edit leaves":      func(h testHistory) { h.deriveCorrection(4); h["query2"].Query.Objects[0] = 101 },
-		"paced uploads":                 func(h testHistory) { h.addUploads(15 * second) },
+		"paced uploads":                 func(h testHistory) { h.addUploads(13 * second) },
 		"build from a patch":            func(h testHistory) { h.deriveCorrection(5); h.addPatchRequest(); h.addFastBuild() },
 		"local copy":                    func(h testHistory) { h.deriveCorrection(); h.addFastBuild() },
 		"probe of a forger": func(h testHistory) {

@@ -106,10 +106,10 @@ func (h testHistory) addPatchRequest() {
 	h["patch"] = &Event{Time: 12 * second, Origin: &OriginRequest{Worker: "w1", Object: 103, Bytes: 10, Patch: true}}
 }
 
-// addUploads makes w2 send two budgets to each of two workers, which ask at 12 s.
+// addUploads makes w2 send one budget to each of two workers, which ask at 12 s.
 func (h testHistory) addUploads(arrival Time) {
 	for _, receiver := range []string{"w1", "w3"} {
-		h["upload to "+receiver] = &Event{Time: arrival, Peer: &PeerTransfer{Worker: receiver, Source: "w2", Version: 2, Requested: 12 * second, Bytes: 200}}
+		h["upload to "+receiver] = &Event{Time: arrival, Peer: &PeerTransfer{Worker: receiver, Source: "w2", Version: 2, Requested: 12 * second, Bytes: 100}}
 	}
 }
 

@@ -1,36 +1,39 @@
 package checker
 
+import "math"
+
 // timedScan is a scan that found growth, and the time at which it finished.
 type timedScan struct {
 	*DiskScan
 	finished Time
 }
 
-func (t transfer) getExcess(bytesPerSecond float64) float64 {
-	return float64(t.bytes) - bytesPerSecond*(t.end-t.start).Duration().Seconds()
-}
-
-// findLargestWriteExcess returns the consecutive scans in which the growth of the
-// downloaded files most exceeds the worker's budget, by Kadane's algorithm.
-func (c *Checker) findLargestWriteExcess(worker *workerState) transfer {
-	rate := worker.DownloadBudget
-	var current, largest transfer
+// findExcessiveWrites returns consecutive scans, within n cycles, in which the downloaded
+// files grew by more than n times cycleBudget.
+func (c *Checker) findExcessiveWrites(worker *workerState, cycleBudget float64) (writes transfer, found bool) {
+	var windows []transfer
 	for _, scan := range worker.growthScans {
-		growth := transfer{scan.PreviousStarted, scan.finished, scan.Written}
+		growth := scan.Written
 		for version, bytes := range scan.WrittenByVersion {
 			if c.isBuiltLocally(worker, version) {
-				growth.bytes -= bytes
+				growth -= bytes
 			}
 		}
-		current.end, current.bytes = growth.end, current.bytes+growth.bytes
-		if growth.getExcess(rate) > current.getExcess(rate) {
-			current = growth
+		var extended []transfer
+		for _, writes := range append(windows, transfer{start: scan.PreviousStarted}) {
+			writes.end, writes.bytes = scan.finished, writes.bytes+growth
+			cycleCount := float64(writes.end-writes.start) / float64(c.header.Cycle)
+			if float64(writes.bytes) > math.Ceil(cycleCount)*cycleBudget {
+				return writes, true
+			}
+			// A window that is a whole budget short can only fail if a later one does.
+			if float64(writes.bytes) > (cycleCount-1)*cycleBudget {
+				extended = append(extended, writes)
+			}
 		}
-		if current.getExcess(rate) > largest.getExcess(rate) {
-			largest = current
-		}
+		windows = extended
 	}
-	return largest
+	return transfer{}, false
 }
 
 // isBuiltLocally tells whether a worker could write a version without downloading

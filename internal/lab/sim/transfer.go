@@ -177,7 +177,7 @@ func (t *transfer) storeBytes(byteCount int64) {
 	}
 	t.received += byteCount
 	if t.received == request.Length {
-		t.finish(workercore.FetchResult{ResponseDelay: t.responseDelay, RoundTrip: t.roundTrip})
+		t.finish(workercore.FetchResult{ResponseDelay: t.responseDelay})
 	} else {
 		p.worker.RangeProgressed(request.Version, request.Offset, t.received, p.readClock())
 	}

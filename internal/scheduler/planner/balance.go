@@ -84,7 +84,7 @@ func (p *Planner) listMoveDestinations() (destinations []*node) {
 	meanFill := f.getMeanFill()
 	fullest, _ := f.members.Max()
 	f.available.Scan(func(item indexItem) bool {
-		canShed := fullest.key > max(meanFill, item.key)*shedRatio
+		canShed := fullest.key > getSheddingFill(meanFill, item.key)
 		if canShed || p.needsFilling(item.node) {
 			destinations = append(destinations, item.node)
 		}
@@ -148,11 +148,11 @@ func (p *Planner) needsFilling(current *node) bool {
 func (p *Planner) moveTo(destination *node) bool {
 	minSourceFill, needsFilling := p.fleet.getMeanFill(), p.needsFilling(destination)
 	if !needsFilling {
-		minSourceFill = max(minSourceFill, destination.entry.fill) * shedRatio
+		minSourceFill = getSheddingFill(minSourceFill, destination.entry.fill)
 	}
 	var sources []*node
 	p.fleet.members.Reverse(func(item indexItem) bool {
-		isSource := needsFilling || p.isAboveBand(item.node)
+		isSource := needsFilling || p.isAboveBand(item.node) || item.node.isAboveCapacity()
 		if item.key > minSourceFill && isSource && item.node.worker.IsEligible() {
 			sources = append(sources, item.node)
 		}
@@ -169,6 +169,14 @@ func (p *Planner) moveTo(destination *node) bool {
 	}
 	return false
 }
+
+// getSheddingFill returns the fill above which a worker sheds to a destination.
+func getSheddingFill(meanFill, destinationFill float64) float64 {
+	return min(max(meanFill, destinationFill)*shedRatio, 1)
+}
+
+// isAboveCapacity reports whether the worker has lowered its capacity below its replicas.
+func (n *node) isAboveCapacity() bool { return n.entry.activeBytes > n.entry.capacity }
 
 // isAboveBand reports whether the worker sheds replicas.
 func (p *Planner) isAboveBand(current *node) bool {
@@ -214,12 +222,13 @@ func (p *Planner) keepsSites(version *state.Version, source, destination *node) 
 }
 
 // isBetterPlacement accepts only a move that keeps the version's operators and sites, and
-// leaves the destination no fuller than the source, so moves end and never reverse.
+// leaves the destination no fuller than the source, so moves end and never reverse. A source
+// above its capacity sheds to any destination with room.
 func (p *Planner) isBetterPlacement(version *state.Version, source, destination *node) bool {
 	// The tolerance covers rounding. It must be far below the move's own effect on a fill.
 	tolerance := 1e-6 * min(source.getShare(version.Size), destination.getShare(version.Size))
 	destinationFill, sourceFill := destination.entry.fill+destination.getShare(version.Size), source.entry.fill-source.getShare(version.Size)
-	if version.Size == 0 || destinationFill > sourceFill+tolerance {
+	if version.Size == 0 || destinationFill > sourceFill+tolerance && !source.isAboveCapacity() {
 		return false
 	}
 	otherOperators := listOperators(removeWorker(listHolders(version), source.worker))
@@ -227,12 +236,12 @@ func (p *Planner) isBetterPlacement(version *state.Version, source, destination 
 }
 
 func (p *Planner) canMove(version *state.Version, source, destination *node) bool {
-	isMovable := p.tasks[version] == nil && version.Phase == state.Visible && version.ExtraReplicas == 0
+	isMovable := p.tasks[version] == nil && version.Phase == state.Visible && (version.ExtraReplicas == 0 || source.isAboveCapacity())
 	if !isMovable || version.FindReplica(source.worker).State != state.Listed || !p.isBetterPlacement(version, source, destination) {
 		return false
 	}
 	// The source keeps its copy for a retention, so a move takes spare capacity.
-	return p.canHold(&request{version: version}, destination) && p.getSpareBytes(true) >= version.Size
+	return p.canHold(&request{version: version}, destination) && (source.isAboveCapacity() || p.getSpareBytes(true) >= version.Size)
 }
 
 // finishMove stops counting the version as outgoing once its source no longer lists it.

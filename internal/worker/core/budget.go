@@ -65,17 +65,6 @@ func (l *ledger) expire(cycle, now time.Duration) {
 	l.buckets = l.buckets[:copy(l.buckets, l.buckets[expiredCount:])]
 }
 
-// countExpiring returns the recent bytes that will have expired at the given time.
-func (l *ledger) countExpiring(cycle, at time.Duration) (byteCount int64) {
-	for _, b := range l.buckets {
-		if b.getExpiry(cycle) > at {
-			break
-		}
-		byteCount += b.byteCount
-	}
-	return byteCount
-}
-
 // findExpiry returns when byteCount bytes will have expired besides those that have at
 // the time after, or Never.
 func (l *ledger) findExpiry(byteCount int64, cycle, after time.Duration) time.Duration {
@@ -93,7 +82,7 @@ func (l *ledger) findExpiry(byteCount int64, cycle, after time.Duration) time.Du
 
 // budget keeps the bytes that arrive or leave in any one cycle within rate x cycle.
 // A transfer may start if it fits beside the outstanding bytes, and those transferred in
-// the cycle before its first byte can arrive: a round trip from now, for a download.
+// the last cycle.
 // While both directions have demand, each is entitled to half.
 type budget struct {
 	downloads, uploads ledger
@@ -118,14 +107,25 @@ func (c *Core) getBucketWidth() time.Duration {
 
 func (c *Core) getBudgetStart() time.Duration { return c.budget.startedAt + c.settings.Cycle + 1 }
 
-// getUsedBudget returns the bytes of each direction that count against a transfer whose
-// first byte arrives after lead.
-func (c *Core) getUsedBudget(lead, now time.Duration) (downloaded, uploaded int64) {
+// getUsedBudget returns the bytes of each direction that count against a new transfer.
+func (c *Core) getUsedBudget(now time.Duration) (downloaded, uploaded int64) {
 	getUsed := func(l *ledger) int64 {
 		l.expire(c.settings.Cycle, now)
-		return l.outstanding + l.recent - l.countExpiring(c.settings.Cycle, now+lead)
+		return l.outstanding + l.recent
 	}
 	return getUsed(&c.budget.downloads), getUsed(&c.budget.uploads)
+}
+
+// HasExcessInFlight reports whether more than one cycle's budget can still arrive or leave,
+// which happens only just after the budget or the cycle was lowered.
+func (c *Core) HasExcessInFlight(now time.Duration) bool {
+	byteCount := c.budget.downloads.outstanding + c.budget.uploads.outstanding
+	for _, b := range c.budget.downloads.buckets {
+		if b.lastAt > now {
+			byteCount += b.byteCount
+		}
+	}
+	return byteCount > c.getCycleBudget()
 }
 
 func (c *Core) hasBudgetStarted(now time.Duration) bool {
@@ -140,14 +140,14 @@ func (c *Core) areUploadsPreempted() bool {
 	}
 	d := c.queue[0]
 	isUrgent := !nodeprotocol.Precedes(pb.Reason_REASON_CHANGE, d.order.Reason)
-	return isUrgent && !d.isFromPeer() && d.lastError == ""
+	return isUrgent && !d.isFromPeer() && d.lastError == "" && !c.hasSlowSource(d)
 }
 
-func (c *Core) getFreeDownloadBudget(lead, now time.Duration) int64 {
+func (c *Core) getFreeDownloadBudget(now time.Duration) int64 {
 	if !c.hasBudgetStarted(now) {
 		return 0
 	}
-	downloaded, uploaded := c.getUsedBudget(lead, now)
+	downloaded, uploaded := c.getUsedBudget(now)
 	if now < c.budget.uploadDemandUntil && !c.areUploadsPreempted() {
 		uploaded = max(uploaded, c.getCycleBudget()/2)
 	}
@@ -156,18 +156,15 @@ func (c *Core) getFreeDownloadBudget(lead, now time.Duration) int64 {
 
 // findDownloadBudget returns the first time at which the free download budget can have
 // grown to byteCount without another event, or Never.
-func (c *Core) findDownloadBudget(byteCount int64, lead, now time.Duration) time.Duration {
+func (c *Core) findDownloadBudget(byteCount int64, now time.Duration) time.Duration {
 	if now < c.getBudgetStart() {
 		return c.getBudgetStart()
 	}
-	shortfall := byteCount - c.getFreeDownloadBudget(lead, now)
+	shortfall := byteCount - c.getFreeDownloadBudget(now)
 	if shortfall <= 0 {
 		return timeline.Never
 	}
-	deadline := c.findExpiry(shortfall, now+lead)
-	if deadline != timeline.Never {
-		deadline -= lead
-	}
+	deadline := c.findExpiry(shortfall, now)
 	if now < c.budget.uploadDemandUntil {
 		deadline = min(deadline, c.budget.uploadDemandUntil)
 	}
@@ -189,7 +186,7 @@ func (c *Core) ChargeUpload(byteCount int64, now time.Duration) (granted int64, 
 	cycle := c.settings.Cycle
 	c.budget.uploadDemandUntil = now + 2*cycle
 	if c.hasBudgetStarted(now) && !c.areUploadsPreempted() {
-		downloaded, uploaded := c.getUsedBudget(0, now)
+		downloaded, uploaded := c.getUsedBudget(now)
 		if len(c.queue) > 0 {
 			downloaded = max(downloaded, c.getCycleBudget()/2)
 		}

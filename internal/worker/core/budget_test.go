@@ -99,34 +99,34 @@ func TestOnlyLongRepairsAndDrainsStartAtARandomPhase(t *testing.T) {
 func TestBudgetDoesNotRelyOnServerDelay(t *testing.T) {
 	for _, serverDelay := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond} {
 		h := startIdleWorker(t)
-		h.roundTrip, h.networkRoundTrip = 300*time.Millisecond, 300*time.Millisecond-serverDelay
+		h.roundTrip = serverDelay
 		require.Less(t, h.measureDownload(1, newOrder(1, 36*testRate, reasonChange)), 37*(h.settings.Cycle+serverDelay))
 	}
 }
 
 func TestBudgetHoldsWhenServerDelayVanishes(t *testing.T) {
 	h := startIdleWorker(t)
-	h.roundTrip, h.networkRoundTrip = 380*time.Millisecond, 80*time.Millisecond
+	h.roundTrip = 380 * time.Millisecond
 	h.assignVersion(1, 36*testRate, reasonChange)
 	h.advanceTime(18 * h.settings.Cycle)
-	h.roundTrip = h.networkRoundTrip
+	h.roundTrip = 80 * time.Millisecond
 	h.advanceUntil(func() bool { return h.completedAt[1] != 0 })
 }
 
 // Each request is checked as if the round trip fell to zero at that moment.
-func TestShortenedRouteAddsAtMostOneRoundTripAndOneRange(t *testing.T) {
+func TestBudgetHoldsWhenTheRouteShortens(t *testing.T) {
 	const budget = 14_000_000
 	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 90 * time.Millisecond, 180 * time.Millisecond} {
 		for _, linkRate := range []float64{0, 10 * budget, 1.5 * budget} {
 			h := newHarness(t, 1<<40, budget)
-			h.roundTrip, h.networkRoundTrip, h.linkRate, h.config.ConnectionWindow = roundTrip, roundTrip, linkRate, efficientRangeSize
+			h.roundTrip, h.linkRate, h.config.ConnectionWindow = roundTrip, linkRate, efficientRangeSize
 			h.getFetchFault = func(FetchRequest) Fault {
-				require.LessOrEqual(t, float64(h.countChargedBytes(0))/budget, 1+roundTrip.Seconds()+1.0/16)
+				require.LessOrEqual(t, h.countChargedBytes(), int64(budget))
 				require.LessOrEqual(t, len(h.fetches), 16)
 				return FaultNone
 			}
 			h.startWorker().advanceTime(2 * h.settings.Cycle)
-			require.Less(t, h.measureDownload(1, newOrder(1, 36*budget, reasonChange)), 38*time.Second)
+			require.Less(t, h.measureDownload(1, newOrder(1, 36*budget, reasonChange)), 38*time.Second+36*roundTrip)
 		}
 	}
 }

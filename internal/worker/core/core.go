@@ -121,6 +121,8 @@ type Core struct {
 	budget    budget
 	// originDelays has the key download.getOrigin.
 	originDelays map[string]sourceDelays
+	// slowUntil holds the slow sources, with the end of each mark.
+	slowUntil map[sourceKey]time.Duration
 	// scheduleAt is when a waiting download can next start a range.
 	scheduleAt time.Duration
 }
@@ -161,6 +163,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		budget:           budget{startedAt: now},
 		contents:         make(contentIndex, 0, len(config.Copies)),
 		originDelays:     map[string]sourceDelays{},
+		slowUntil:        map[sourceKey]time.Duration{},
 		scheduleAt:       timeline.Never,
 	}
 	c.reporter.phase = c.random.Float64()

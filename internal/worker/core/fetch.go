@@ -9,7 +9,8 @@ import (
 
 // fetch is a range in flight.
 type fetch struct {
-	download *download
+	download  *download
+	sourceKey sourceKey
 	// attempt is the download's source.attempt at the time of the request.
 	attempt                  int
 	offset, length, received int64
@@ -31,22 +32,23 @@ func (f *fetch) isCancelled() bool { return f.deadline == timeline.Never }
 // getFetchTimeout returns how long f may go without a byte or, with a fixed deadline, take.
 func (c *Core) getFetchTimeout(f *fetch) time.Duration {
 	const maxDoublings = 5
-	// A peer can wait two cycles for its own budget.
-	budgetWait := 2 * c.settings.Cycle
 	if f.hasFixedDeadline {
-		// The ranges in flight hold one cycle's budget, so with default settings a peer
-		// must supply a quarter of this worker's rate.
-		return budgetWait + c.settings.HeartbeatInterval
+		return c.getSlowTimeout()
 	}
-	return (budgetWait + c.settings.SilenceTimeout()) << min(f.download.retries.timeoutCount, maxDoublings)
+	return c.getSilenceTimeout() << min(f.download.retries.timeoutCount, maxDoublings)
 }
 
-func (c *Core) beginFetch(d *download, length, overhead int64, lead, now time.Duration) {
+// getSilenceTimeout includes the two cycles that a peer can wait for its own budget.
+func (c *Core) getSilenceTimeout() time.Duration {
+	return 2*c.settings.Cycle + c.settings.SilenceTimeout()
+}
+
+func (c *Core) beginFetch(d *download, length, overhead int64, now time.Duration) {
 	f := &fetch{
 		download: d, attempt: d.source.attempt, offset: d.getNextExtent().start, length: length, overhead: overhead,
-		requestedAt: now, firstByteDelay: c.getDelays(d).lowestResponse, isFromPeer: d.isFromPeer(),
+		requestedAt: now, firstByteDelay: c.getDelays(d).lowestResponse, isFromPeer: d.isFromPeer(), sourceKey: d.getSourceKey(),
 	}
-	request := FetchRequest{Version: d.version, Order: d.order, Offset: f.offset, Length: length, Source: d.getTransferSource(), MinDelay: lead}
+	request := FetchRequest{Version: d.version, Order: d.order, Offset: f.offset, Length: length, Source: d.getTransferSource()}
 	if f.isFromPeer {
 		request.Peer, request.Proven = d.source.plannedPeer, overhead > 0
 		// The session spreads the workers that download one version over its holders.
@@ -157,6 +159,9 @@ func (c *Core) judgeSource(f *fetch, result FetchResult, now time.Duration) {
 	switch {
 	case result.Fault == FaultNone:
 		c.recordDelay(d, result)
+		if !c.isOverdue(f, now) {
+			delete(c.slowUntil, f.sourceKey)
+		}
 		d.source.needsProbe, d.lastError = false, ""
 		d.retries.backoffCount, d.retries.timeoutCount = 0, 0
 	case f.timedOut:
@@ -192,9 +197,9 @@ func (c *Core) estimateLastArrival(f *fetch, result FetchResult, now time.Durati
 	case result.Fault == FaultDisk || result.Fault == FaultInvalidProof:
 		// The response has only just begun.
 		roundTrip = now - f.requestedAt
-	case f.isCancelled() && !f.timedOut:
+	case f.isCancelled() && !f.timedOut && now < f.requestedAt+c.getSilenceTimeout():
 		// Only the timeout of a range bounds an unknown round trip.
-		roundTrip = cmp.Or(roundTrip, c.getFetchTimeout(f))
+		roundTrip = cmp.Or(roundTrip, c.getSilenceTimeout())
 	}
 	return now + max(c.settings.Cycle, roundTrip)
 }

@@ -86,7 +86,7 @@ func (h *harness) Fetch(request FetchRequest) {
 		fetch.proofBytes = proof.GetEncodedSize(file.size, request.Offset, request.Offset+request.Length) - request.Length
 	}
 	h.fetches, h.requests = append(h.fetches, fetch), append(h.requests, request)
-	h.checkBudget(min(request.MinDelay, h.networkRoundTrip))
+	h.checkBudget()
 	switch fault := h.getFetchFault(request); fault {
 	case faultHang:
 		fetch.hangs = true
@@ -102,7 +102,9 @@ func (h *harness) Fetch(request FetchRequest) {
 // deliverPiece delivers the bytes of one hundredth of a cycle. The ranges share the link.
 func (h *harness) deliverPiece(fetch *testFetch) {
 	length, delay := fetch.Length-fetch.received, time.Duration(0)
-	if h.linkRate > 0 {
+	if h.originConnectionRate > 0 && fetch.Source == sourceOrigin {
+		length, delay = min(length, h.originConnectionRate), time.Second
+	} else if h.linkRate > 0 {
 		length = min(length, int64(h.linkRate*h.settings.Cycle.Seconds()/100)+1)
 		h.linkFreeAt = max(h.linkFreeAt, h.now) + time.Duration(float64(length)/h.linkRate*float64(time.Second))
 		delay = h.linkFreeAt - h.now
@@ -123,7 +125,7 @@ func (h *harness) deliverPiece(fetch *testFetch) {
 			h.checkArrivals()
 		}
 		if fetch.received == fetch.Length {
-			h.finishFetch(fetch, FetchResult{ResponseDelay: h.roundTrip, RoundTrip: h.networkRoundTrip})
+			h.finishFetch(fetch, FetchResult{ResponseDelay: h.roundTrip})
 			return
 		}
 		h.core.RangeProgressed(fetch.Version, fetch.Offset, fetch.received, h.now)

@@ -76,14 +76,13 @@ type harness struct {
 	completedAt   map[uint64]time.Duration
 
 	roundTrip, verifyTime, deleteTime time.Duration
-	// networkRoundTrip is the part of roundTrip that no answer can undercut. By default it is
-	// zero, so each request is checked as if all outstanding bytes arrived at once.
-	networkRoundTrip time.Duration
 	// limitChangedAt is the time of the last change of the cycle or the budget.
 	limitChangedAt time.Duration
 	// linkRate is in bytes per second; zero is unlimited.
 	linkRate   float64
 	linkFreeAt time.Duration
+	// originConnectionRate limits each range from the origin, in bytes per second; zero is unlimited.
+	originConnectionRate int64
 	// getFetchFault can return faultHang.
 	getFetchFault  func(FetchRequest) Fault
 	getVerifyFault func(VerifyRequest) Fault
@@ -289,17 +288,17 @@ func (h *harness) setBudget(bytesPerSecond float64) {
 	h.connectStream()
 }
 
-// checkBudget checks the cycle that ends after delay, as if every outstanding byte arrived then.
-func (h *harness) checkBudget(delay time.Duration) {
-	require.LessOrEqual(h.t, float64(h.countChargedBytes(delay)), h.getCycleBudget(), "budget at %s", h.now)
+// checkBudget checks the cycle that ends now, as if every outstanding byte arrived at once.
+func (h *harness) checkBudget() {
+	require.LessOrEqual(h.t, float64(h.countChargedBytes()), h.getCycleBudget(), "budget at %s", h.now)
 }
 
-func (h *harness) countChargedBytes(delay time.Duration) int64 {
+func (h *harness) countChargedBytes() int64 {
 	var outstanding int64
 	for _, fetch := range h.fetches {
 		outstanding += fetch.countOutstandingBytes()
 	}
-	return outstanding + h.countTransferredBytes(h.now+delay-h.settings.Cycle, timeline.Never)
+	return outstanding + h.countTransferredBytes(h.now-h.settings.Cycle, timeline.Never)
 }
 
 // checkArrivals checks the bytes that have arrived or left in the cycle that ends now.
@@ -327,7 +326,7 @@ func (h *harness) uploadBytes(byteCount int64) int64 {
 	h.core.FinishUpload(granted, h.now)
 	if granted > 0 {
 		h.recordTransfer(granted)
-		h.checkBudget(0)
+		h.checkBudget()
 	}
 	return granted
 }

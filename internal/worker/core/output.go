@@ -51,9 +51,6 @@ type FetchRequest struct {
 	PeerIndex int
 	// Proven asks the peer for a proof under the order's root. The budget covers it.
 	Proven bool
-	// MinDelay is the time until the range's budget is free. If the round trip of its
-	// connection is shorter, the driver delays the request by the difference.
-	MinDelay time.Duration
 }
 
 // FetchResult is the outcome of a Fetch.
@@ -71,8 +68,6 @@ type FetchResult struct {
 	// ResponseDelay is the time from sending the request on an open connection to the
 	// response's header. Zero means unknown.
 	ResponseDelay time.Duration
-	// RoundTrip is the network's part of that delay, which no answer can undercut. Zero means unknown.
-	RoundTrip time.Duration
 	// PeerID is the worker that caused a FaultInvalidProof.
 	PeerID uint32
 }

@@ -25,7 +25,6 @@ func TestRandomHistories(t *testing.T) {
 		drawVersion := func() uint64 { return rapid.Uint64Range(1, 10).Draw(t, "version") }
 		h := newHarness(t, rapid.Int64Range(30_000, 120_000).Draw(t, "capacity"), 10_000)
 		h.roundTrip, h.verifyTime, h.deleteTime = drawDuration("round trip", rapid.SampledFrom([]int{300, 3000}).Draw(t, "max round trip")), drawDuration("verify", 2000), drawDuration("delete", 3000)
-		h.networkRoundTrip = rapid.SampledFrom([]time.Duration{0, h.roundTrip / 2, h.roundTrip}).Draw(t, "network round trip")
 		h.linkRate = rapid.SampledFrom([]float64{0, 3000, 15_000}).Draw(t, "link rate")
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		faultPercent := rapid.SampledFrom([]int{0, 10, 50}).Draw(t, "fault percent")
@@ -50,6 +49,7 @@ func TestRandomHistories(t *testing.T) {
 			"assign": func(t *rapid.T) {
 				version := drawVersion()
 				order := newOrder(version, getTestSize(version), pb.Reason(rapid.Int32Range(1, 8).Draw(t, "reason")))
+				order.Published = version%3 != 0
 				if version%2 == 0 {
 					order.Chunk.Patch = &pb.Patch{BaseSha256: []string{formatHash(version / 2)}, Size: order.Chunk.Size / int64(version)}
 				}

@@ -54,7 +54,7 @@ func (c *Core) setQueued(d *download, queued bool) {
 }
 
 // scheduleDownloads gives the free budget to the queue in priority order. A
-// download gets only what those before it cannot use, unless they are backing off.
+// download gets only what those before it cannot use, unless they are backing off or have a slow source.
 func (c *Core) scheduleDownloads(now time.Duration) {
 	c.scheduleAt = timeline.Never
 	if len(c.queue) > 0 && c.session.status.GetReconciled() {
@@ -64,6 +64,7 @@ func (c *Core) scheduleDownloads(now time.Duration) {
 }
 
 func (c *Core) advanceQueue(now time.Duration) {
+	c.limitSlowSources(now)
 	// reserved is what the downloads so far have yet to request.
 	var reserved int64
 	for index := 0; index < len(c.queue); {
@@ -78,8 +79,10 @@ func (c *Core) advanceQueue(now time.Duration) {
 			continue
 		}
 		c.startRanges(d, reserved, now)
-		reserved += d.countUnrequestedBytes()
-		if reserved > 0 && reserved >= c.getAllowance(0, now) {
+		if !c.hasSlowSource(d) {
+			reserved += d.countUnrequestedBytes()
+		}
+		if reserved > 0 && reserved >= c.getAllowance(now) {
 			return
 		}
 	}

@@ -66,8 +66,6 @@ func (c *Core) getMaxCharge(d *download, minCharge int64) int64 {
 	switch {
 	case d.source.needsProbe:
 		return minCharge
-	case c.needsDelaySamples(d):
-		charge = efficientRangeSize
 	case c.connectionWindow == 0:
 		return maxOutstandingBytes
 	case delay > 0:
@@ -84,9 +82,9 @@ func (c *Core) getOpenWindow() int64 {
 	return maxOutstandingBytes - c.budget.downloads.outstanding
 }
 
-// getAllowance returns the bytes that may be requested now, if none arrives within lead.
-func (c *Core) getAllowance(lead, now time.Duration) int64 {
-	return min(c.getFreeDownloadBudget(lead, now), c.getOpenWindow())
+// getAllowance returns the bytes that may be requested now.
+func (c *Core) getAllowance(now time.Duration) int64 {
+	return min(c.getFreeDownloadBudget(now), c.getOpenWindow())
 }
 
 func (c *Core) canStartRange(d *download) bool {
@@ -97,27 +95,25 @@ func (c *Core) canStartRange(d *download) bool {
 
 // startRanges requests as much of d as the allowance has beyond reserved.
 func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
-	lead := c.getLead(d)
 	minCharge := c.getMinCharge(d)
 	maxCharge := c.getMaxCharge(d, minCharge)
-	// The bytes that are requested before their budget is free would exceed it if the route became shorter.
-	maxEarlyBytes := int64(min(c.spec.DownloadBudget*lead.Seconds(), maxOutstandingBytes))
 	for c.canStartRange(d) {
 		next := d.getNextExtent()
-		available := min(c.getAllowance(lead, now)-reserved, maxCharge)
+		freeShare, fetchCount := c.getFreeShare(d.getSourceKey(), now)
+		if freeShare < minCharge && fetchCount > 0 {
+			c.scheduleAt = min(c.scheduleAt, now+c.settings.Cycle)
+			return
+		}
+		available := min(c.getAllowance(now)-reserved, maxCharge, max(freeShare, minCharge))
 		length, overhead := next.end-next.start, int64(0)
 		if c.isProven(d) {
 			overhead = getMaxProofSize(min(length, max(available, minCharge)))
 		}
 		needed := min(length+overhead, minCharge)
 		if available < needed {
-			c.scheduleAt = min(c.scheduleAt, c.findDownloadBudget(reserved+needed, lead, now))
+			c.scheduleAt = min(c.scheduleAt, c.findDownloadBudget(reserved+needed, now))
 			return
 		}
-		if c.getFreeDownloadBudget(0, now) < -maxEarlyBytes {
-			c.scheduleAt = min(c.scheduleAt, c.findDownloadBudget(-maxEarlyBytes, 0, now))
-			return
-		}
-		c.beginFetch(d, min(length, available-overhead), overhead, lead, now)
+		c.beginFetch(d, min(length, available-overhead), overhead, now)
 	}
 }

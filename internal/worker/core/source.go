@@ -40,6 +40,9 @@ type retryState struct {
 	backoffCount, timeoutCount int
 	// retryAt is the earliest start of the next range.
 	retryAt time.Duration
+	// slowOriginCount times, the download has left a slow origin. It may again at peersAllowedAt.
+	slowOriginCount int
+	peersAllowedAt  time.Duration
 	// originResult is the last failure of the origin.
 	originResult FetchResult
 	// isPatchPostponed means that the patch was abandoned for transient errors only.
