@@ -64,6 +64,16 @@ func (c *checker) checkFiles(worker string, scans []*diskScan) {
 // A partly covered cycle counts as a whole one.
 func (c *checker) checkBudget(worker string, scans []*diskScan) {
 	const maxWindowScans = 20
+	// A worker links bytes that it holds already.
+	isLinked, versionsByDigest := map[uint64]bool{}, map[uint64]uint64{}
+	for index, scan := range scans {
+		for version, digest := range scan.Digests {
+			if base, found := versionsByDigest[digest]; found && base != version {
+				isLinked[version] = scan.Complete[base] > 0 || scans[max(index-1, 0)].Complete[base] > 0
+			}
+			versionsByDigest[digest] = version
+		}
+	}
 	for index, first := range scans {
 		for _, last := range scans[index+1 : min(len(scans), index+maxWindowScans)] {
 			if last.Generation != first.Generation {
@@ -71,7 +81,7 @@ func (c *checker) checkBudget(worker string, scans []*diskScan) {
 			}
 			var downloadedBytes int64
 			for version, size := range last.Complete {
-				if _, wasStarted := first.Partial[version]; !wasStarted && first.Complete[version] == 0 {
+				if _, wasStarted := first.Partial[version]; !wasStarted && first.Complete[version] == 0 && !isLinked[version] {
 					downloadedBytes += size
 				}
 			}
