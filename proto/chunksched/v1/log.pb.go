@@ -918,7 +918,9 @@ type SubmitChanges struct {
 	// The name in the submitter's certificate.
 	Author string `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
 	// For each request, the key of its call receipt. It is empty if the request has no identity.
-	ReceiptKeys   [][]byte `protobuf:"bytes,5,rep,name=receipt_keys,json=receiptKeys,proto3" json:"receipt_keys,omitempty"`
+	ReceiptKeys [][]byte `protobuf:"bytes,5,rep,name=receipt_keys,json=receiptKeys,proto3" json:"receipt_keys,omitempty"`
+	// For each request, its refusal by the scheduler that received it, or an empty outcome. Empty if it refused none.
+	Refusals      []*CallOutcome `protobuf:"bytes,6,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +986,13 @@ func (x *SubmitChanges) GetAuthor() string {
 func (x *SubmitChanges) GetReceiptKeys() [][]byte {
 	if x != nil {
 		return x.ReceiptKeys
+	}
+	return nil
+}
+
+func (x *SubmitChanges) GetRefusals() []*CallOutcome {
+	if x != nil {
+		return x.Refusals
 	}
 	return nil
 }
@@ -2014,14 +2023,15 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0egateway_number\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\rgatewayNumber\x12'\n" +
 	"\x0fawaits_gateways\x18\x15 \x01(\bR\x0eawaitsGateways\" \n" +
 	"\bNameList\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xdb\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x99\x02\n" +
 	"\rSubmitChanges\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\brequests\x12\x1d\n" +
 	"\n" +
 	"staging_id\x18\x02 \x01(\x04R\tstagingId\x12*\n" +
 	"\x11staged_part_count\x18\x03 \x01(\rR\x0fstagedPartCount\x12\x1c\n" +
 	"\x06author\x18\x04 \x01(\tB\x04\x88\xb5\x18\x02R\x06author\x12'\n" +
-	"\freceipt_keys\x18\x05 \x03(\fB\x04\x88\xb5\x18\x03R\vreceiptKeys\"\xbf\x01\n" +
+	"\freceipt_keys\x18\x05 \x03(\fB\x04\x88\xb5\x18\x03R\vreceiptKeys\x12<\n" +
+	"\brefusals\x18\x06 \x03(\v2\x1a.chunksched.v1.CallOutcomeB\x04\x88\xb5\x18\x03R\brefusals\"\xbf\x01\n" +
 	"\vStageChunks\x12\x1d\n" +
 	"\n" +
 	"staging_id\x18\x01 \x01(\x04R\tstagingId\x120\n" +
@@ -2205,27 +2215,28 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	6,  // 20: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
 	26, // 21: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
 	27, // 22: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
-	27, // 23: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
-	11, // 24: chunksched.v1.RegisterUpload.target:type_name -> chunksched.v1.UploadTarget
-	28, // 25: chunksched.v1.UploadTarget.keys:type_name -> chunksched.v1.KeyRange
-	18, // 26: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 27: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	29, // 28: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	30, // 29: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	19, // 30: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	31, // 31: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	32, // 32: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	33, // 33: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	22, // 34: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	34, // 35: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	3,  // 36: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 37: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	21, // 38: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	38, // [38:39] is the sub-list for method output_type
-	37, // [37:38] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	3,  // 23: chunksched.v1.SubmitChanges.refusals:type_name -> chunksched.v1.CallOutcome
+	27, // 24: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
+	11, // 25: chunksched.v1.RegisterUpload.target:type_name -> chunksched.v1.UploadTarget
+	28, // 26: chunksched.v1.UploadTarget.keys:type_name -> chunksched.v1.KeyRange
+	18, // 27: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 28: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	29, // 29: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	30, // 30: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	19, // 31: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	31, // 32: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	32, // 33: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	33, // 34: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	22, // 35: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	34, // 36: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	3,  // 37: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 38: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	21, // 39: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	39, // [39:40] is the sub-list for method output_type
+	38, // [38:39] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }
