@@ -31,6 +31,13 @@ func TestMemoryBudgetBoundsOperatorsAndRoles(t *testing.T) {
 		}
 		require.ErrorContains(t, reserveAs(pki.RoleWorker, operator, 1<<20), operator)
 	}
+	// The role's total is exhausted. Each further operator has 8 MiB, up to 256 MiB in all.
+	for index := range 32 {
+		operator := fmt.Sprint("operator-", index)
+		require.NoError(t, reserveAs(pki.RoleWorker, operator, 1<<20))
+		require.NoError(t, reservations[len(reservations)-1].reserveBytes(7<<20+unaccountedMemory))
+		require.ErrorContains(t, reserveAs(pki.RoleWorker, operator, 1<<20), "all workers")
+	}
 	require.ErrorContains(t, reserveAs(pki.RoleWorker, "third", 1<<20), "all workers")
 	for range 2000 {
 		require.NoError(t, reserveAs(pki.RoleWorker, "third", unaccountedMemory))
