@@ -3,14 +3,11 @@ package scheduler
 import (
 	"cmp"
 	"context"
-	"errors"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -63,25 +60,42 @@ func (s apiService) submitChanges(ctx context.Context, submission submissionRequ
 	if len(requests) > maxBatchChanges {
 		return nil, connect.Errorf(connect.CodeResourceExhausted, "the request has %d changes, above the limit of %d", len(requests), maxBatchChanges)
 	}
-	submissions := make([]state.Submission, len(requests))
-	var admitted []*pb.ChangeRequest
+	if err := state.CheckKnownFields(&pb.SubmitChangesRequest{Changes: requests}); err != nil {
+		return nil, err
+	}
+	refusals := make([]*state.Error, len(requests))
 	for index, request := range requests {
-		if submissions[index].Err = s.admitChange(ctx, submission.GetClusterId(), request); submissions[index].Err == nil {
-			admitted = append(admitted, request)
-		} else if errors.Is(submissions[index].Err, consensus.ErrNotLeader) {
-			return nil, consensus.ErrNotLeader
+		if err := s.admitChange(ctx, submission.GetClusterId(), request); err != nil {
+			if refusals[index] = convertRefusal(err); refusals[index] == nil {
+				return nil, err
+			}
 		}
 	}
-	process := s.commitChanges
 	if submission.GetDryRun() {
-		process = s.validateChanges
+		return processAdmitted(requests, refusals, func(admitted []*pb.ChangeRequest) ([]state.Submission, error) {
+			return s.validateChanges(ctx, submission, admitted)
+		})
 	}
-	answers, err := process(ctx, submission, admitted)
+	return s.commitChanges(ctx, submission, requests, refusals)
+}
+
+// processAdmitted answers each request with its refusal or, if that is nil, with the result of process.
+func processAdmitted(requests []*pb.ChangeRequest, refusals []*state.Error, process func([]*pb.ChangeRequest) ([]state.Submission, error)) ([]state.Submission, error) {
+	var admitted []*pb.ChangeRequest
+	for index, request := range requests {
+		if refusals[index] == nil {
+			admitted = append(admitted, request)
+		}
+	}
+	answers, err := process(admitted)
 	if err != nil {
 		return nil, err
 	}
-	for index := range submissions {
-		if submissions[index].Err == nil {
+	submissions := make([]state.Submission, len(requests))
+	for index, refusal := range refusals {
+		if refusal != nil {
+			submissions[index].Err = refusal
+		} else {
 			submissions[index], answers = answers[0], answers[1:]
 		}
 	}
@@ -130,10 +144,16 @@ func (s apiService) validateChanges(ctx context.Context, submission submissionRe
 		return nil, err
 	}
 	var submissions []state.Submission
-	for batch := range slices.Chunk(requests, dryRunBatchSize) {
+	for len(requests) > 0 {
+		count, endBatch, err := s.beginBatch(ctx, &pb.SubmitChanges{Author: getCaller(ctx).Name, Requests: requests[:min(len(requests), dryRunBatchSize)]})
+		if err != nil {
+			return nil, err
+		}
 		s.mutex.Lock()
-		submissions = append(submissions, s.machine.State().ValidateChanges(batch)...)
+		answers := s.machine.State().ValidateChanges(requests[:count])
 		s.mutex.Unlock()
+		endBatch()
+		submissions, requests = append(submissions, answers...), requests[len(answers):]
 	}
 	return submissions, nil
 }

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"connectrpc.com/connect/v2"
 
@@ -16,11 +17,12 @@ const maxErrorLength = 8192
 var errShuttingDown = connect.NewError(connect.CodeUnavailable, "the scheduler is shutting down")
 
 var connectCodes = map[state.ErrorCode]connect.Code{
-	state.Invalid:       connect.CodeInvalidArgument,
-	state.NotFound:      connect.CodeNotFound,
-	state.AlreadyExists: connect.CodeAlreadyExists,
-	state.Conflict:      connect.CodeFailedPrecondition,
-	state.Unavailable:   connect.CodeUnavailable,
+	state.Invalid:          connect.CodeInvalidArgument,
+	state.NotFound:         connect.CodeNotFound,
+	state.AlreadyExists:    connect.CodeAlreadyExists,
+	state.Conflict:         connect.CodeFailedPrecondition,
+	state.PermissionDenied: connect.CodePermissionDenied,
+	state.Unavailable:      connect.CodeUnavailable,
 }
 
 // convertErrors gives every error a code and a message: Connect sends neither of a plain error.
@@ -48,4 +50,15 @@ func convertError(err error) *connect.Error {
 	default:
 		return connect.NewError(connect.CodeUnavailable, err.Error())
 	}
+}
+
+// convertRefusal is the inverse of convertError. It returns nil unless err is a final refusal.
+func convertRefusal(err error) *state.Error {
+	converted := convertError(err)
+	for code, connectCode := range connectCodes {
+		if connectCode == converted.Code() && code != state.Unavailable {
+			return &state.Error{Code: code, Message: fmt.Sprintf("%.*s", maxErrorLength, converted.Message())}
+		}
+	}
+	return nil
 }

@@ -83,6 +83,7 @@ type server struct {
 	events          chan event
 	transfers       transferTable
 	submissions     submissionGroup
+	authorLocks     authorLocks
 	reportLimiters  reportLimiters
 
 	// settings and isInitialized follow the committed state.

@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -25,6 +27,8 @@ const (
 	largeSubmissionBytes = 256 << 10
 	// maxCommandBytes is above the size of any entry of valid requests.
 	maxCommandBytes = consensus.MaxCommandSize * 3 / 4
+	// maxRefusalTextBytes applies to one entry.
+	maxRefusalTextBytes = 4 * largeSubmissionBytes
 	// stagingTimeout follows the last part of a staging that its scheduler has abandoned.
 	stagingTimeout = 5 * time.Minute
 )
@@ -58,7 +62,9 @@ func hasAllKeys(receiptKeys [][]byte) bool {
 	return !slices.ContainsFunc(receiptKeys, func(key []byte) bool { return len(key) == 0 })
 }
 
-func (s apiService) commitChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest) ([]state.Submission, error) {
+// commitChanges takes the result of admitChange for each request. It commits the refusals too, because
+// another attempt of the call may be admitted, earlier or later.
+func (s apiService) commitChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest, refusals []*state.Error) ([]state.Submission, error) {
 	call, err := s.identifyCall(ctx, submission)
 	if err != nil {
 		return nil, err
@@ -66,20 +72,51 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	caller := getCaller(ctx).Name
-	keys := listReceiptKeys(caller, submission.GetCallId(), requests)
-	return s.submissions.commitOnce(keys, func() ([]state.Submission, error) {
+	caller := getCaller(ctx)
+	keys := listReceiptKeys(caller.Name, submission.GetCallId(), requests)
+	commitRequests := func(requests []*pb.ChangeRequest) ([]state.Submission, error) {
 		commands := state.BuildSubmitCommands(requests, newRandomID())
-		if err := prepareCommands(commands, caller, call, keys); err != nil {
+		if err := prepareCommands(commands, caller.Name, call, keys, refusals); err != nil {
 			return nil, err
 		}
 		// An abandoned staging would hold memory on every scheduler.
 		return s.proposeChanges(context.WithoutCancel(ctx), commands, call != nil)
+	}
+	return s.submissions.commitOnce(keys, func() ([]state.Submission, error) {
+		if call == nil {
+			return processAdmitted(requests, refusals, commitRequests)
+		}
+		redacted := slices.Clone(requests)
+		for index, request := range requests {
+			if !caller.CanPublish(request.GetDataset()) {
+				// Its idempotency key must not select another publisher's change.
+				redacted[index] = &pb.ChangeRequest{}
+			}
+		}
+		return commitRequests(redacted)
 	})
 }
 
-// prepareCommands makes every check that can refuse the whole call, before any command is proposed.
-func prepareCommands(commands []*pb.Command, author string, call *pb.Call, receiptKeys [][]byte) error {
+// encodeRefusals returns the field SubmitChanges.refusals. Beyond maxRefusalTextBytes, it omits the texts.
+func encodeRefusals(refusals []*state.Error) []*pb.CallOutcome {
+	if cmp.Or(refusals...) == nil {
+		return nil
+	}
+	outcomes, textBytes := make([]*pb.CallOutcome, len(refusals)), 0
+	for index, refusal := range refusals {
+		if outcomes[index] = new(pb.CallOutcome); refusal == nil {
+			continue
+		}
+		outcomes[index].ErrorCode = uint32(refusal.Code)
+		if textBytes += len(refusal.Message); textBytes <= maxRefusalTextBytes {
+			outcomes[index].Message = strings.ToValidUTF8(refusal.Message, "")
+		}
+	}
+	return outcomes
+}
+
+// prepareCommands checks the size of every command, before any is proposed.
+func prepareCommands(commands []*pb.Command, author string, call *pb.Call, receiptKeys [][]byte, refusals []*state.Error) error {
 	// Each staging has its own ID, so that a late copy of a part cannot enter the next one.
 	stagingID, partIndex := newRandomID(), uint32(0)
 	for _, command := range commands {
@@ -93,15 +130,13 @@ func prepareCommands(commands []*pb.Command, author string, call *pb.Call, recei
 		} else if call != nil {
 			count := len(submit.GetRequests())
 			command.Call, submit.ReceiptKeys, receiptKeys = call, receiptKeys[:count], receiptKeys[count:]
+			submit.Refusals, refusals = encodeRefusals(refusals[:count]), refusals[count:]
 			if submit.GetStagingId() != 0 {
 				submit.StagingId, stagingID, partIndex = stagingID, newRandomID(), 0
 			}
 		}
 		if size := proto.Size(command); size > maxCommandBytes {
 			return state.Errorf(state.Invalid, "a chunk or the idempotency key of a change has about %d bytes, above the limit of %d MiB", size, maxCommandBytes>>20)
-		}
-		if err := state.CheckKnownFields(command); err != nil {
-			return err
 		}
 	}
 	return nil
@@ -114,8 +149,8 @@ func (s apiService) proposeChanges(ctx context.Context, commands []*pb.Command, 
 		commit = s.commitOnAnyLeader
 	}
 	var submissions []state.Submission
-	for _, command := range commands {
-		answers, err := commit(ctx, command)
+	for len(commands) > 0 {
+		answers, err := commit(ctx, commands[0])
 		if err != nil && len(submissions) > 0 {
 			return nil, connect.Errorf(connect.CodeUnavailable, "the call was interrupted after %d changes: %s", len(submissions), convertError(err).Message())
 		}
@@ -123,15 +158,43 @@ func (s apiService) proposeChanges(ctx context.Context, commands []*pb.Command, 
 			return nil, err
 		}
 		submissions = append(submissions, answers...)
+		if count := len(commands[0].GetSubmitChanges().GetRequests()); len(answers) < count {
+			commands[0] = sliceCommand(commands[0], len(answers), count)
+		} else {
+			commands = commands[1:]
+		}
 	}
 	return submissions, nil
 }
 
+// sliceCommand returns a copy of a submission that has only the requests from start to end.
+func sliceCommand(command *pb.Command, start, end int) *pb.Command {
+	command = proto.CloneOf(command)
+	submit := command.GetSubmitChanges()
+	submit.Requests = submit.Requests[start:end]
+	if len(submit.ReceiptKeys) >= end {
+		submit.ReceiptKeys = submit.ReceiptKeys[start:end]
+	}
+	if len(submit.Refusals) >= end {
+		submit.Refusals = submit.Refusals[start:end]
+	}
+	return command
+}
+
+// commitSubmissionEntry may answer only the first requests of command. The others then had no effect.
 func (s *server) commitSubmissionEntry(ctx context.Context, command *pb.Command) ([]state.Submission, error) {
 	if stage := command.GetStageChunks(); stage != nil && s.hasVersion3() {
 		s.mutex.Lock()
 		stage.ExpiresAtNanoseconds = int64(s.machine.State().Elapsed() + stagingTimeout)
 		s.mutex.Unlock()
+	}
+	count, endBatch, err := s.beginBatch(ctx, command.GetSubmitChanges())
+	if err != nil {
+		return nil, err
+	}
+	defer endBatch()
+	if count < len(command.GetSubmitChanges().GetRequests()) {
+		command = sliceCommand(command, 0, count)
 	}
 	result, err := s.proposeCommand(ctx, command)
 	if err != nil {

@@ -11,7 +11,8 @@ import (
 type Result struct {
 	// Err is the refusal of the whole command.
 	Err error
-	// Submissions answers the requests of a SubmitChanges command, and DeleteDataset.
+	// Submissions answers the requests of a SubmitChanges command, and DeleteDataset. With
+	// a Call, it may answer only the first requests; the others then had no effect.
 	Submissions []Submission
 	// Objects answers RegisterUpload and CollectUploads.
 	Objects []*pb.OriginObject

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"strings"
@@ -15,10 +16,12 @@ import (
 const (
 	// CallKeyBytes is the length of a receipt's key.
 	CallKeyBytes = 16
-	// maxOwnerReceiptBytes holds 262,144 successes, which is more than one call can have. Each
-	// owner has its own limit, so that no publisher can displace another caller's receipts.
-	maxOwnerReceiptBytes   = 32 << 20
-	callReceiptBytes       = 128
+	// maxOwnerReceipts is more than one call can have. Each owner has its own limits,
+	// so that no publisher can displace another caller's receipts.
+	maxOwnerReceipts = 1 << 18
+	// Above maxOwnerTextBytes, the oldest refusals lose their texts, but still stand.
+	maxOwnerTextBytes      = 32 << 20
+	omittedRefusalText     = "the first attempt of the request was refused, with too many others to keep the reason: a dry run or a new call_id shows it"
 	maxReceiptMessageBytes = 1024
 )
 
@@ -33,12 +36,14 @@ type callReceipt struct {
 	sequence uint64
 }
 
-func (r *callReceipt) getSize() int { return callReceiptBytes + len(r.message) }
+func (r *callReceipt) hasRefusalText() bool { return r.errorCode != 0 && r.message != "" }
 
 type callReceipts struct {
 	byKey, byAge *btree.BTreeG[*callReceipt]
-	ownerBytes   map[string]int
-	lastSequence uint64
+	// textsByAge is the part of byAge that has the text of a refusal.
+	textsByAge                  *btree.BTreeG[*callReceipt]
+	ownerCounts, ownerTextBytes map[string]int
+	lastSequence                uint64
 }
 
 func newCallReceipts() callReceipts {
@@ -46,9 +51,11 @@ func newCallReceipts() callReceipts {
 		return a.owner < b.owner || a.owner == b.owner && a.sequence < b.sequence
 	}
 	return callReceipts{
-		byKey:      btree.NewBTreeGOptions(func(a, b *callReceipt) bool { return a.key < b.key }, btree.Options{NoLocks: true}),
-		byAge:      btree.NewBTreeGOptions(isOlder, btree.Options{NoLocks: true}),
-		ownerBytes: map[string]int{},
+		byKey:          btree.NewBTreeGOptions(func(a, b *callReceipt) bool { return a.key < b.key }, btree.Options{NoLocks: true}),
+		byAge:          btree.NewBTreeGOptions(isOlder, btree.Options{NoLocks: true}),
+		textsByAge:     btree.NewBTreeGOptions(isOlder, btree.Options{NoLocks: true}),
+		ownerCounts:    map[string]int{},
+		ownerTextBytes: map[string]int{},
 	}
 }
 
@@ -68,15 +75,38 @@ func (c *callReceipts) addReceipt(receipt callReceipt) {
 	}
 	c.lastSequence++
 	receipt.sequence = c.lastSequence
-	c.byKey.Set(&receipt)
-	c.byAge.Set(&receipt)
-	for c.ownerBytes[receipt.owner] += receipt.getSize(); c.ownerBytes[receipt.owner] > maxOwnerReceiptBytes; {
-		var oldest *callReceipt
-		c.byAge.Ascend(&callReceipt{owner: receipt.owner}, func(first *callReceipt) bool { oldest = first; return false })
-		c.byKey.Delete(oldest)
-		c.byAge.Delete(oldest)
-		c.ownerBytes[receipt.owner] -= oldest.getSize()
+	c.indexReceipt(&receipt)
+	if c.ownerCounts[receipt.owner] > maxOwnerReceipts {
+		c.removeOldest(c.byAge, receipt.owner)
 	}
+	for c.ownerTextBytes[receipt.owner] > maxOwnerTextBytes {
+		shortened := *c.removeOldest(c.textsByAge, receipt.owner)
+		shortened.message = ""
+		c.indexReceipt(&shortened)
+	}
+}
+
+func (c *callReceipts) indexReceipt(receipt *callReceipt) {
+	c.byKey.Set(receipt)
+	c.byAge.Set(receipt)
+	c.ownerCounts[receipt.owner]++
+	if receipt.hasRefusalText() {
+		c.textsByAge.Set(receipt)
+		c.ownerTextBytes[receipt.owner] += len(receipt.message)
+	}
+}
+
+// removeOldest removes from every index the first receipt that owner has in candidates. There must be one.
+func (c *callReceipts) removeOldest(candidates *btree.BTreeG[*callReceipt], owner string) (oldest *callReceipt) {
+	candidates.Ascend(&callReceipt{owner: owner}, func(first *callReceipt) bool { oldest = first; return false })
+	c.byKey.Delete(oldest)
+	c.byAge.Delete(oldest)
+	c.ownerCounts[owner]--
+	if oldest.hasRefusalText() {
+		c.textsByAge.Delete(oldest)
+		c.ownerTextBytes[owner] -= len(oldest.message)
+	}
+	return oldest
 }
 
 // inheritReceipts follows a restore, which must not let a late attempt repeat a call that it has undone.
@@ -121,5 +151,5 @@ func DecodeRefusal(outcome *pb.CallOutcome) error {
 	if outcome.GetErrorCode() == 0 {
 		return nil
 	}
-	return &Error{Code: ErrorCode(outcome.GetErrorCode()), Message: outcome.GetMessage()}
+	return &Error{Code: ErrorCode(outcome.GetErrorCode()), Message: cmp.Or(outcome.GetMessage(), omittedRefusalText)}
 }

@@ -74,40 +74,38 @@ func (s *State) dispatchCall(command *pb.Command) error {
 }
 
 // dispatchSubmissionCall has a receipt for each request, because a call can span several log entries.
+// It stops after maxBatchWork, and leaves the other requests to a further entry.
 func (s *State) dispatchSubmissionCall(command *pb.Command) error {
-	call, submit := command.GetCall(), command.GetSubmitChanges()
-	keys, hasCallID := submit.GetReceiptKeys(), len(call.GetReceiptKey()) > 0
+	submit, result := command.GetSubmitChanges(), s.transaction.result
+	keys, hasCallID := submit.GetReceiptKeys(), len(command.GetCall().GetReceiptKey()) > 0
 	if len(keys) != len(submit.GetRequests()) {
 		return Errorf(Invalid, "the command has %d receipt keys for %d requests", len(keys), len(submit.GetRequests()))
 	}
-	submissions := make([]Submission, len(keys))
-	remaining := &pb.SubmitChanges{StagingId: submit.GetStagingId(), StagedPartCount: submit.GetStagedPartCount(), Author: submit.GetAuthor()}
-	var remainingIndexes []int
-	for index, request := range submit.GetRequests() {
-		earlier := s.calls.findReceipt(keys[index])
-		switch {
-		case earlier == nil:
-			remaining.Requests, remainingIndexes = append(remaining.Requests, request), append(remainingIndexes, index)
-		case hasCallID:
-			submissions[index] = s.repeatOutcome(earlier)
+	requests, stagingErr := s.assembleRequests(submit)
+	for index, work := 0, 0; index < len(keys) && work < maxBatchWork; index++ {
+		var submission Submission
+		switch earlier := s.calls.findReceipt(keys[index]); {
+		case earlier != nil && hasCallID:
+			submission = s.repeatOutcome(earlier)
+		case earlier != nil:
+			submission.Err = Errorf(earlier.errorCode,
+				"%v (the first outcome of this request; to have it evaluated again, set a new call_id or idempotency key)", s.repeatOutcome(earlier).Err)
+		case stagingErr != nil:
+			return stagingErr
 		default:
-			submissions[index].Err = Errorf(earlier.errorCode,
-				"%s (the first outcome of this request; to have it evaluated again, set a new call_id or idempotency key)", earlier.message)
+			refusal := s.checkLostCommits(command)
+			if index < len(submit.GetRefusals()) {
+				refusal = cmp.Or(DecodeRefusal(submit.GetRefusals()[index]), refusal)
+			}
+			work += s.estimateWork(requests[index])
+			submission = s.submitRequest(requests[index], refusal, submit.GetAuthor(), command.GetRecordsDeletions())
+			// Without a call ID, the idempotency key's receipt covers a success, and a restore discards it with the change.
+			if hasCallID || submission.Err != nil {
+				s.recordCallOutcome(keys[index], command.GetCall(), submission)
+			}
 		}
+		result.Submissions = append(result.Submissions, submission)
 	}
-	if len(remainingIndexes) == 0 {
-		s.staged.Delete(submit.GetStagingId())
-	} else if err := s.applySubmitChanges(remaining, command.GetRecordsDeletions()); err != nil {
-		return err
-	}
-	for position, index := range remainingIndexes {
-		submissions[index] = s.transaction.result.Submissions[position]
-		// Without a call ID, the idempotency key's receipt covers a success, and a restore discards it with the change.
-		if hasCallID || submissions[index].Err != nil {
-			s.recordCallOutcome(keys[index], call, submissions[index])
-		}
-	}
-	s.transaction.result.Submissions = submissions
 	return nil
 }
 
@@ -120,7 +118,7 @@ func (s *State) recordCallOutcome(key []byte, call *pb.Call, first Submission) {
 
 func (s *State) repeatOutcome(earlier *callReceipt) (first Submission) {
 	if earlier.errorCode != 0 {
-		first.Err = &Error{Code: earlier.errorCode, Message: earlier.message}
+		first.Err = &Error{Code: earlier.errorCode, Message: cmp.Or(earlier.message, omittedRefusalText)}
 	} else if earlier.change != 0 {
 		first.Change, first.Err = s.GetChange(earlier.change)
 	}

@@ -43,13 +43,19 @@ func TestReceiptsOfOneOwnerDisplaceNoOthers(t *testing.T) {
 	}
 	require.EqualError(t, recordRefusal(newCall("other", "kept"), "first"), "first")
 	message := strings.Repeat("x", 2000)
-	for index := range 30_000 {
-		require.Error(t, recordRefusal(newCall("flooding", fmt.Sprint(index)), message))
+	for index := range 1<<18 + 1 {
+		outcome := &pb.CallOutcome{ErrorCode: uint32(state.NotFound), Message: "short"}
+		if index >= 225_000 {
+			outcome.Message = message
+		}
+		require.Error(t, f.Apply(f.Term, &pb.Command{Call: newCall("flooding", fmt.Sprint(index)), Command: &pb.Command_RecordOutcome{RecordOutcome: outcome}}).Err)
 	}
 	f.reloadCheckpoint()
 	assert.EqualError(t, recordRefusal(newCall("other", "kept"), "second"), "first")
+	assert.ErrorContains(t, recordRefusal(newCall("flooding", "1"), "second"), "first attempt")
+	assert.ErrorContains(t, recordRefusal(newCall("flooding", "225000"), "second"), "first attempt")
 	assert.EqualError(t, recordRefusal(newCall("flooding", "0"), "second"), "second")
-	assert.EqualError(t, recordRefusal(newCall("flooding", "2000"), "second"), message[:1024])
+	assert.EqualError(t, recordRefusal(newCall("flooding", "230000"), "second"), message[:1024])
 }
 
 func TestStagingOutlivesTermsUntilItExpires(t *testing.T) {

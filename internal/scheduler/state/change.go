@@ -21,7 +21,7 @@ type Change struct {
 	// they are nil once the change has ended.
 	Adds, Removes []*Version
 	AddedBytes    int64
-	// Dependents are the later changes that wait for this one. Some may have ended, or be repeated.
+	// Dependents are the later changes that wait for this one. Some may have ended or, below command version 3, be repeated.
 	Dependents []*Change
 
 	// dependencies are the earlier changes that overlap this one. Some may have ended.
@@ -110,7 +110,7 @@ func (s *State) linkChange(change *Change) {
 		version.Change = change
 	}
 	for _, dependency := range change.dependencies {
-		dependency.Dependents = append(dependency.Dependents, change)
+		dependency.addDependent(change)
 	}
 	if s.HasVersion3() {
 		change.indexAlteredKeys()

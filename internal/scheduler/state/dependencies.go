@@ -32,6 +32,22 @@ func (w *writerIndex) listSegments(keys keyRange) []writerSegment {
 	return segments
 }
 
+// countSegments stops at limit. Adjacent segments of one change count as one, because loading a checkpoint joins them.
+func (w *writerIndex) countSegments(keys keyRange, limit int) (count int) {
+	var previous writerSegment
+	w.segments.Ascend(keys.start+1, func(_ int64, segment writerSegment) bool {
+		if segment.keys.start >= keys.end {
+			return false
+		}
+		if segment.change != previous.change || segment.keys.start != previous.keys.end {
+			count++
+		}
+		previous = segment
+		return count < limit
+	})
+	return count
+}
+
 // findWriters returns the changes that have any of the keys, in submission order.
 func (w *writerIndex) findWriters(ranges keySet) []*Change {
 	var changes []*Change
@@ -86,12 +102,22 @@ func (c *Change) indexAlteredKeys() {
 	}
 }
 
+// addDependent drops the ended dependents whenever the slice has to grow.
+func (c *Change) addDependent(dependent *Change) {
+	if len(c.Dependents) == cap(c.Dependents) {
+		pending := slices.DeleteFunc(slices.Clone(c.Dependents), func(other *Change) bool { return !other.IsPending() })
+		c.Dependents = slices.Grow(pending, len(pending))
+	}
+	c.Dependents = append(c.Dependents, dependent)
+}
+
 // addDependencies leaves the former slice unchanged, because a checkpoint may share it.
 func (c *Change) addDependencies(dependencies []*Change) {
 	var added []*Change
 	for _, dependency := range dependencies {
 		if _, found := slices.BinarySearchFunc(c.dependencies, dependency, compareChanges); !found {
-			added, dependency.Dependents = append(added, dependency), append(dependency.Dependents, c)
+			added = append(added, dependency)
+			dependency.addDependent(c)
 		}
 	}
 	if len(added) > 0 {
@@ -109,6 +135,11 @@ func (s *State) migrateChanges() {
 	}
 	for change := range s.PendingChanges() {
 		change.revertTargets, change.isIrreversible = nil, false
+		// Repeated and outdated dependents differ between replicas, because a checkpoint does not have them.
+		change.Dependents = nil
+		for _, dependency := range change.dependencies {
+			dependency.addDependent(change)
+		}
 		change.alteredKeys = newKeySet(nil, change.Adds, change.Removes)
 		change.requestedKeys, change.isConditional = change.alteredKeys, len(change.alteredKeys) == 0 || change.reverts != 0
 		change.addDependencies(change.Dataset.writers.findWriters(change.requestedKeys))

@@ -14,6 +14,8 @@ const (
 	Conflict
 	// Unavailable means that the same command can succeed later.
 	Unavailable
+	// PermissionDenied is decided by the scheduler that receives a call.
+	PermissionDenied
 )
 
 // Error is the refusal of a command, which then has no effect.

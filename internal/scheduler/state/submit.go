@@ -64,61 +64,72 @@ func buildStagedCommands(request *pb.ChangeRequest, stagingID uint64) []*pb.Comm
 		reserveBytes(maxVarintBytes)
 		part.ExpectedVersions = append(part.ExpectedVersions, id)
 	}
-	header := &pb.ChangeRequest{
-		Dataset: request.GetDataset(), IdempotencyKey: request.GetIdempotencyKey(), Priority: request.GetPriority(),
-		Force: request.GetForce(), SkipOutdated: request.GetSkipOutdated(), NewObjects: request.GetNewObjects(), AllowEmpty: request.GetAllowEmpty(),
-		ImportKey: request.GetImportKey(), ImportHash: request.GetImportHash(), DetectedFormats: request.GetDetectedFormats(),
+	header := &pb.ChangeRequest{}
+	for field, value := range request.ProtoReflect().Range {
+		header.ProtoReflect().Set(field, value)
 	}
+	header.Add, header.Replace, header.ExpectedVersions = nil, nil, nil
 	submit := &pb.SubmitChanges{Requests: []*pb.ChangeRequest{header}, StagingId: stagingID, StagedPartCount: uint32(len(commands))}
 	return append(commands, &pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: submit}, RecordsDeletions: len(request.GetReplace()) > 0})
 }
 
 func (s *State) applySubmitChanges(command *pb.SubmitChanges, recordsDeletions bool) error {
-	requests := command.GetRequests()
-	if command.GetStagingId() != 0 {
-		staged, _ := s.staged.Delete(command.GetStagingId())
-		parts := staged.parts
-		if len(requests) != 1 || len(parts) != int(command.GetStagedPartCount()) {
-			return Errorf(Unavailable, "the leader changed while the change was being staged")
-		}
-		whole := proto.CloneOf(requests[0])
-		for _, part := range parts {
-			whole.Add = append(whole.Add, part.GetAdd()...)
-			whole.Replace = append(whole.Replace, part.GetReplace()...)
-			whole.ExpectedVersions = append(whole.ExpectedVersions, part.GetExpectedVersions()...)
-		}
-		requests = []*pb.ChangeRequest{whole}
+	requests, err := s.assembleRequests(command)
+	for _, request := range requests {
+		submission := s.submitRequest(request, nil, command.GetAuthor(), recordsDeletions)
+		s.transaction.result.Submissions = append(s.transaction.result.Submissions, submission)
 	}
-	s.transaction.result.Submissions = s.processRequests(requests, func(change *Change, receipts []receipt) (*pb.Change, error) {
-		change.author = command.GetAuthor()
-		return s.acceptChange(change, receipts, recordsDeletions)
-	})
-	return nil
+	return err
 }
 
-// ValidateChanges is a dry run: it answers each request as if it were the only
-// one, with a status that has no ID.
-func (s *State) ValidateChanges(requests []*pb.ChangeRequest) []Submission {
-	return s.processRequests(requests, func(change *Change, _ []receipt) (*pb.Change, error) {
-		if change.refusal != nil {
-			return nil, change.refusal
-		}
-		return change.toProto(), nil
+// assembleRequests returns the requests of command with their staged parts, and ends the staging.
+func (s *State) assembleRequests(command *pb.SubmitChanges) ([]*pb.ChangeRequest, error) {
+	requests := command.GetRequests()
+	if command.GetStagingId() == 0 {
+		return requests, nil
+	}
+	staged, _ := s.staged.Delete(command.GetStagingId())
+	if len(requests) != 1 || len(staged.parts) != int(command.GetStagedPartCount()) {
+		return nil, Errorf(Unavailable, "the leader changed while the change was being staged")
+	}
+	whole := proto.CloneOf(requests[0])
+	for _, part := range staged.parts {
+		whole.Add = append(whole.Add, part.GetAdd()...)
+		whole.Replace = append(whole.Replace, part.GetReplace()...)
+		whole.ExpectedVersions = append(whole.ExpectedVersions, part.GetExpectedVersions()...)
+	}
+	return []*pb.ChangeRequest{whole}, nil
+}
+
+func (s *State) submitRequest(request *pb.ChangeRequest, refusal error, author string, recordsDeletions bool) Submission {
+	status, err := s.processRequest(request, refusal, func(change *Change, receipts []receipt) (*pb.Change, error) {
+		change.author = author
+		return s.acceptChange(change, receipts, recordsDeletions)
 	})
+	return Submission{status, err}
+}
+
+// ValidateChanges is a dry run: it answers the first requests, as many as MeasureBatch
+// permits, each as if it were the only one, with a status that has no ID.
+func (s *State) ValidateChanges(requests []*pb.ChangeRequest) []Submission {
+	count, _ := s.MeasureBatch(requests)
+	submissions := make([]Submission, count)
+	for i, request := range requests[:count] {
+		submissions[i].Change, submissions[i].Err = s.processRequest(request, nil, func(change *Change, _ []receipt) (*pb.Change, error) {
+			if change.refusal != nil {
+				return nil, change.refusal
+			}
+			return change.toProto(), nil
+		})
+	}
+	return submissions
 }
 
 // acceptFunc completes a valid, new request. receipts are those of its keys that are not yet stored.
 type acceptFunc func(change *Change, receipts []receipt) (*pb.Change, error)
 
-func (s *State) processRequests(requests []*pb.ChangeRequest, accept acceptFunc) []Submission {
-	submissions := make([]Submission, len(requests))
-	for i, request := range requests {
-		submissions[i].Change, submissions[i].Err = s.processRequest(request, accept)
-	}
-	return submissions
-}
-
-func (s *State) processRequest(request *pb.ChangeRequest, accept acceptFunc) (*pb.Change, error) {
+// processRequest returns a refusal that is not nil, unless an idempotency key determines the answer.
+func (s *State) processRequest(request *pb.ChangeRequest, refusal error, accept acceptFunc) (*pb.Change, error) {
 	if length := max(len(request.GetIdempotencyKey()), len(request.GetImportKey())); length > maxIdempotencyKeyLength {
 		return nil, Errorf(Invalid, "the idempotency key has %d bytes, expected at most %d", length, maxIdempotencyKeyLength)
 	}
@@ -138,9 +149,17 @@ func (s *State) processRequest(request *pb.ChangeRequest, accept acceptFunc) (*p
 		}
 		receipts = append(receipts, entry)
 	}
+	if refusal != nil {
+		return nil, refusal
+	}
 	change, err := s.resolveChange(request)
 	if err != nil {
 		return nil, err
+	}
+	if s.HasVersion3() {
+		if err := change.checkDependencyLimit(); err != nil {
+			return nil, err
+		}
 	}
 	return accept(change, receipts)
 }
