@@ -64,14 +64,17 @@ func TestExampleEngineAnswersThroughAGateway(t *testing.T) {
 	w := newWorkspace(t)
 	cluster, gateway := w.openCluster(localcluster.Config{})
 	engineURL := w.startExample("engine", "--data-dir", w.getPath("cluster", "data"))
-	addNode(t, cluster, newWorkerSpec("--engine-url", engineURL))
-	w.runCommand("dataset create events --replicas 1")
+	for range 2 {
+		addNode(t, cluster, newWorkerSpec("--engine-url", engineURL))
+	}
+	w.runCommand("dataset create events --replicas 2")
 	w.putChunk(0, 100, 1)
 	w.putChunk(100, 200, 2)
 
-	url := gateway.URL + "/v1/datasets/events/query?from=90&to=105&require_agreement=false"
+	url := gateway.URL + "/v1/datasets/events/query?from=90&to=105"
 	const expected = `{"from":90,"to":100,"row_count":10,"sum":10}` + "\n" + `{"from":100,"to":105,"row_count":5,"sum":%d}` + "\n"
 	assert.Equal(t, fmt.Sprintf(expected, 10), requireResponse(t, "POST", url, `{"field":"revision"}`, 200))
+	assert.Equal(t, fmt.Sprintf(expected, 10), requireResponse(t, "POST", url+"&require_agreement=false", `{"field":"revision"}`, 200))
 	w.putChunk(100, 200, 7)
 	assert.Equal(t, fmt.Sprintf(expected, 35), requireResponse(t, "POST", url, `{"field":"revision"}`, 200))
 	w.writeFile("rows.jsonl", "\ufeff"+buildRows(100, 200, 8))

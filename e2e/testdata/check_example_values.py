@@ -29,12 +29,18 @@ class StaleProxy(BaseHTTPRequestHandler):
             self.wfile.write(body.read())
 
 
-def publish_values(dataset: str, *chunk_values: pa.Array) -> None:
-    """Gives each value a chunk, in which the column "key" is not the key field."""
+def publish_values(
+    dataset: str,
+    *chunk_values: pa.Array,
+    first_column: str = "key",
+    uses_int96: bool = False,
+) -> None:
+    """Gives each value a chunk, in which first_column is not the key field."""
     manifest = ""
     for key, values in enumerate(chunk_values):
         path = Path(ORIGIN_DIRECTORY, f"{dataset}-{key}.parquet")
-        pq.write_table(pa.table({"height": [key], "key": [-1], "value": values}), path)
+        table = pa.table({first_column: [-1], "height": [key], "value": values})
+        pq.write_table(table, path, use_deprecated_int96_timestamps=uses_int96)
         content = path.read_bytes()
         digest = hashlib.sha256(content).hexdigest()
         url = f"{ORIGIN_URL}/{path.name}"
@@ -97,6 +103,19 @@ def main() -> None:
         check_examples(dataset, expected_value, expected_error)
     publish_values("mixed", pa.array([10]), pa.array([0.4]))
     check_examples("mixed", "0.4", "differ")
+    for dataset, values, expected_value in (
+        ("distant", pa.array([253402214400], pa.timestamp("s")), "9999-12-31"),
+        ("precise", pa.array([123456789], pa.timestamp("ns")), ".123456789"),
+    ):
+        publish_values(dataset, values, values, uses_int96=True)
+        check_examples(dataset, expected_value, "column value")
+    texts = pa.array(["present"])
+    publish_values("letter-case", texts, texts, first_column="Height")
+    check_examples("letter-case", "present", "letter case")
+    publish_values(
+        "durations", pa.array([1], pa.duration("s")), pa.array([1], pa.duration("ms"))
+    )
+    check_examples("durations", None, "duration[")
     proxy = HTTPServer(("127.0.0.1", 0), StaleProxy)
     Thread(target=proxy.serve_forever, daemon=True).start()
     check_examples("text", None, "stale", f"http://127.0.0.1:{proxy.server_port}")

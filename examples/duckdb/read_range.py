@@ -10,6 +10,7 @@ from pathlib import Path
 from urllib.request import urlopen
 
 import duckdb
+import pyarrow.parquet as pq
 from fsspec import AbstractFileSystem
 from fsspec.implementations.http import HTTPFileSystem
 
@@ -52,6 +53,17 @@ class GatewayFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return file
 
 
+def refuse_durations(chunk_urls: list[str]) -> None:
+    """Only Arrow's metadata, which DuckDB ignores, has the unit of a duration."""
+    for url in chunk_urls:
+        with GatewayFileSystem().open(url, "rb") as file:
+            for field in pq.ParquetFile(file, pre_buffer=False).schema_arrow:
+                if "duration[" in str(field.type):
+                    raise ValueError(
+                        f"DuckDB drops the unit of column {field.name}: {field.type}"
+                    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dataset_url")
@@ -62,6 +74,9 @@ def main() -> None:
     for name, value in vars(parser.parse_args()).items():
         connection.execute(f"SET VARIABLE {name} = ?", [value])
     result = connection.sql(Path(__file__).with_suffix(".sql").read_text())
+    refuse_durations(
+        connection.sql("SELECT getvariable('chunk_urls')").fetchall()[0][0]
+    )
     expressions = [
         f"#{number}::VARCHAR"
         if TEMPORAL_TYPE.search(str(column_type))

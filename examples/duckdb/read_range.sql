@@ -25,13 +25,21 @@ SET VARIABLE schema_check = (
     SELECT CASE
         WHEN count(DISTINCT fields) > 1 THEN error('the schemas of the chunks differ: read their ranges separately')
         WHEN max(inexact_column) IS NOT NULL THEN error('DuckDB rounds the values of column ' || max(inexact_column))
+        WHEN max(ambiguous_column) IS NOT NULL
+            THEN error('column ' || max(ambiguous_column) || ' differs from the key field only in letter case')
     END
     FROM (
         SELECT
             list((name, duckdb_type, num_children) ORDER BY column_id) AS fields,
             max(name) FILTER (
                 precision > 38 OR type = 'INT96' OR logical_type LIKE '%NanoSeconds%' AND duckdb_type NOT LIKE '%NS'
-            ) AS inexact_column
+            ) AS inexact_column,
+            -- DuckDB resolves names without letter case.
+            if(
+                count(DISTINCT name) FILTER (lower(name) = lower(getvariable('key_field'))) > 1,
+                max(name) FILTER (lower(name) = lower(getvariable('key_field')) AND name != getvariable('key_field')),
+                NULL
+            ) AS ambiguous_column
         FROM parquet_schema(getvariable('chunk_urls'))
         WHERE column_id > 0
         GROUP BY file_name

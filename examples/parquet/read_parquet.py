@@ -52,6 +52,27 @@ def list_chunks(
         parameters = {"cursor": page["next_cursor"], "limit": page_size}
 
 
+def format_int96_timestamps(table: pa.Table, coarse: pa.Table) -> pa.Table:
+    """Converts to text the INT96 columns, which no type of Arrow holds exactly.
+
+    table has them in nanoseconds, which overflow outside the years 1677 to 2262,
+    and coarse in microseconds.
+    """
+    for index, field in enumerate(table.schema):
+        if field.type == coarse[index].type:
+            continue
+        if pa.types.is_nested(field.type):
+            raise ValueError(f"column {field.name} has nested INT96 timestamps")
+        exact = table[index]
+        wrapped = coarse[index].cast(field.type, safe=False)
+        if not wrapped.cast(coarse[index].type, safe=False).equals(coarse[index]):
+            if not wrapped.equals(exact):
+                raise ValueError(f"Arrow rounds the timestamps of column {field.name}")
+            exact = coarse[index]
+        table = table.set_column(index, field.name, exact.cast(pa.string()))
+    return table
+
+
 def read_file(file: BinaryIO, key_field: str, start: int, end: int) -> pa.Table:
     """Reads only the row groups whose statistics overlap [start, end)."""
     # pq.read_table would release the file on one of Arrow's threads, which aborts the
@@ -65,6 +86,12 @@ def read_file(file: BinaryIO, key_field: str, start: int, end: int) -> pa.Table:
         if not has_bounds or (keys.min < end and keys.max >= start):
             row_groups.append(index)
     table = reader.read_row_groups(row_groups, use_threads=False)
+    if any(column.physical_type == "INT96" for column in reader.schema):
+        reader = pq.ParquetFile(
+            file, pre_buffer=False, coerce_int96_timestamp_unit="us"
+        )
+        coarse = reader.read_row_groups(row_groups, use_threads=False)
+        table = format_int96_timestamps(table, coarse)
     return table.filter((pc.field(key_field) >= start) & (pc.field(key_field) < end))
 
 
