@@ -73,9 +73,6 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	}
 
 	request := &pb.CreateUploadRequest{Dataset: dataset, Size: chunk.Size, Sha256: chunk.Sha256}
-	if !options.DryRun {
-		request.Keys, request.Replaces = replaced.keys, len(options.Replace) > 0
-	}
 	upload, err := c.createUpload(ctx, request)
 	if err != nil {
 		return nil, err
@@ -107,6 +104,13 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if options.DryRun {
 		return preview, nil
 	}
+	if upload.AcceptsDetectedFormats {
+		// The upload begins after every check, because a refused put must not count as a first run.
+		beginning := &pb.CreateUploadRequest{Dataset: dataset, Sha256: chunk.Sha256, Keys: replaced.keys, Replace: options.Replace, RecordOnly: true}
+		if _, err := c.createUpload(ctx, beginning); err != nil {
+			return nil, err
+		}
+	}
 	if addsVersion {
 		job.permitUpload()
 	}
@@ -119,31 +123,33 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 		chunk.Patch = job.waitForPatch()
 	}
 	if preview.Id != 0 && upload.Generation > 0 {
-		version, err := findVersionWithEarlierGeneration(replaced, chunk)
+		current, err := findVersionWithEarlierGeneration(replaced, chunk)
 		if err != nil {
 			return nil, err
 		}
-		if version != 0 {
+		if current != nil {
 			// The idempotency key would return the first change, and leave its wrong object in use.
-			options.IdempotencyKey, options.Replace, options.ExpectedVersions = "", nil, []uint64{version}
+			options.IdempotencyKey, options.Replace, options.ExpectedVersions = "", nil, []uint64{current.Version}
+			// A later change may have given the same bytes another format.
+			chunk.Format, options.detectedFormats = current.Chunk.Format, false
 		}
 	}
 	return c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions)
 }
 
 // findVersionWithEarlierGeneration returns the visible version that differs from chunk only
-// in the generation of its upload, or zero.
-func findVersionWithEarlierGeneration(replaced replacedChunks, chunk *pb.ChunkSpec) (uint64, error) {
+// in the generation of its upload, or nil.
+func findVersionWithEarlierGeneration(replaced replacedChunks, chunk *pb.ChunkSpec) (*pb.ChunkInfo, error) {
 	visible, err := replaced.listChunks()
 	if err != nil || len(visible) != 1 {
-		return 0, err
+		return nil, err
 	}
 	current := visible[0].Chunk
 	directory, _ := path.Split(chunk.Url)
 	if current.Start != chunk.Start || current.End != chunk.End || current.Url == chunk.Url || !strings.HasPrefix(current.Url, directory+chunk.Sha256) {
-		return 0, nil
+		return nil, nil
 	}
-	return visible[0].Version, nil
+	return visible[0], nil
 }
 
 // refuseCompressedRerun repeats the dry run of chunk with the hash of the compressed object.

@@ -114,3 +114,26 @@ func TestPutRecognizesTheRerunOfACompressedFile(t *testing.T) {
 	_, err = client.Put(t.Context(), "blocks", newObject(0, 10, compressed.String()), PutOptions{})
 	assert.EqualError(t, err, "outdated")
 }
+
+func TestKeyedRepairKeepsALaterFormat(t *testing.T) {
+	contentURL := fmt.Sprintf("http://origin.test/%x", sha256.Sum256([]byte(sortedRows)))
+	submitted := make(chan *pb.ChangeRequest, 1)
+	client := newTestClient(t, serveSchedulers(t, mockScheduler{
+		chunks: []*pb.ChunkInfo{{Version: 2, Chunk: &pb.ChunkSpec{Start: 0, End: 10, Url: contentURL, Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}}},
+		createUpload: func(*pb.CreateUploadRequest) *pb.CreateUploadResponse {
+			return &pb.CreateUploadResponse{Url: contentURL + "-1", Generation: 1, AcceptsDetectedFormats: true}
+		},
+		submitChange: func(_ context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
+			if !request.DryRun {
+				submitted <- request.Change
+			}
+			return &pb.Change{Id: 1}, nil
+		},
+	}))
+	_, err := client.Put(t.Context(), "blocks", newObject(0, 10, sortedRows), PutOptions{ChangeOptions: ChangeOptions{IdempotencyKey: "job"}})
+	require.NoError(t, err)
+	request := <-submitted
+	assert.Equal(t, []uint64{2}, request.ExpectedVersions)
+	assert.Equal(t, pb.ChunkFormat_CHUNK_FORMAT_OPAQUE, request.Add[0].Format)
+	assert.False(t, request.DetectedFormats)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -52,7 +53,12 @@ func (r replacement) findSmallerAdditions(former []*pb.ChunkSpec) (groups []shri
 				groups = append(groups, shrinkage{start: addition.Start, end: addition.Start})
 			}
 			group := &groups[len(groups)-1]
-			group.formerBytes += estimateBytesInRange(chunk, &pb.KeyRange{Start: addition.Start, End: addition.End})
+			if chunk.Sha256 != "" && strings.EqualFold(chunk.Sha256, addition.Sha256) {
+				// The same bytes have the same size, whatever a pending import states.
+				group.formerBytes += float64(addition.Size)
+			} else {
+				group.formerBytes += estimateBytesInRange(chunk, &pb.KeyRange{Start: addition.Start, End: addition.End})
+			}
 			if addition.End > group.end {
 				group.end, group.newBytes = addition.End, group.newBytes+float64(addition.Size)
 			}

@@ -77,7 +77,7 @@ func (c *Client) refuseIncompleteImport(ctx context.Context, dataset string, chu
 	return nil
 }
 
-// findShrinkages compares additions with the visible chunks, and with each pending change.
+// findShrinkages compares additions with the visible chunks, and with those that the pending changes leave.
 func (c *Client) findShrinkages(ctx context.Context, dataset string, additions []*pb.ChunkSpec, replaced []*pb.KeyRange) ([]shrinkage, error) {
 	comparison := newReplacement(additions, replaced)
 	listings := comparison.affected
@@ -85,12 +85,9 @@ func (c *Client) findShrinkages(ctx context.Context, dataset string, additions [
 		listings = []*pb.KeyRange{{Start: listings[0].Start, End: listings[len(listings)-1].End}}
 	}
 	// In this order, a change that becomes visible meanwhile is in one of the listings.
-	var shrinkages []shrinkage
-	for change, err := range c.ListChanges(ctx, dataset, true) {
-		if err != nil {
-			return nil, err
-		}
-		shrinkages = append(shrinkages, comparison.compareWith(estimateAdditions(change))...)
+	shrinkages, err := c.findPendingShrinkages(ctx, dataset, comparison, listings)
+	if err != nil {
+		return nil, err
 	}
 	for _, keys := range listings {
 		var visible []*pb.ChunkSpec
@@ -101,6 +98,38 @@ func (c *Client) findShrinkages(ctx context.Context, dataset string, additions [
 			visible = append(visible, info.Chunk)
 		}
 		shrinkages = append(shrinkages, comparison.compareWith(visible)...)
+	}
+	return shrinkages, nil
+}
+
+func (c *Client) findPendingShrinkages(ctx context.Context, dataset string, comparison replacement, listings []*pb.KeyRange) (shrinkages []shrinkage, err error) {
+	for _, keys := range listings {
+		var latest []*pb.ChunkSpec
+		for keys != nil {
+			page, err := callScheduler(ctx, c, schedulerService.ListChunks, &pb.ListChunksRequest{Dataset: dataset, Range: keys, ApplyPending: true})
+			if err != nil {
+				return nil, err
+			}
+			if !page.AppliedPending {
+				return c.estimatePendingShrinkages(ctx, dataset, comparison)
+			}
+			for _, info := range page.Chunks {
+				latest = append(latest, info.Chunk)
+			}
+			keys = page.NextRange
+		}
+		shrinkages = append(shrinkages, comparison.compareWith(latest)...)
+	}
+	return shrinkages, nil
+}
+
+// estimatePendingShrinkages serves a rolling upgrade, in which the leader may list no pending chunks.
+func (c *Client) estimatePendingShrinkages(ctx context.Context, dataset string, comparison replacement) (shrinkages []shrinkage, err error) {
+	for change, err := range c.ListChanges(ctx, dataset, true) {
+		if err != nil {
+			return nil, err
+		}
+		shrinkages = append(shrinkages, comparison.compareWith(estimateAdditions(change))...)
 	}
 	return shrinkages, nil
 }

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -80,6 +82,54 @@ func TestIncompleteInputDoesNotReplaceRows(t *testing.T) {
 	w.runCommand("chunk put pending rows.jsonl --range 0:100")
 	assert.Contains(t, w.runFailingCommand("chunk put pending cut.jsonl --range 0:100"), "--allow-shrink")
 	w.runCommand("chunk put pending cut.jsonl --range 0:100 --allow-shrink")
+}
+
+func TestSizeCheckUsesTheSizeOfEachPendingChunk(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "1", "--gateways", "1")
+	w.runCommand("dataset create events --replicas 1")
+	w.runCommand("pause downloads")
+	w.writeFile("uneven.csv", manifestHeader+w.storeObject(dev, "sparse", 0, 10000, buildRows(0, 10, 0))+w.storeObject(dev, "dense", 10000, 10100, buildRows(10000, 10100, 0)))
+	w.runCommand("chunk import events uneven.csv --atomic")
+	w.writeFile("rows.jsonl", buildRows(10000, 10002, 1))
+	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 10000:10100"), "--allow-shrink")
+	w.writeFile("rows.jsonl", buildRows(0, 10, 1))
+	w.runCommand("chunk put events rows.jsonl --range 0:10000")
+
+	rows := buildRows(20000, 20100, 0)
+	record := w.storeObject(dev, "missized", 20000, 20100, rows)
+	for _, size := range []int{10 * len(rows), len(rows)} {
+		w.writeFile("sized.csv", manifestHeader+strings.Replace(record, fmt.Sprintf(",%d,", len(rows)), fmt.Sprintf(",%d,", size), 1))
+		w.runCommand("chunk import events sized.csv")
+	}
+}
+
+func TestRefusedPutHasNoEffectOnLaterCommands(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDev("--workers", "1", "--gateways", "1")
+	w.runCommand("dataset create events --replicas 1")
+	w.putChunk(0, 100, 0)
+	w.writeFile("small.jsonl", buildRows(0, 10, 1))
+	assert.Contains(t, w.runFailingCommand("chunk put events small.jsonl --range 0:100"), "--allow-shrink")
+	assert.Contains(t, w.runFailingCommand("chunk put events small.jsonl --range 0:100 --expect 0"), "expected to replace")
+	w.runCommand("chunk delete events --range 0:100 --wait")
+	w.runCommand("chunk put events small.jsonl --range 0:100 --wait")
+	assert.Equal(t, buildRows(0, 10, 1), w.runCommand("query events"))
+}
+
+func TestOpaqueChunkWaitsForTheFormatOfTheFirstChunk(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "3", "--gateways", "1")
+	w.runCommand("dataset create events")
+	// The first chunk stays pending, because it cannot fit.
+	rows := buildRows(0, 100, 0)
+	record := strings.Replace(w.storeObject(dev, "first", 0, 100, rows), fmt.Sprintf(",%d,", len(rows)), ",1000000000000,", 1)
+	w.writeFile("first.csv", manifestHeader+record)
+	w.runCommand("chunk import events first.csv")
+	w.writeFile("page", "<html>404</html>")
+	assert.Contains(t, w.runFailingCommand("chunk put events page --range 100:200 --wait --timeout 5s"), "stays submitted")
+	w.putChunk(200, 300, 0)
+	assert.Contains(t, w.runFailingCommand("change status 2 --wait"), `has the format opaque, and dataset "events" has jsonl`)
 }
 
 func TestInvalidParquetIsNotPublished(t *testing.T) {

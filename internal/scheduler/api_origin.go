@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"math"
 	"slices"
 	"strings"
@@ -19,11 +20,19 @@ import (
 const (
 	// defaultCollectionAge keeps the objects that reverts and backups of the last 30 days need.
 	defaultCollectionAge = 30 * 24 * time.Hour
+	// maxUploadRanges bounds the log entry of an upload.
+	maxUploadRanges = 10_000
 )
 
 func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
 	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
 		return nil, err
+	}
+	if count := len(request.GetReplace()); count > maxUploadRanges {
+		return nil, state.Errorf(state.Invalid, "replace has %d ranges, expected at most %d", count, maxUploadRanges)
+	}
+	if request.GetRecordOnly() {
+		return &pb.CreateUploadResponse{}, s.recordUploadTarget(ctx, request)
 	}
 	// A part has at least 5 MiB, and a presigned URL of about 2 kB.
 	const objectBytesPerResponseByte = 2500
@@ -42,16 +51,28 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 	return response, nil
 }
 
+func buildUploadTarget(request *pb.CreateUploadRequest) *pb.UploadTarget {
+	if request.GetKeys() == nil {
+		return nil
+	}
+	return &pb.UploadTarget{Dataset: request.GetDataset(), Sha256: request.GetSha256(), Keys: request.GetKeys(), Replace: request.GetReplace()}
+}
+
+func (s apiService) recordUploadTarget(ctx context.Context, request *pb.CreateUploadRequest) error {
+	if request.GetKeys() == nil || len(request.GetSha256()) != 2*sha256.Size {
+		return state.Errorf(state.Invalid, "record_only needs keys, and a sha256 of 64 hexadecimal digits")
+	}
+	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{Target: buildUploadTarget(request)}}})
+	return err
+}
+
 // registerUpload implements origin.RegisterFunc.
 func (s apiService) registerUpload(ctx context.Context, contentURL string, request *pb.CreateUploadRequest) (objectURL string, isNew bool, err error) {
 	hasVersion2, err := readAsLeader(s.server, func(time.Duration) (bool, error) { return s.machine.State().HasVersion2(), nil })
 	if err != nil || !hasVersion2 {
 		return contentURL, true, err
 	}
-	registration := &pb.RegisterUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: request.GetSize()}
-	if keys := request.GetKeys(); keys != nil {
-		registration.Target = &pb.UploadTarget{Dataset: request.GetDataset(), Sha256: request.GetSha256(), Keys: keys, Replaces: request.GetReplaces()}
-	}
+	registration := &pb.RegisterUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: request.GetSize(), Target: buildUploadTarget(request)}
 	result, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: registration}})
 	if err != nil {
 		return "", false, err

@@ -215,8 +215,8 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 // addObjectResult reports whether the report is still needed, because the step may be fenced.
 func (l *leader) addObjectResult(step *planner.Step, version *state.Version, report *pb.ObjectReport) bool {
 	result := report.GetState()
-	if result == state.ObjectVerified && l.state.NeedsRoot(version) {
-		l.addRoot(step, version, proof.Root(report.GetRoot()), report.GetFormat())
+	if result == state.ObjectVerified && l.state.NeedsRoot(version) && !l.addRoot(step, version, proof.Root(report.GetRoot()), report.GetFormat()) {
+		return true
 	}
 	switch {
 	case !version.IsLive() || result == version.Object || result == state.ObjectUnchecked:

@@ -169,7 +169,9 @@ func (l *leader) reviewTally(step *planner.Step, tally *rootTally) {
 	case tally.hasConflict() || version.CountOperators(canVote) < quorum:
 		l.requestRoot(version)
 	case version.CountOperators(tally.hasVoted) >= quorum:
-		l.addRoot(step, version, tally.votes[0].root, tally.votes[0].format)
+		if !l.addRoot(step, version, tally.votes[0].root, tally.votes[0].format) {
+			l.roots.markDirty(version)
+		}
 	case version.Phase != state.Pending || !l.state.AreProofsRequired():
 		// No change waits for this root. Its timeout is in upgrade.go.
 	case tally.deadline == 0:
@@ -182,11 +184,15 @@ func (l *leader) reviewTally(step *planner.Step, tally *rootTally) {
 	}
 }
 
-func (l *leader) addRoot(step *planner.Step, version *state.Version, root proof.Root, format pb.ChunkFormat) {
+// addRoot returns false if the call has to be repeated in a later cycle.
+func (l *leader) addRoot(step *planner.Step, version *state.Version, root proof.Root, format pb.ChunkFormat) bool {
+	if format == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE && l.state.FindUndetectedFirstVersion(version) != nil {
+		return false
+	}
 	step.Add(&pb.Operation{Kind: state.OpSetRoot, Version: version.ID, Root: root[:], Format: format})
 	tally := l.roots.tallies[version]
 	if tally == nil {
-		return
+		return true
 	}
 	for _, vote := range tally.votes {
 		// One episode of false votes earns one quarantine, however late each is found.
@@ -194,4 +200,5 @@ func (l *leader) addRoot(step *planner.Step, version *state.Version, root proof.
 			l.reportFalseRoot(vote.worker, version)
 		}
 	}
+	return true
 }

@@ -50,9 +50,10 @@ type Change struct {
 	ranges      []keyRange
 	// hasStaleRanges postpones the summary after an inheritance until it is read.
 	hasStaleRanges bool
-	// replacementKey and replacedRanges are set during the submission of a request with ranges to replace.
+	// replacementKey is set during the submission of a request with ranges to replace.
 	replacementKey *contentKey
-	replacedRanges []*pb.KeyRange
+	// request is set during the submission. That of a revert is its forced replacement.
+	request *pb.ChangeRequest
 	// skipped holds the outdated additions during the submission.
 	skipped []*Version
 	// refusal is set for the deletion of an empty range, which is remembered but makes no change.

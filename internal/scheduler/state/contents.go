@@ -40,6 +40,9 @@ func (s *State) NeedsRoot(version *Version) bool {
 func (s *State) ExplainUnverified(version *Version) string {
 	switch {
 	case s.proofsRequired && s.NeedsRoot(version):
+		if first := s.FindUndetectedFirstVersion(version); first != nil {
+			return fmt.Sprintf("its root or format is not yet agreed; an opaque chunk waits until change %d has set the dataset's format", first.Change.ID)
+		}
 		return "the root of its Merkle tree is not yet agreed"
 	case version.AwaitsObjectCheck():
 		return "its object in the origin is not yet checked"

@@ -60,6 +60,11 @@ func (d *Dataset) ToProto() *pb.Dataset {
 // PreviousDeletion returns the change that deleted the last dataset of this name, or zero.
 func (d *Dataset) PreviousDeletion() uint64 { return d.deletedBy }
 
+// IterateLatestVersions yields the versions that overlap [start, end) once every pending change is visible, in key order.
+func (d *Dataset) IterateLatestVersions(start, end int64) iter.Seq[*Version] {
+	return d.iterateHead(start, end)
+}
+
 // iterateHead yields the head versions that overlap [start, end), in key order.
 func (d *Dataset) iterateHead(start, end int64) iter.Seq[*Version] {
 	return func(yield func(*Version) bool) {

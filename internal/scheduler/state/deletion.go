@@ -20,12 +20,13 @@ type deletion struct {
 	// submitVersion and abortVersion are the last version issued at the submission and at
 	// the abort, if there was one.
 	submitVersion, abortVersion uint64
-	// previousRun is the aborted change that this one retries, or zero.
+	// previousRun is the change that this one repeats after its abort or the dataset's deletion, or zero.
 	previousRun uint64
 }
 
 // recordDeletion follows the update of the head by change, and precedes recordRemovals.
-func (s *State) recordDeletion(change *Change) {
+// run is the result of recordRun.
+func (s *State) recordDeletion(change *Change, run tombstone) {
 	if s.HasVersion3() && change.reverts != 0 && len(change.Removes) == 0 {
 		return
 	}
@@ -35,10 +36,17 @@ func (s *State) recordDeletion(change *Change) {
 		if s.isInEffect(change.Dataset, earlier.change) && !mayInherit {
 			return
 		}
-		entry.previousRun = earlier.change
+		entry.previousRun = run.change
+		if !s.HasVersion3() {
+			entry.previousRun = earlier.change
+		}
 	}
-	if entry.ranges = change.Dataset.findEmptyRanges(change.replacedRanges); len(entry.ranges) > 0 {
+	if entry.ranges = change.Dataset.findEmptyRanges(change.request.GetReplace()); len(entry.ranges) > 0 {
 		s.addDeletion(change.ID, entry)
+		if run != (tombstone{}) {
+			run.change = change.ID
+			s.history.tombstones.Set(run)
+		}
 	}
 }
 
@@ -106,11 +114,14 @@ func (s *State) findLaterDeletion(version *Version, earlierID uint64) uint64 {
 
 // followsAbortedRun reports whether versionID was issued while an aborted run of the
 // same request was pending. A job that deletes and then adds is retried in that order.
+// The deletion of the dataset counts as the abort of every earlier run.
 func (s *State) followsAbortedRun(entry deletion, versionID uint64) bool {
+	precedesDatasetDeletion := false
 	for entry.submitVersion >= versionID && entry.previousRun != 0 {
-		entry, _ = s.history.deletions.Get(entry.previousRun)
+		previous, found := s.history.deletions.Get(entry.previousRun)
+		entry, precedesDatasetDeletion = previous, s.HasVersion3() && found && entry.previousRun <= entry.dataset.deletedBy
 	}
-	return entry.submitVersion < versionID && versionID <= entry.abortVersion
+	return entry.submitVersion < versionID && (precedesDatasetDeletion || versionID <= entry.abortVersion)
 }
 
 func (d *deletion) toRecord(changeID uint64) *pb.DeletionRecord {

@@ -154,3 +154,46 @@ func TestLogOfAnEarlierReleaseReplaysWithItsResults(t *testing.T) {
 	require.NoError(t, f.MustRun(command).Submissions[0].Err)
 	assert.Len(t, f.Put(failed).Adds, 1)
 }
+
+// cancelDeletionAndAddition submits a deletion of 0:10 and a chunk of that whole range, and aborts both.
+func (f rerunFixture) cancelDeletionAndAddition() *pb.ChunkSpec {
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	chunk := f.NewChunk(0, 10, 1)
+	deletion := f.submitPending(newReplacement(0, 10))
+	f.failChange(f.Put(chunk))
+	f.failChange(deletion)
+	f.reloadCheckpoint()
+	return chunk
+}
+
+func TestJobThatDeletesAndThenAddsTheWholeRangeCanBeRetried(t *testing.T) {
+	f := newRerunFixture(t)
+	chunk := f.cancelDeletionAndAddition()
+	request := newReplacement(0, 10)
+	f.failChange(f.submitPending(request))
+	f.publishRequest(request)
+	f.reloadCheckpoint()
+	f.failChange(f.Put(chunk))
+	f.publishRequest(request)
+	request.Force = true
+	f.publishRequest(request)
+	f.requireAddition(chunk)
+}
+
+func TestDeliberateDeletionIsNoRetry(t *testing.T) {
+	for _, variant := range []string{"forced", "forced after a correction", "expecting"} {
+		t.Run(variant, func(t *testing.T) {
+			f := newRerunFixture(t)
+			chunk, request := f.cancelDeletionAndAddition(), newReplacement(0, 10)
+			request.Force = variant != "expecting"
+			switch variant {
+			case "forced after a correction":
+				f.requireAddition(f.NewChunk(0, 10, 1))
+			case "expecting":
+				request.ExpectedVersions = []uint64{1}
+			}
+			f.publishRequest(request)
+			f.requireRefusal(newAddition(chunk), deletedRangeMessage)
+		})
+	}
+}

@@ -15,8 +15,42 @@ import (
 
 // resolveFormat returns the format that workers check a new version against.
 func (v *Version) resolveFormat() pb.ChunkFormat {
+	return cmp.Or(v.declaredFormat, v.Dataset.Format, v.getFormatByExtension())
+}
+
+func (v *Version) getFormatByExtension() pb.ChunkFormat {
 	name, _, _ := strings.Cut(v.URL, "?")
-	return cmp.Or(v.declaredFormat, v.Dataset.Format, chunkformat.GetByExtension(name))
+	return chunkformat.GetByExtension(name)
+}
+
+// hasProvisionalFormat reports whether the next chunk to become visible sets the format.
+func (d *Dataset) hasProvisionalFormat() bool { return !d.hasExplicitFormat && d.VisibleBytes == 0 }
+
+// findFirstPendingVersion returns the first submitted of the dataset's pending head versions with bytes, or nil.
+func (s *State) findFirstPendingVersion(dataset *Dataset) *Version {
+	for change := range s.PendingChanges() {
+		if change.Dataset != dataset {
+			continue
+		}
+		for _, version := range change.Adds {
+			if current, _ := dataset.head.Get(version.Start); current == version && version.Size > 0 {
+				return version
+			}
+		}
+	}
+	return nil
+}
+
+// FindUndetectedFirstVersion returns an earlier version whose detection will set the format of the dataset
+// of a pending version, or nil. Until then, version must not be recorded as opaque, as any mistaken file is.
+func (s *State) FindUndetectedFirstVersion(version *Version) *Version {
+	if !s.HasVersion3() || version.Phase != Pending || version.Format != formatUnknown || version.Dataset.Format != formatUnknown || s.IsAdoptionOnly(version.Change) {
+		return nil
+	}
+	if first := s.findFirstPendingVersion(version.Dataset); first != nil && first.Change.ID < version.Change.ID && first.Format == formatUnknown {
+		return first
+	}
+	return nil
 }
 
 func (s *State) setDatasetFormat(dataset *Dataset, format pb.ChunkFormat) {
@@ -63,10 +97,21 @@ func (s *State) adoptPendingFormat(change *Change) {
 
 // resetDetectedFormat follows an abort, which may have withdrawn the chunk that set the format.
 func (s *State) resetDetectedFormat(dataset *Dataset) {
-	if dataset.head.Len() == 0 && dataset.VisibleChunks == 0 && !dataset.hasExplicitFormat && dataset.Format != formatUnknown {
-		dataset.Format = formatUnknown
-		s.touchDataset(dataset)
+	if !dataset.hasProvisionalFormat() || dataset.Format == formatUnknown {
+		return
 	}
+	format := formatUnknown
+	for version := range dataset.iterateHead(math.MinInt64, math.MaxInt64) {
+		if version.Size == 0 {
+			continue
+		}
+		if version.Format == dataset.Format {
+			return
+		}
+		format = cmp.Or(format, version.Format)
+	}
+	dataset.Format = format
+	s.touchDataset(dataset)
 }
 
 func (v *Version) describeFormatMismatch() string {

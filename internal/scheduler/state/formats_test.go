@@ -55,3 +55,14 @@ func TestCreationWithAnotherFormatIsRefused(t *testing.T) {
 		assert.Equal(t, isRefused, result.Err != nil, format)
 	}
 }
+
+func TestPendingOpaqueChunkExemptsNoOtherFromItsChecks(t *testing.T) {
+	f := newRerunFixture(t)
+	mistake := f.Put(cloneWithFormat(f.NewChunk(0, 10, 1), opaque))
+	rows := cloneWithURL(f.NewChunk(10, 20, 1), "http://origin.test/a.jsonl")
+	f.requireRefusal(newAddition(rows), `dataset "events" has opaque`)
+	assert.Zero(t, f.Put(f.NewChunk(20, 30, 1)).Adds[0].Format, "workers detect it")
+	f.failChange(mistake)
+	assert.Zero(t, f.Dataset(statetest.DatasetName).Format)
+	assert.Equal(t, jsonLines, f.Put(rows).Adds[0].Format)
+}

@@ -25,11 +25,11 @@ type tombstone struct {
 	key contentKey
 	// change removed the contents, failed to add them, or replaced the range. It
 	// counts only while it has not failed, so an abort needs no rollback. It is zero
-	// for a skipped addition, and for a deletion that found its range empty.
+	// for a skipped addition, a deletion that found its range empty, and a replacement whose upload began.
 	change uint64
 	// version is that of the contents, or the last one issued at the request.
 	version uint64
-	// sequence is set only for the beginning of an upload; see upload_order.go.
+	// sequence orders the beginnings of uploads (upload_order.go), or is the first change of a request (runs.go).
 	sequence uint64
 }
 
@@ -185,7 +185,7 @@ func (s *State) recordRemovals(change *Change) {
 		s.addTombstone(change.Dataset, tombstone{key: *change.replacementKey, change: change.ID, version: s.lastVersion})
 	}
 	// A checkpoint does not have these, so nothing may read them after the submission.
-	change.replacementKey, change.replacedRanges, change.skipped = nil, nil, nil
+	change.replacementKey, change.request, change.skipped = nil, nil, nil
 }
 
 // explainOutdated returns why adding version would undo a later change, or "".
@@ -217,7 +217,7 @@ func (s *State) explainLaterChange(version *Version, entry tombstone) string {
 			version.Start, version.End, entry.version, entry.change)
 	}
 	for newer := range version.Dataset.iterateHead(version.Start, version.End) {
-		if newer.ID > entry.version {
+		if s.wasRequestedAfter(newer, entry.version) {
 			return fmt.Sprintf("chunk %d:%d is outdated: it was submitted before, as version %d, and version %d is newer",
 				version.Start, version.End, entry.version, newer.ID)
 		}
@@ -241,7 +241,7 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 		switch reason := s.explainOutdated(version); {
 		case reason == "" || s.replacesExpectedContents(version, expected):
 			permitted = append(permitted, version)
-		case request.GetSkipOutdated():
+		case request.GetSkipOutdated() && !s.mayCorrectRebuiltChunk(version):
 			change.skipped, change.skippedCount = append(change.skipped, version), change.skippedCount+1
 			change.skipReason = cmp.Or(change.skipReason, reason)
 		default:
@@ -300,7 +300,9 @@ func (s *State) refuseRepeatedReplacement(change *Change) error {
 		return nil
 	}
 	firstRun := fmt.Sprint("change ", earlier.change)
-	if earlier.change == 0 {
+	if earlier.change == 0 && len(change.request.GetAdd()) > 0 {
+		firstRun = "a put whose upload began earlier"
+	} else if earlier.change == 0 {
 		firstRun = "a deletion that found no chunk"
 	}
 	return Errorf(Conflict, "the request repeats %s, and would remove chunk %d:%d (version %d), which was submitted after it. "+
@@ -311,7 +313,7 @@ func (s *State) refuseRepeatedReplacement(change *Change) error {
 // version 3 on, it leaves a change of only the URL or format to explainOutdated.
 func (s *State) findNewerRemoval(change *Change, versionID uint64) *Version {
 	for _, version := range change.Removes {
-		if version.ID <= versionID {
+		if !s.wasRequestedAfter(version, versionID) {
 			continue
 		}
 		index, found := slices.BinarySearchFunc(change.Adds, version, compareStarts)

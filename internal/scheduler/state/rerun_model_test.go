@@ -134,8 +134,7 @@ func (m *rerunModel) completeChange(t *rapid.T, change *state.Change) {
 		}
 		require.LessOrEqual(t, m.alteredBy[key], run.jobIndex, "change %d undoes a later change of key %d", change.ID, key)
 		require.Less(t, m.alteredIn[key], change.ID)
-		// A deletion has no contents of its own, so one with other flags retries the first.
-		jobIndex := slices.IndexFunc(m.jobs, func(job *pb.ChangeRequest) bool { return haveSameRangesAndBytes(job, request) })
+		jobIndex := run.jobIndex
 		if id := newVersionIDs[key]; id != 0 {
 			// A job that repeats a pending chunk does not alter it, whichever change then publishes it.
 			jobIndex = m.versionJobs[id-1]
@@ -145,14 +144,6 @@ func (m *rerunModel) completeChange(t *rapid.T, change *state.Change) {
 			require.Contains(t, request.GetExpectedVersions(), versionIDs[key])
 		}
 	}
-}
-
-func haveSameRangesAndBytes(a, b *pb.ChangeRequest) bool {
-	return a.GetRevertChange() == b.GetRevertChange() &&
-		slices.EqualFunc(a.GetReplace(), b.GetReplace(), func(a, b *pb.KeyRange) bool { return proto.Equal(a, b) }) &&
-		slices.EqualFunc(a.GetAdd(), b.GetAdd(), func(a, b *pb.ChunkSpec) bool {
-			return a.GetStart() == b.GetStart() && a.GetEnd() == b.GetEnd() && a.GetSha256() == b.GetSha256()
-		})
 }
 
 func (m *rerunModel) applyRequest(catalog modelCatalog, request *pb.ChangeRequest) modelCatalog {

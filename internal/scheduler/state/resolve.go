@@ -52,7 +52,7 @@ func (s *State) resolveContents(dataset *Dataset, request *pb.ChangeRequest, rev
 	}
 	change := &Change{Dataset: dataset, Priority: request.GetPriority(), NewObjects: request.GetNewObjects(), State: pb.ChangeState_CHANGE_STATE_PENDING}
 	change.needsRows = s.HasVersion2() && !request.GetAllowEmpty()
-	change.reverts, change.replacedRanges = reverts, request.GetReplace()
+	change.reverts, change.request = reverts, request
 	// A revert has its own check of later changes, and must not look like the first run of a deletion.
 	if len(request.GetReplace()) > 0 && (reverts == 0 || !s.HasVersion3()) {
 		change.replacementKey = new(getReplacementKey(dataset, adds, request.GetReplace()))
@@ -84,7 +84,7 @@ func (s *State) resolveContents(dataset *Dataset, request *pb.ChangeRequest, rev
 	}
 	for _, version := range change.Adds {
 		change.AddedBytes += version.Size
-		if err := s.prepareAddition(version, request); err != nil {
+		if err := s.prepareAddition(version, request, reverts != 0); err != nil {
 			return nil, err
 		}
 	}
@@ -103,13 +103,18 @@ func (s *State) resolveContents(dataset *Dataset, request *pb.ChangeRequest, rev
 
 // prepareAddition sets the format of a version that the change really adds, and makes
 // the checks from which the rerun of a finished job is exempt.
-func (s *State) prepareAddition(version *Version, request *pb.ChangeRequest) error {
+func (s *State) prepareAddition(version *Version, request *pb.ChangeRequest, isRevert bool) error {
 	version.Format = version.declaredFormat
 	if !s.HasVersion2() {
 		return nil
 	}
 	version.Format = version.resolveFormat()
-	if dataset := version.Dataset; request.GetDetectedFormats() && dataset.Format != formatUnknown && version.Format != dataset.Format {
+	dataset, isDetected := version.Dataset, request.GetDetectedFormats()
+	if s.HasVersion3() && !isRevert && version.declaredFormat == formatUnknown && dataset.Format == formatOpaque && dataset.hasProvisionalFormat() && dataset.head.Len() > 0 {
+		// The opaque chunk may yet be cancelled, so it exempts no other from the checks of its format.
+		version.Format, isDetected = version.getFormatByExtension(), true
+	}
+	if isDetected && dataset.Format != formatUnknown && version.Format != formatUnknown && version.Format != dataset.Format {
 		return Errorf(Conflict, "%s. Nothing was changed; to publish it, state its format (--format)", version.describeFormatMismatch())
 	}
 	if version.Size == 0 && !request.GetAllowEmpty() {

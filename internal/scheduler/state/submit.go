@@ -205,8 +205,9 @@ func (s *State) acceptChange(change *Change, receipts []receipt, recordsDeletion
 		s.requireObjectCheck(version)
 		s.addUploadReferences(version, +1)
 	}
+	run := s.recordRun(change)
 	if recordsDeletion || s.HasVersion3() {
-		s.recordDeletion(change)
+		s.recordDeletion(change, run)
 	}
 	s.recordRemovals(change)
 	if !s.HasVersion3() {

@@ -20,13 +20,31 @@ func (s *State) recordUploadBeginning(target *pb.UploadTarget) {
 	if version.Dataset == nil || version.Start >= version.End || parseDigest(&version.SHA256, "sha256", target.GetSha256()) != nil {
 		return
 	}
-	if _, err := matchRemovals(version.Dataset, []*Version{version}, nil); err != nil && !target.GetReplaces() {
+	if _, err := matchRemovals(version.Dataset, []*Version{version}, target.GetReplace()); err != nil {
 		return
 	}
-	// Tombstones are never removed, so their count increases with each upload.
-	entry := tombstone{key: version.getUploadKey(), change: s.lastChange, version: s.lastVersion, sequence: uint64(s.history.tombstones.Len()) + 1}
+	if len(target.GetReplace()) > 0 {
+		replacement := tombstone{key: getReplacementKey(version.Dataset, []*Version{version}, target.GetReplace()), version: s.lastVersion}
+		if _, found := s.history.tombstones.Get(replacement); !found {
+			s.history.tombstones.Set(replacement)
+		}
+	}
+	entry := tombstone{key: version.getUploadKey(), change: s.lastChange, version: s.lastVersion, sequence: s.getNextUploadSequence()}
 	if _, found := s.history.tombstones.Get(entry); !found {
 		s.history.tombstones.Set(entry)
+	}
+}
+
+// getNextUploadSequence increases with each upload, because tombstones are never removed.
+func (s *State) getNextUploadSequence() uint64 { return uint64(s.history.tombstones.Len()) + 1 }
+
+// renewUploadBeginnings orders the additions of a deliberate change after every upload that has begun.
+func (s *State) renewUploadBeginnings(adds []*Version) {
+	for _, version := range adds {
+		if entry, found := s.history.tombstones.Get(tombstone{key: version.getUploadKey()}); found {
+			entry.sequence = s.getNextUploadSequence()
+			s.history.tombstones.Set(entry)
+		}
 	}
 }
 
@@ -38,7 +56,7 @@ func (s *State) explainChangeSinceUpload(version *Version) string {
 	}
 	dataset := version.Dataset
 	for newer := range dataset.iterateHead(version.Start, version.End) {
-		if newer.ID > beginning.version && !s.isFromEarlierUpload(newer, beginning) {
+		if s.wasRequestedAfter(newer, beginning.version) && !s.isFromEarlierUpload(newer, beginning) {
 			return fmt.Sprintf("chunk %d:%d is outdated: version %d was submitted after its first upload began", version.Start, version.End, newer.ID)
 		}
 	}
@@ -51,11 +69,11 @@ func (s *State) explainChangeSinceUpload(version *Version) string {
 }
 
 // isFromEarlierUpload reports whether version is the first submission of an upload that began
-// before beginning. Contents that have returned, as by a revert, are a later change.
+// before beginning. Contents that have returned, as by a revert or after an abort, are a later change.
 func (s *State) isFromEarlierUpload(version *Version, beginning tombstone) bool {
 	other, found := s.history.tombstones.Get(tombstone{key: version.getUploadKey()})
-	removal, _ := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
-	return found && other.sequence < beginning.sequence && !s.isInEffect(version.Dataset, removal.change)
+	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
+	return found && other.sequence < beginning.sequence && !wasSubmitted
 }
 
 // repeatsEarlierDeletion reports whether entry retries a change with an ID of at most changeID.

@@ -7,8 +7,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func (f rerunFixture) beginUpload(chunk *pb.ChunkSpec) *pb.ChunkSpec {
-	target := &pb.UploadTarget{Dataset: statetest.DatasetName, Sha256: chunk.GetSha256(), Keys: &pb.KeyRange{Start: chunk.GetStart(), End: chunk.GetEnd()}}
+func (f rerunFixture) beginUpload(chunk *pb.ChunkSpec, replace ...*pb.KeyRange) *pb.ChunkSpec {
+	target := &pb.UploadTarget{Dataset: statetest.DatasetName, Sha256: chunk.GetSha256(), Keys: &pb.KeyRange{Start: chunk.GetStart(), End: chunk.GetEnd()}, Replace: replace}
 	f.MustRun(&pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{ContentUrl: chunk.GetUrl(), Token: "token", Target: target}}})
 	return chunk
 }
@@ -37,6 +37,41 @@ func TestPutThatCutsAChunkCanBeRepeatedAfterItsDeletion(t *testing.T) {
 	f := newRerunFixture(t)
 	f.requireAddition(f.NewChunk(0, 20, 1))
 	chunk := f.beginUpload(f.NewChunk(0, 10, 1))
+	f.beginUpload(chunk, &pb.KeyRange{Start: 0, End: 10})
 	f.publishRequest(newReplacement(0, 20))
 	f.requireAddition(f.beginUpload(chunk))
+}
+
+func TestPutKeepsALaterChunkInItsReplacedRange(t *testing.T) {
+	f := newRerunFixture(t)
+	f.publishRequest(newAddition(f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1)))
+	job := newReplacement(0, 20, f.NewChunk(0, 10, 1))
+	f.beginUpload(job.Add[0], job.Replace...)
+	f.requireAddition(f.NewChunk(10, 20, 1))
+	f.reloadCheckpoint()
+	f.beginUpload(job.Add[0], job.Replace...)
+	f.requireRefusal(job, "would remove chunk 10:20")
+	f.publishRequest(newReplacement(0, 20, f.beginUpload(f.NewChunk(0, 10, 1), job.Replace...)))
+}
+
+func TestPutKeepsALaterChangeThatHadAnEarlierAttempt(t *testing.T) {
+	for _, attempt := range []string{"aborted", "forced", "expecting"} {
+		t.Run(attempt, func(t *testing.T) {
+			f := newRerunFixture(t)
+			f.requireAddition(f.NewChunk(0, 10, 1))
+			correction := newAddition(f.beginUpload(f.NewChunk(0, 10, 1)))
+			switch attempt {
+			case "aborted":
+				f.failChange(f.submitPending(correction))
+			case "forced":
+				correction.Force = true
+			case "expecting":
+				correction.ExpectedVersions = []uint64{1}
+			}
+			job := f.beginUpload(f.NewChunk(0, 10, 1))
+			f.publishRequest(correction)
+			f.reloadCheckpoint()
+			f.requireRefusal(newAddition(job), "outdated")
+		})
+	}
 }

@@ -71,13 +71,16 @@ func (s *State) isOwnUpload(objectURL string) bool {
 }
 
 func (s *State) applyRegisterUpload(command *pb.RegisterUpload) {
+	s.recordUploadBeginning(command.GetTarget())
+	if command.GetTarget() != nil && command.GetContentUrl() == "" {
+		return
+	}
 	entry, found := s.uploads.Get(getObjectName(s.FindUpload(command.GetContentUrl())))
 	if !found {
 		entry = upload{url: command.GetContentUrl() + "." + command.GetToken(), size: command.GetSize(), epoch: nodeprotocol.GetEpoch(s.number)}
 	}
 	entry.usedAt, entry.awaitsSubmission = s.elapsed, true
 	s.setUpload(entry)
-	s.recordUploadBeginning(command.GetTarget())
 	s.transaction.result.Objects = []*pb.OriginObject{entry.toObject()}
 }
 

@@ -770,8 +770,12 @@ type CreateUploadRequest struct {
 	// Optional: the range for which the object will be submitted. Its submission is then
 	// refused as outdated if a change that began later has altered the range.
 	Keys *KeyRange `protobuf:"bytes,6,opt,name=keys,proto3" json:"keys,omitempty"`
-	// The submission will have ranges to replace.
-	Replaces      bool `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// With keys: the submission's ChangeRequest.replace, of at most 10,000 ranges. It is
+	// then refused if it would remove a chunk that was submitted later.
+	Replace []*KeyRange `protobuf:"bytes,7,rep,name=replace,proto3" json:"replace,omitempty"`
+	// Only records keys and replace, and returns an empty response. It lets a caller
+	// validate the submission first. It needs accepts_detected_formats in an earlier response.
+	RecordOnly    bool `protobuf:"varint,8,opt,name=record_only,json=recordOnly,proto3" json:"record_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,9 +852,16 @@ func (x *CreateUploadRequest) GetKeys() *KeyRange {
 	return nil
 }
 
-func (x *CreateUploadRequest) GetReplaces() bool {
+func (x *CreateUploadRequest) GetReplace() []*KeyRange {
 	if x != nil {
-		return x.Replaces
+		return x.Replace
+	}
+	return nil
+}
+
+func (x *CreateUploadRequest) GetRecordOnly() bool {
+	if x != nil {
+		return x.RecordOnly
 	}
 	return false
 }
@@ -1773,7 +1784,10 @@ type ListChunksRequest struct {
 	Limit uint32    `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Selects the chunks that are below their floor, unavailable ones first. dataset
 	// may then be empty, range is ignored, and there is one page.
-	BelowFloor    bool `protobuf:"varint,4,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
+	BelowFloor bool `protobuf:"varint,4,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
+	// Lists the catalog with all pending changes applied. Of a ChunkInfo, only version,
+	// chunk and phase are then set. It has no effect with below_floor.
+	ApplyPending  bool `protobuf:"varint,5,opt,name=apply_pending,json=applyPending,proto3" json:"apply_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1836,15 +1850,24 @@ func (x *ListChunksRequest) GetBelowFloor() bool {
 	return false
 }
 
+func (x *ListChunksRequest) GetApplyPending() bool {
+	if x != nil {
+		return x.ApplyPending
+	}
+	return false
+}
+
 type ListChunksResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Visible chunks in key order.
 	Chunks []*ChunkInfo `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	// The range that remains to be listed; not set on the last page.
-	NextRange     *KeyRange `protobuf:"bytes,3,opt,name=next_range,json=nextRange,proto3" json:"next_range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextRange *KeyRange `protobuf:"bytes,3,opt,name=next_range,json=nextRange,proto3" json:"next_range,omitempty"`
+	// Confirms apply_pending, which 673dc45 ignores.
+	AppliedPending bool `protobuf:"varint,4,opt,name=applied_pending,json=appliedPending,proto3" json:"applied_pending,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListChunksResponse) Reset() {
@@ -1896,6 +1919,13 @@ func (x *ListChunksResponse) GetNextRange() *KeyRange {
 		return x.NextRange
 	}
 	return nil
+}
+
+func (x *ListChunksResponse) GetAppliedPending() bool {
+	if x != nil {
+		return x.AppliedPending
+	}
+	return false
 }
 
 type ChunkInfo struct {
@@ -4194,7 +4224,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x03 \x01(\rR\x0einheritedCount\"4\n" +
 	"\fOriginObject\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\xdf\x01\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\x97\x02\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -4203,8 +4233,10 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x19\n" +
 	"\bpart_md5\x18\x05 \x03(\fR\apartMd5\x12+\n" +
-	"\x04keys\x18\x06 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x12\x1a\n" +
-	"\breplaces\x18\a \x01(\bR\breplaces\"\xf3\x01\n" +
+	"\x04keys\x18\x06 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x121\n" +
+	"\areplace\x18\a \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12\x1f\n" +
+	"\vrecord_only\x18\b \x01(\bR\n" +
+	"recordOnly\"\xf3\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
@@ -4274,18 +4306,20 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"E\n" +
 	"\x14CancelChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x93\x01\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xb8\x01\n" +
 	"\x11ListChunksRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12-\n" +
 	"\x05range\x18\x02 \x01(\v2\x17.chunksched.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vbelow_floor\x18\x04 \x01(\bR\n" +
-	"belowFloor\"\x9a\x01\n" +
+	"belowFloor\x12#\n" +
+	"\rapply_pending\x18\x05 \x01(\bR\fapplyPending\"\xc3\x01\n" +
 	"\x12ListChunksResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x120\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\x06chunks\x126\n" +
 	"\n" +
-	"next_range\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\tnextRange\"\xcc\x03\n" +
+	"next_range\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\tnextRange\x12'\n" +
+	"\x0fapplied_pending\x18\x04 \x01(\bR\x0eappliedPending\"\xcc\x03\n" +
 	"\tChunkInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x05chunk\x12\x14\n" +
@@ -4596,95 +4630,96 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	66, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
 	13, // 7: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
 	67, // 8: chunksched.v1.CreateUploadRequest.keys:type_name -> chunksched.v1.KeyRange
-	16, // 9: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	64, // 10: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	68, // 11: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	66, // 12: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	68, // 13: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	23, // 14: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	66, // 15: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	66, // 16: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	66, // 17: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	66, // 18: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	67, // 19: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	32, // 20: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	67, // 21: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	69, // 22: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	33, // 23: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	70, // 24: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	71, // 25: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	72, // 26: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	32, // 27: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	41, // 28: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	40, // 29: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	38, // 30: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	39, // 31: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	41, // 32: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	41, // 33: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	46, // 34: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	47, // 35: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	73, // 36: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	74, // 37: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	75, // 38: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	75, // 39: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	75, // 40: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 41: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 42: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 43: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 44: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	14, // 45: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	17, // 46: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	9,  // 47: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	11, // 48: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	19, // 49: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	21, // 50: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	24, // 51: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	26, // 52: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	28, // 53: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	30, // 54: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	34, // 55: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	36, // 56: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	42, // 57: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	44, // 58: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	48, // 59: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	50, // 60: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	52, // 61: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	54, // 62: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	56, // 63: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	58, // 64: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	60, // 65: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	62, // 66: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 67: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 68: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 69: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 70: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	15, // 71: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	18, // 72: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	10, // 73: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	12, // 74: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	20, // 75: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	22, // 76: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	25, // 77: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	27, // 78: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	29, // 79: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	31, // 80: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	35, // 81: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	37, // 82: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	43, // 83: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	45, // 84: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	49, // 85: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	51, // 86: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	53, // 87: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	55, // 88: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	57, // 89: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	59, // 90: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	61, // 91: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	63, // 92: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	67, // [67:93] is the sub-list for method output_type
-	41, // [41:67] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	67, // 9: chunksched.v1.CreateUploadRequest.replace:type_name -> chunksched.v1.KeyRange
+	16, // 10: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
+	64, // 11: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	68, // 12: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	66, // 13: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	68, // 14: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	23, // 15: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	66, // 16: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	66, // 17: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	66, // 18: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	66, // 19: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	67, // 20: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	32, // 21: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	67, // 22: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	69, // 23: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	33, // 24: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	70, // 25: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	71, // 26: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	72, // 27: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	32, // 28: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	41, // 29: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	40, // 30: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	38, // 31: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	39, // 32: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	41, // 33: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	41, // 34: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	46, // 35: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	47, // 36: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	73, // 37: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	74, // 38: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	75, // 39: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	75, // 40: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	75, // 41: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	0,  // 42: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 43: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 44: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 45: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	14, // 46: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	17, // 47: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	9,  // 48: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	11, // 49: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	19, // 50: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	21, // 51: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	24, // 52: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	26, // 53: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	28, // 54: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	30, // 55: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	34, // 56: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	36, // 57: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	42, // 58: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	44, // 59: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	48, // 60: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	50, // 61: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	52, // 62: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	54, // 63: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	56, // 64: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	58, // 65: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	60, // 66: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	62, // 67: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 68: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 69: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 70: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 71: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	15, // 72: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	18, // 73: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	10, // 74: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	12, // 75: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	20, // 76: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	22, // 77: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	25, // 78: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	27, // 79: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	29, // 80: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	31, // 81: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	35, // 82: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	37, // 83: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	43, // 84: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	45, // 85: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	49, // 86: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	51, // 87: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	53, // 88: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	55, // 89: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	57, // 90: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	59, // 91: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	61, // 92: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	63, // 93: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	68, // [68:94] is the sub-list for method output_type
+	42, // [42:68] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }

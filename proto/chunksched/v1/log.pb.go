@@ -1208,7 +1208,7 @@ type UploadTarget struct {
 	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	Sha256        string                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Keys          *KeyRange              `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
-	Replaces      bool                   `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replace       []*KeyRange            `protobuf:"bytes,4,rep,name=replace,proto3" json:"replace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1264,11 +1264,11 @@ func (x *UploadTarget) GetKeys() *KeyRange {
 	return nil
 }
 
-func (x *UploadTarget) GetReplaces() bool {
+func (x *UploadTarget) GetReplace() []*KeyRange {
 	if x != nil {
-		return x.Replaces
+		return x.Replace
 	}
-	return false
+	return nil
 }
 
 // CollectUploads makes each of the uploads that is old enough unusable for ever.
@@ -2049,12 +2049,12 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"contentUrl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x129\n" +
-	"\x06target\x18\x04 \x01(\v2\x1b.chunksched.v1.UploadTargetB\x04\x88\xb5\x18\x03R\x06target\"\x89\x01\n" +
+	"\x06target\x18\x04 \x01(\v2\x1b.chunksched.v1.UploadTargetB\x04\x88\xb5\x18\x03R\x06target\"\xa0\x01\n" +
 	"\fUploadTarget\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12+\n" +
-	"\x04keys\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x12\x1a\n" +
-	"\breplaces\x18\x04 \x01(\bR\breplaces\"Z\n" +
+	"\x04keys\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x121\n" +
+	"\areplace\x18\x04 \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\"Z\n" +
 	"\x0eCollectUploads\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x124\n" +
 	"\x16older_than_nanoseconds\x18\x02 \x01(\x03R\x14olderThanNanoseconds\"\x1e\n" +
@@ -2219,24 +2219,25 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	27, // 24: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
 	11, // 25: chunksched.v1.RegisterUpload.target:type_name -> chunksched.v1.UploadTarget
 	28, // 26: chunksched.v1.UploadTarget.keys:type_name -> chunksched.v1.KeyRange
-	18, // 27: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 28: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	29, // 29: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	30, // 30: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	19, // 31: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	31, // 32: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	32, // 33: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	33, // 34: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	22, // 35: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	34, // 36: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	3,  // 37: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 38: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	21, // 39: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	39, // [39:40] is the sub-list for method output_type
-	38, // [38:39] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	28, // 27: chunksched.v1.UploadTarget.replace:type_name -> chunksched.v1.KeyRange
+	18, // 28: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 29: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	29, // 30: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	30, // 31: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	19, // 32: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	31, // 33: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	32, // 34: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	33, // 35: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	22, // 36: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	34, // 37: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	3,  // 38: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 39: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	21, // 40: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	40, // [40:41] is the sub-list for method output_type
+	39, // [39:40] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }

@@ -1,0 +1,78 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file links the runs of one request, from command version 3 on. A request that is repeated
+// after the deletion of its dataset is dated by its first run, so that the former requests, in
+// their former order, rebuild the dataset.
+
+// getRequestKey differs for requests with other chunks, imported URLs, formats or conditions.
+func (s *State) getRequestKey(dataset *Dataset, request *pb.ChangeRequest) contentKey {
+	data := binary.BigEndian.AppendUint64(nil, hashRequest(request, s.selectHashInputs(request)))
+	for _, id := range slices.Sorted(slices.Values(request.GetExpectedVersions())) {
+		data = binary.BigEndian.AppendUint64(data, id)
+	}
+	return hashContents("request", dataset, strconv.AppendBool(data, request.GetSkipOutdated()))
+}
+
+func (v *Version) getRebuildKey() contentKey {
+	return hashContents("rebuilt version", v.Dataset, binary.BigEndian.AppendUint64(nil, v.ID))
+}
+
+// recordRun returns the tombstone of the request, whose change is its last run that emptied keys. The
+// additions must have their IDs. A forced request neither is a rerun nor has one, and gets the zero value.
+func (s *State) recordRun(change *Change) tombstone {
+	if !s.HasVersion3() {
+		return tombstone{}
+	}
+	if isDeliberate(change.request) {
+		s.renewUploadBeginnings(change.Adds)
+	}
+	if change.request.GetForce() {
+		return tombstone{}
+	}
+	key := s.getRequestKey(change.Dataset, change.request)
+	entry, found := s.history.tombstones.Get(tombstone{key: key})
+	if !found {
+		entry = tombstone{key: key, version: s.lastVersion - uint64(len(change.Adds)), sequence: change.ID}
+	}
+	if entry.sequence <= change.Dataset.deletedBy {
+		for _, version := range change.Adds {
+			s.history.tombstones.Set(tombstone{key: version.getRebuildKey(), version: entry.version + 1})
+		}
+	}
+	s.history.tombstones.Set(entry)
+	return entry
+}
+
+// wasRequestedAfter reports whether version is newer than versionID. That of a rebuild has the age of its request's first run.
+func (s *State) wasRequestedAfter(version *Version, versionID uint64) bool {
+	if version.ID > versionID && version.Dataset.deletedBy != 0 {
+		if entry, found := s.history.tombstones.Get(tombstone{key: version.getRebuildKey()}); found {
+			return entry.version > versionID
+		}
+	}
+	return version.ID > versionID
+}
+
+// mayCorrectRebuiltChunk reports whether version followed a current chunk of its range before the
+// dataset's deletion. If another request has added that chunk again, either may be the intended one.
+func (s *State) mayCorrectRebuiltChunk(version *Version) bool {
+	dataset := version.Dataset
+	entry, found := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
+	if !s.HasVersion3() || !found || entry.change > dataset.deletedBy {
+		return false
+	}
+	for current := range dataset.iterateHead(version.Start, version.End) {
+		if former, found := s.history.tombstones.Get(tombstone{key: s.getChunkKey(current, nil)}); found && former.version < entry.version {
+			return true
+		}
+	}
+	return false
+}

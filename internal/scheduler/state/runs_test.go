@@ -1,0 +1,51 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func newImport(chunks ...*pb.ChunkSpec) *pb.ChangeRequest {
+	return &pb.ChangeRequest{Add: chunks, SkipOutdated: true}
+}
+
+func TestRequestsInTheirFormerOrderRebuildADeletedDataset(t *testing.T) {
+	f := newRerunFixture(t)
+	jobs := []*pb.ChangeRequest{
+		newImport(f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1)), newImport(f.NewChunk(0, 10, 1)), newAddition(f.NewChunk(0, 10, 1)),
+		newReplacement(10, 20), newImport(f.NewChunk(10, 15, 1)), newReplacement(0, 20, f.NewChunk(0, 20, 1)),
+	}
+	for range 3 {
+		for index, job := range jobs {
+			if !job.SkipOutdated && len(job.Add) > 0 {
+				f.beginUpload(job.Add[0], job.Replace...)
+			}
+			require.Len(t, job.Add, int(f.publishRequest(job).GetAddedCount()), "job %d", index)
+			f.reloadCheckpoint()
+			for _, earlier := range jobs[:index] {
+				status, _ := f.Submit(earlier)
+				require.Zero(t, status.GetAddedCount()+status.GetRemovedCount(), "a rerun undoes job %d", index)
+			}
+		}
+		f.recreateDataset(0)
+	}
+}
+
+func TestFormerCorrectionIsRefusedAfterANewRequestForTheChunkThatItReplaced(t *testing.T) {
+	f := newRerunFixture(t)
+	original, correction := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
+	f.publishRequest(newImport(original))
+	f.publishRequest(newImport(correction))
+	for _, request := range []*pb.ChangeRequest{newImport(cloneWithURL(original, "http://origin.test/moved")), {Add: []*pb.ChunkSpec{original}, SkipOutdated: true, Force: true}} {
+		f.recreateDataset(0)
+		f.publishRequest(request)
+		f.requireRefusal(newImport(correction), "--force")
+	}
+	f.recreateDataset(0)
+	f.publishRequest(newImport(correction))
+	assert.EqualValues(t, 1, f.publishRequest(newImport(original)).GetSkippedCount())
+}
