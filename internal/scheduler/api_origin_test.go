@@ -1,0 +1,67 @@
+package scheduler_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
+	"github.com/fathom-archive/chunksched/internal/origin"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestLateCollectionDeletesNoLaterUpload(t *testing.T) {
+	t.Parallel()
+	f, ctx := callFixture{cluster: newCluster(t, "10s")}, t.Context()
+	config := origin.Config{DataDirectory: t.TempDir(), ListenAddress: portstest.ReserveAddress(t), PlainHTTP: true, Logger: newLogger(t)}
+	originContext, cancel := context.WithCancel(ctx)
+	stopped := make(chan error, 1)
+	go func() { stopped <- origin.Run(originContext, config) }()
+	t.Cleanup(func() { cancel(); assert.NoError(t, <-stopped) })
+	f.originURL = "http://" + config.ListenAddress
+	for _, m := range f.members {
+		m.config.Origins = []string{f.originURL}
+	}
+	// The status is zero if there is no response.
+	sendRequest := func(method, objectURL, body string) int {
+		request, err := http.NewRequestWithContext(ctx, method, objectURL, strings.NewReader(body))
+		require.NoError(t, err)
+		request.Close = true
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return 0
+		}
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	f.waitUntil("the origin listens", func() bool { return sendRequest(http.MethodHead, f.originURL+"/missing", "") != 0 })
+	f.startEmptyMembers()
+	uploadUnusedObject := func(contents string) string {
+		size, digest := int64(len(contents)), fmt.Sprintf("%x", sha256.Sum256([]byte(contents)))
+		upload, err := f.follower.admin.CreateUpload(ctx, &pb.CreateUploadRequest{Dataset: "blocks", Size: size, Sha256: digest})
+		require.NoError(t, err)
+		require.Equal(t, http.StatusCreated, sendRequest(http.MethodPut, upload.Parts[0].PutUrl, contents))
+		change := f.submitChange(f.follower, &pb.ChangeRequest{Dataset: "blocks", Add: []*pb.ChunkSpec{{End: 1, Url: upload.Url, Size: size, Sha256: digest}}})
+		f.requireSuccess("CancelChange", fmt.Sprintf(`{"id": %d}`, change.Id))
+		return upload.Url
+	}
+	collectOrigin := func(callID string) {
+		f.requireSuccess("CollectOrigin", fmt.Sprintf(`{"callId": %q, "olderThanMilliseconds": 0}`, callID))
+	}
+	collectOrigin("empty")
+	earlierURL := uploadUnusedObject("earlier")
+	collectOrigin("first")
+	require.Equal(t, http.StatusNotFound, sendRequest(http.MethodHead, earlierURL, ""))
+	laterURL := uploadUnusedObject("later")
+	collectOrigin("empty")
+	collectOrigin("first")
+	require.Equal(t, http.StatusOK, sendRequest(http.MethodHead, laterURL, ""))
+	collectOrigin("second")
+	require.Equal(t, http.StatusNotFound, sendRequest(http.MethodHead, laterURL, ""))
+}
