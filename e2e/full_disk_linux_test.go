@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestWorkerSurvivesAFullFileSystem(t *testing.T) {
@@ -17,7 +19,7 @@ func TestWorkerSurvivesAFullFileSystem(t *testing.T) {
 	mountPoint := w.getPath("small")
 	require.NoError(t, os.Mkdir(mountPoint, 0o700))
 	if err := syscall.Mount("tmpfs", mountPoint, "tmpfs", 0, "size=1m"); err != nil {
-		t.Skipf("mounting a tmpfs is not permitted: %v", err)
+		testenv.SkipUnlessRequired(t, "mounting a tmpfs is not permitted: %v", err)
 	}
 	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(mountPoint, syscall.MNT_DETACH)) })
 	// A worker gets no download for repair_delay after a disk failure.

@@ -9,11 +9,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // It tests the last commit, and so finds a file that was never added to Git.
 func TestBinaryInstalledFromACloneRunsDemo(t *testing.T) {
-	if os.Getenv("CHUNKSCHED_REQUIRE_PROGRAMS") != "1" {
+	if !testenv.IsEveryTestRequired() {
 		t.Skip("it needs git and builds the last commit; set CHUNKSCHED_REQUIRE_PROGRAMS=1")
 	}
 	repository, err := filepath.Abs("..")

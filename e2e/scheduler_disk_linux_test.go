@@ -14,19 +14,21 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // injectFault makes strace apply fault to the system calls of target, until the returned function is called.
 func (w workspace) injectFault(target node, systemCalls, fault string) (repair func()) {
 	path, err := exec.LookPath("strace")
 	if err != nil {
-		w.t.Skip("strace is not installed")
+		testenv.SkipUnlessRequired(w.t, "strace is not installed")
 	}
 	tracer := w.startProcess(path, "-f", "-o", os.DevNull, "-e", "trace="+systemCalls, "-e", "inject="+systemCalls+":"+fault, "-p", fmt.Sprint(target.PID))
 	waitUntil(w.t, "strace has attached", func() bool {
 		output, _ := os.ReadFile(tracer.outputPath)
 		if strings.Contains(string(output), "not permitted") {
-			w.t.Skipf("this user may not trace a process: %s", output)
+			testenv.SkipUnlessRequired(w.t, "this user may not trace a process: %s", output)
 		}
 		return strings.Contains(string(output), "attached")
 	})
@@ -83,7 +85,7 @@ func (w workspace) startWithSlowSchedulerDisks(delay time.Duration) *devCluster 
 
 func TestSchedulersWithSlowDisksPublishAndElect(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startWithSlowSchedulerDisks(250*time.Millisecond)
+	dev := w.startWithSlowSchedulerDisks(250 * time.Millisecond)
 	w.putRows(100, 1)
 	killNode(t, dev.getNode(w.getStatus().Leader))
 	w.putRows(100, 2)
@@ -99,7 +101,7 @@ func TestSchedulersWithVerySlowDisksCommitACommand(t *testing.T) {
 // The change takes 40 log entries, whose commits together outlast the client's 15 s of retries.
 func TestSchedulersWithSlowDisksCommitALargeChange(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startWithSlowSchedulerDisks(100*time.Millisecond)
+	dev := w.startWithSlowSchedulerDisks(100 * time.Millisecond)
 	w.importLargeChange(dev, 5000)
 	assert.Len(t, runJSONCommand[struct{ Changes []any }](w, "change list filler").Changes, 1)
 }

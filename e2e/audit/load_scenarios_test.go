@@ -13,8 +13,9 @@ import (
 const lightQueriesPerSecond = 30
 
 var (
-	queryRate   = flag.Float64("rate", 0, "open-loop queries a second. It enables all load scenarios, and the rules that depend on the machine's speed")
-	gatewayCPUs = flag.String("gateway-cpus", "", "the CPU list that taskset gives to all gateways under load. The scenario overload needs it")
+	queryRate          = flag.Float64("rate", 0, "open-loop queries a second. It enables all load scenarios, and the rules that depend on the machine's speed")
+	enforcesSpeedRules = flag.Bool("speed-rules", true, "false only logs violations of the rules that depend on the machine's speed")
+	gatewayCPUs        = flag.String("gateway-cpus", "", "the CPU list that taskset gives to all gateways under load. The scenario overload needs it")
 )
 
 type loadScenario struct {
@@ -162,11 +163,22 @@ func auditLoad(t *testing.T, scenario loadScenario, seed uint64) {
 	encoded := saveHistory(t, h)
 	t.Log(formatLoadReport(h))
 	result := checkHistory(h)
-	if *queryRate > 0 {
+	if !*enforcesSpeedRules {
+		logSpeedViolations(t, h)
+	} else if *queryRate > 0 {
 		result.checkLoadRules()
 	}
 	reportViolations(t, result)
 	if !t.Failed() {
 		requireLoadMutationsAreDetected(t, encoded)
+	}
+}
+
+func logSpeedViolations(t *testing.T, h *history) {
+	result := checkHistory(h)
+	clear(result.violations)
+	result.checkLoadRules()
+	for rule, messages := range result.violations {
+		t.Logf("not enforced: %d violations of %q", len(messages), rule)
 	}
 }

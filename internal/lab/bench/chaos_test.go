@@ -11,6 +11,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/bench"
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // chaosCoreCount is the number of idle cores that the query rate of chaos.yaml needs.
@@ -21,7 +22,7 @@ func TestChaosScenarioKeepsEveryPromise(t *testing.T) {
 		t.Skip("it needs the machine to itself for four minutes: set CHUNKSCHED_CHAOS=1")
 	}
 	if coreCount := runtime.GOMAXPROCS(0); coreCount < chaosCoreCount {
-		t.Skipf("it needs %d cores, and this machine has %d", chaosCoreCount, coreCount)
+		testenv.SkipUnlessRequired(t, "it needs %d cores, and this machine has %d", chaosCoreCount, coreCount)
 	}
 	s, err := scenario.Load("../../../scenarios/chaos.yaml")
 	require.NoError(t, err)

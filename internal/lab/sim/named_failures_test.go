@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/lab/report"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+)
+
+// The limits are the targets of docs/performance.md.
+func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
+	if !testenv.IsEveryTestRequired() {
+		t.Skip("it simulates 2,000 workers for 25 hours; set CHUNKSCHED_REQUIRE_PROGRAMS=1")
+	}
+	t.Parallel()
+	const terabyte int64 = 1e12
+	for name, checkReport := range map[string]func(*testing.T, *report.Report){
+		"f1-join": func(t *testing.T, result *report.Report) {
+			assert.EqualValues(t, 20, result.JoinerFillSeconds.Count)
+			assert.LessOrEqual(t, result.BytesMoved, 3*terabyte)
+			assert.Zero(t, result.BelowFloorChunkSeconds)
+		},
+		"f2-laggards": func(t *testing.T, result *report.Report) {
+			assert.Positive(t, result.CorrectionSeconds.Count)
+			assert.LessOrEqual(t, result.CorrectionSeconds.P99, 90.0)
+			assert.LessOrEqual(t, result.RetiredBytesPeak, 8*terabyte)
+		},
+		"f3-stale-gateways": func(t *testing.T, result *report.Report) {
+			assert.Positive(t, result.CorrectionSeconds.Count)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := runScenario(t, loadScenario(t, name), Options{})
+			assertPromisesKept(t, result)
+			assert.Zero(t, result.Queries.FailedAvoidable)
+			checkReport(t, result)
+		})
+	}
+}
