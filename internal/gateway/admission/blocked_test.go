@@ -24,6 +24,18 @@ func TestBacklogOfAnOutageStaysQueuedAndDrainsInOrder(t *testing.T) {
 	})
 }
 
+// Each running query dials its replicas, and those handshakes delay the backlog when the outage ends.
+func TestLongOutageStartsFewQueries(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.outageEnd = time.Now().Add(time.Hour)
+		s.sendLoad(new(workload), capacity/2, 6*time.Second)
+		runningCount := int(s.runningCount.Load())
+		assert.Less(t, runningCount, 5*minSmallLimit)
+		s.sendLoad(new(workload), capacity/2, time.Second)
+		assert.Greater(t, int(s.runningCount.Load()), runningCount, "a further query may not block")
+	})
+}
+
 func TestRestartAfterALongOutageRefusesNothing(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		const queryTimeout = 10 * time.Second

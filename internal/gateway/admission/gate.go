@@ -144,7 +144,7 @@ func (g *Gate) cancelWaiter(class Class, cancelled *waiter) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if cancelled.element != nil {
-		g.limiters[class].queue.removeWaiter(cancelled)
+		g.limiters[class].queue.removeTimedOutWaiter(cancelled)
 		return
 	}
 	wasAdmitted := <-cancelled.result == nil

@@ -11,7 +11,7 @@ const (
 	// maxQueueDelay bounds the wait in a backlog.
 	maxQueueDelay = 15 * time.Second
 	// overloadedLengthPerSlot sizes an overloaded client's queue, so that it does not run empty between bursts of arrivals.
-	overloadedLengthPerSlot = 4
+	overloadedLengthPerSlot = 2
 	// Below minSaturatedShare, a queue is not due to a lack of CPU time, and early refusals would not help.
 	minSaturatedShare = 0.7
 )
@@ -70,6 +70,10 @@ func (l *limiter) adjustLimit(runnableCount int, now time.Time) {
 	hasWritten := l.hasWritten.Swap(false)
 	if hasWritten {
 		l.wroteAt = now
+	}
+	l.limit.blockedSampleCount++
+	if hasWritten || l.limit.hasFreeSlot() {
+		l.limit.blockedSampleCount = 0
 	}
 	if l.isInOutage(now) {
 		// Queries that send nothing are not what fills the run queue.

@@ -15,6 +15,32 @@ import (
 // maxOverloadedWait is the wait after which an overloaded queue has refused a query.
 const maxOverloadedWait = delayTarget + expiryInterval
 
+// maxFreshWait is the longest wait of a query that is admitted during its client's overload.
+const maxFreshWait = 50 * time.Millisecond
+
+func TestOverloadStartsFreshQueriesAndEndsWithinASecond(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		const detectionTime = 5 * time.Second
+		queries := new(workload)
+		s.sendLoad(new(workload), 2*capacity, detectionTime)
+		s.sendLoad(queries, 2*capacity, 10*time.Second)
+		assert.LessOrEqual(t, s.getWaiterCount(), congestedLengthPerProcessor)
+		s.sendLoad(new(workload), capacity/2, time.Second)
+		assert.Zero(t, s.getWaiterCount())
+		s.queries.Wait()
+		assert.InDelta(t, 10*capacity, len(queries.waits), 100)
+		assert.LessOrEqual(t, slices.Max(queries.waits), maxFreshWait)
+	})
+}
+
+func TestHeavyExcessIsRefusedEarly(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		queries := new(workload)
+		s.sendLoad(queries, 3*capacity, 1500*time.Millisecond)
+		assert.Positive(t, queries.refusalCount.Load())
+	})
+}
+
 func TestOverloadKeepsTheGoodputAndEndsWithinASecond(t *testing.T) {
 	for _, extraWrites := range []int{0, 9} {
 		for _, loadPercent := range []int{150, 300} {
@@ -28,14 +54,31 @@ func TestOverloadKeepsTheGoodputAndEndsWithinASecond(t *testing.T) {
 					s.queries.Wait()
 					assert.GreaterOrEqual(t, len(excess.waits), 10*answerRate)
 					assert.Less(t, slices.Max(excess.waits), delayTarget+burstInterval)
-					queueDuration := (overloadedLengthPerSlot + 1) * minSmallLimit * time.Second / time.Duration(answerRate)
-					assert.LessOrEqual(t, slices.Max(excess.waits[5*answerRate:]), min(queueDuration, maxOverloadedWait))
+					assert.LessOrEqual(t, slices.Max(excess.waits[5*answerRate:]), maxFreshWait)
 					assert.Len(t, recovered.waits, answerRate)
 					assert.Zero(t, slices.Max(recovered.waits))
 				})
 			})
 		}
 	}
+}
+
+func TestOverloadEndsDespiteShortBursts(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		// Each burst waits for longer than overloadedDelayTarget, but the load is half of the capacity.
+		const burstSize, burstPeriod, burstCount = 40, 800 * time.Millisecond, 4
+		s.sendLoad(&workload{extraWrites: 9}, capacity*3/10, 10*time.Second)
+		recovered := &workload{extraWrites: 9}
+		for _, queries := range []*workload{{extraWrites: 9}, recovered} {
+			for range burstCount {
+				s.sendBurst(queries, burstSize)
+				time.Sleep(burstPeriod)
+			}
+		}
+		s.queries.Wait()
+		assert.Len(t, recovered.waits, burstCount*burstSize)
+		assert.Greater(t, slices.Max(recovered.waits), overloadedDelayTarget)
+	})
 }
 
 func TestRefusalsAreRateLimited(t *testing.T) {
@@ -61,10 +104,35 @@ func TestBurstIsNotRefused(t *testing.T) {
 func TestMildExcessIsRefusedOnlyOnceItHasAccumulated(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		queries := new(workload)
+		s.sendLoad(queries, capacity*6/5, 28*time.Second)
+		assert.Zero(t, queries.refusalCount.Load())
+		s.sendLoad(queries, capacity*6/5, 4*time.Second)
+		assert.Positive(t, queries.refusalCount.Load())
+		s.queries.Wait()
+		assert.LessOrEqual(t, slices.Max(queries.waits), 5*time.Second+expiryInterval)
+	})
+}
+
+func TestMildExcessIsRefusedSoonIfItsClientsTimeOut(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		queries := &workload{clientTimeout: time.Second}
 		s.sendLoad(queries, capacity*6/5, 4*time.Second)
 		assert.Zero(t, queries.refusalCount.Load())
 		s.sendLoad(queries, capacity*6/5, 4*time.Second)
 		assert.Positive(t, queries.refusalCount.Load())
+	})
+}
+
+// This is the load of one gateway in the audit's scenario stalls.
+func TestTemporaryMildExcessIsServed(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		queries := new(workload)
+		s.queryTimeout.Store(int64(10 * time.Second))
+		s.startLoad(&workload{clientTimeout: 300 * time.Millisecond}, capacity/20, 12*time.Second)
+		s.sendLoad(queries, capacity*5/4, 12*time.Second)
+		s.sendLoad(queries, capacity/2, 10*time.Second)
+		s.queries.Wait()
+		assert.Equal(t, 20*capacity, len(queries.waits))
 	})
 }
 

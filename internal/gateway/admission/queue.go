@@ -34,6 +34,10 @@ type clientQueue struct {
 
 func (c *clientQueue) getOldest() *waiter { return c.waiters.Front().Value.(*waiter) }
 
+func (c *clientQueue) chargeRefusal() {
+	c.refusalDebt = min(c.refusalDebt+1, maxSkippedTurns*refusalsPerTurn)
+}
+
 // fairQueue serves clients in round-robin order. As in FQ-CoDel, each has its own
 // detector, so that one's excess causes no refusal for another. It has no clock or lock.
 type fairQueue struct {
@@ -90,6 +94,14 @@ func (q *fairQueue) removeWaiter(removed *waiter) {
 	}
 }
 
+func (q *fairQueue) removeTimedOutWaiter(removed *waiter) {
+	if owner := q.byClient[removed.client]; owner.getOldest() == removed {
+		owner.detector.timeoutCount++
+		q.roundDetector.timeoutCount++
+	}
+	q.removeWaiter(removed)
+}
+
 // popNext removes the oldest waiter of the next client, which moves to the end of the round.
 func (q *fairQueue) popNext(now time.Time) *waiter {
 	owner := q.getNextClient()
@@ -109,20 +121,36 @@ func (q *fairQueue) admitNext(now time.Time) {
 		next.scheduledAt = now
 		q.round.MoveToBack(next.roundElement)
 	}
-	q.roundDetector.excessCount--
-	q.getNextClient().detector.excessCount--
+	q.refuseStaleWaiters(q.getNextClient(), now)
+	q.roundDetector.countAdmission()
+	q.getNextClient().detector.countAdmission()
 	q.popNext(now).result <- nil
+}
+
+// refuseStaleWaiters applies overloadedDelayTarget. It keeps the newest waiter, so that no slot stays unused.
+func (q *fairQueue) refuseStaleWaiters(owner *clientQueue, now time.Time) {
+	for owner.detector.isOverloaded(now) && owner.waiters.Len() > 1 && now.Sub(owner.getOldest().queuedAt) > overloadedDelayTarget {
+		stale := owner.getOldest()
+		q.removeWaiter(stale)
+		stale.result <- ErrOverloaded
+		owner.detector.countStaleRefusal(now)
+		owner.chargeRefusal()
+	}
 }
 
 // tryRefuseArrival reports whether the client is overloaded and has maxLength waiters.
 // A refusal at once costs much less than one after a wait, and frees the connection.
 func (q *fairQueue) tryRefuseArrival(client httpserver.Client, maxLength int, now time.Time) bool {
 	owner := q.byClient[client]
-	if owner == nil || !owner.detector.isOverloaded(now) || owner.waiters.Len() < maxLength {
+	if owner == nil || !owner.detector.isOverloaded(now) {
+		return false
+	}
+	q.refuseStaleWaiters(owner, now)
+	if owner.waiters.Len() < maxLength {
 		return false
 	}
 	owner.detector.extendOverload(now)
-	owner.refusalDebt = min(owner.refusalDebt+1, maxSkippedTurns*refusalsPerTurn)
+	owner.chargeRefusal()
 	return true
 }
 
@@ -156,7 +184,7 @@ func (q *fairQueue) shortenClientQueue(owner *clientQueue, maxWait time.Duration
 	}
 	for owner.waiters.Len() > 0 && now.Sub(owner.getOldest().queuedAt) > maxWait {
 		expired := owner.getOldest()
-		q.removeWaiter(expired)
+		q.removeTimedOutWaiter(expired)
 		expired.result <- ErrOverloaded
 		if isOverloaded {
 			owner.detector.extendOverload(now)

@@ -138,3 +138,10 @@ func (s *simulation) useProcessor(class Class) {
 	time.Sleep(writeDuration)
 	<-s.processor
 }
+
+// getWaiterCount omits the refused queries that Gate.QueueLength counts.
+func (s *simulation) getWaiterCount() int {
+	s.gate.mutex.Lock()
+	defer s.gate.mutex.Unlock()
+	return s.gate.limiters[ClassSmall].queue.length
+}
