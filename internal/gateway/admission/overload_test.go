@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
@@ -133,6 +134,19 @@ func TestTemporaryMildExcessIsServed(t *testing.T) {
 		s.sendLoad(queries, capacity/2, 10*time.Second)
 		s.queries.Wait()
 		assert.Equal(t, 20*capacity, len(queries.waits))
+	})
+}
+
+func TestQueuedQueryKeepsTimeForItsAnswer(t *testing.T) {
+	testenv.ExpectFailure(t, "a query started too late to finish")
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		const queryTimeout, excessDuration = 10 * time.Second, 14 * time.Second
+		scans := &workload{clientPause: queryTimeout * 6 / 10}
+		s.queryTimeout.Store(int64(queryTimeout))
+		s.startLoad(scans, capacity/10, excessDuration)
+		s.sendLoad(new(workload), capacity*5/4, excessDuration)
+		s.queries.Wait()
+		assert.Less(t, slices.Max(scans.waits)+scans.clientPause, queryTimeout, "a query started too late to finish")
 	})
 }
 
