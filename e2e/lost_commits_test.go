@@ -25,7 +25,9 @@ func TestOldSchedulerDisksStopPublicationUntilTheLossIsAccepted(t *testing.T) {
 		}
 		w.waitUntilSchedulersAreRestartable()
 	}
-	restartSchedulers(func(directory string) { require.NoError(t, exec.Command("cp", "-a", directory, directory+".old").Run()) })
+	restartSchedulers(func(directory string) {
+		require.NoError(t, exec.Command("cp", "-a", directory, directory+".old").Run())
+	})
 	lostSnapshot := w.putRows(1000, 1)
 	restartSchedulers(func(directory string) {
 		require.NoError(t, os.RemoveAll(directory))

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // blockThreadReads makes this thread's positioned reads block, whatever their flags, until
@@ -51,7 +53,7 @@ func TestBlockedReadDoesNotStallTheProcess(t *testing.T) {
 		results <- err
 	}()
 	if err := <-results; err != nil {
-		t.Skipf("seccomp is unavailable: %v", err)
+		testenv.SkipUnlessRequired(t, "seccomp is unavailable: %v", err)
 	}
 	// Another process holds the listener, so that even a stalled test ends.
 	ctx, cancel := context.WithCancel(t.Context())
