@@ -60,7 +60,9 @@ type cluster struct {
 	publications                  []publication
 	readers                       sync.WaitGroup
 	largeChunk                    largeChunk
-	proxy                         schedulerProxy
+	// skipsAgreement adds require_agreement=false to open-loop engine queries.
+	skipsAgreement bool
+	proxy          schedulerProxy
 	// ctx ends with the test, or at the first failure of the harness.
 	ctx   context.Context
 	abort context.CancelFunc

@@ -38,13 +38,16 @@ var loadScenarios = []loadScenario{
 	{name: "overload", needsGatewayCPUs: true, injectFaults: func(c *cluster, _ *rand.Rand) {
 		c.recordOverload(func() { sleepFor(c.ctx, 4*loadMaxQuery) })
 	}},
-	{name: "surge", needsGatewayCPUs: true, injectFaults: (*cluster).injectSurge},
+	{name: "surge", needsGatewayCPUs: true, prepare: (*cluster).skipAgreement, injectFaults: (*cluster).injectSurge},
 	{name: "flood", needsGatewayCPUs: true, injectFaults: (*cluster).injectFlood},
 	{name: "downloads", needsGatewayCPUs: true, prepare: (*cluster).publishLargeChunk, injectFaults: (*cluster).injectDownloads},
-	{name: "restarts", injectFaults: (*cluster).injectRestarts},
-	{name: "partitions", injectFaults: (*cluster).injectPartitions},
+	{name: "restarts", prepare: (*cluster).skipAgreement, injectFaults: (*cluster).injectRestarts},
+	{name: "partitions", prepare: (*cluster).skipAgreement, injectFaults: (*cluster).injectPartitions},
 	{name: "stalls", injectFaults: (*cluster).injectStalls},
 }
+
+// skipAgreement is for scenarios that demand an answer from a chunk's last healthy replica. Agreement needs two.
+func (c *cluster) skipAgreement() { c.skipsAgreement = true }
 
 func (c *cluster) recordOverload(run func()) {
 	start := c.getTime()

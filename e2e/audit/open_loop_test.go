@@ -47,6 +47,10 @@ func (c *cluster) runOpenLoop(ctx context.Context, random *rand.Rand, queriesPer
 			r.IsAbandoned, client.Timeout, keyCount = true, time.Duration(1+random.IntN(2<<random.IntN(20)))*time.Microsecond, 1+random.Int64N(6*slotKeys)
 		}
 		r.To = min(datasetKeys, r.From+keyCount)
-		queries.Go(func() { c.readBodyWith(client, r, "/v1/datasets/events/"+endpoint+"?"+formatParameters(r), 0) })
+		path := "/v1/datasets/events/" + endpoint + "?" + formatParameters(r)
+		if r.Kind == readEngine && c.skipsAgreement {
+			path += "&require_agreement=false"
+		}
+		queries.Go(func() { c.readBodyWith(client, r, path, 0) })
 	}
 }
