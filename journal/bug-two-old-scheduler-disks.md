@@ -10,6 +10,8 @@
 
 New cycles would pass the gateway's number within seconds. So the first leader after an outage runs no cycle, and acknowledges no gateway, until those that were in contact have reported.
 
-**Cost.** If a gateway is absent after an outage of the schedulers, scheduling resumes up to 10 s later. A gateway that returns after that, when the numbers have passed its own, shows nothing.
+A second tester (a model) broke the first version twice. A gateway that returned after that wait showed nothing; it now sends its snapshot's checksum, which the schedulers compare with their own for that number. And a submission during the wait or the stop took a lost version's ID, which hung the restore; both now refuse submissions.
+
+**Cost.** If a gateway is absent after an outage of the schedulers, scheduling resumes up to 10 s later.
 
 **Tests.** `TestGatewayWithALostCommitStopsPublication` and its neighbours.

@@ -31,7 +31,11 @@ func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*stat
 	}
 	s.mutex.Lock()
 	s.stampCommand(command)
+	awaitsGateways := s.core.AwaitsGateways()
 	s.mutex.Unlock()
+	if awaitsGateways && command.GetSubmitChanges() != nil {
+		return nil, state.Errorf(state.Unavailable, "after an outage, the leader is waiting for the gateways' reports")
+	}
 	data, err := proto.Marshal(command)
 	if err != nil {
 		return nil, err

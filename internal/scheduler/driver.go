@@ -14,6 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -28,8 +29,8 @@ type driver struct {
 	// leadership is nil unless the core is the leader. Each period has its own pointer.
 	leadership *consensus.Leadership
 
-	// hasStoredRaiseToVersion2 describes the log at the start of the process.
-	hasStoredRaiseToVersion2 bool
+	// storedLog belongs to the goroutine of stateMachine.
+	storedLog state.StoredLog
 
 	startTime time.Time
 	timer     *time.Timer

@@ -193,6 +193,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.machine = schedulercore.NewMachine(state.New())
 	s.core = schedulercore.New(schedulercore.Config{
 		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: time.Now,
+		HasSeenDivergence:       func() bool { return s.node.HasSeenDivergence() },
 		GetCommonCommandVersion: func() uint32 { return s.node.GetCommonCommandVersion() },
 	}, s.machine, s, 0)
 	return s, nil
@@ -219,7 +220,7 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 			identity, err := s.credentials.Authorize(request.TLS, pki.RoleScheduler)
 			return identity.Name, err
 		},
-		OnStoredCommand:   stateMachine{s}.observeStoredCommand,
+		OnStoredCommand:   s.storedLog.AddCommand,
 		OnLeadership:      s.handleLeadership,
 		ProbeProposer:     func() { s.runEvent(func(time.Duration) {}) },
 		HeartbeatInterval: s.getSettings().HeartbeatInterval,

@@ -40,7 +40,8 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 	var commit *schedulercore.Commit
 	m.runEvent(func(now time.Duration) {
 		current := m.machine.State()
-		if m.hasStoredRaiseToVersion2 {
+		m.storedLog.DiscardCommands()
+		if m.storedLog.HasRaiseToVersion2 {
 			current.UseSecondReleaseRules()
 		}
 		if command.GetCommandVersion() > current.CommandVersion() && current.LastVersion() > 0 {
@@ -71,12 +72,6 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 	}
 	m.metrics.skippedOperations.Add(float64(len(commit.Skipped)))
 	return commit.Result
-}
-
-// observeStoredCommand requires the mutex. Apply reports a command that cannot be decoded.
-func (m stateMachine) observeStoredCommand(data []byte) {
-	command, err := state.DecodeCommand(data)
-	m.hasStoredRaiseToVersion2 = m.hasStoredRaiseToVersion2 || err == nil && state.IsRaiseToVersion2(command)
 }
 
 var _ consensus.Comparable = stateMachine{}
@@ -133,7 +128,7 @@ func (m stateMachine) decodeState(reader *bufio.Reader) (*state.State, error) {
 		}
 		return state.DecodeBackupWithOptions(reader, m.machine.State(), options)
 	}
-	return state.Decode(reader)
+	return m.storedLog.DecodeCheckpoint(reader)
 }
 
 // checkpoint implements consensus.Snapshot.

@@ -156,7 +156,7 @@ func (c *Core) StreamOpened(now time.Duration) {
 	c.connected, c.contactAt, c.acknowledgedAt = true, now, now
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: c.clusterID, Applied: c.head.Number(), FeatureLevel: nodeprotocol.FeatureLevel,
-		HasNoChunks: c.current.VersionCount() == 0,
+		HasNoChunks: c.current.VersionCount() == 0, AppliedChecksum: c.head.Checksum(),
 	}}})
 	c.sendReport(now)
 }

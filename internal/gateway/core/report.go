@@ -65,6 +65,7 @@ func (c *Core) sendReport(now time.Duration) {
 	report := &pb.GatewayReport{
 		Sequence:           c.freshness.recordReport(now, c.settings.GraceWindow),
 		Applied:            c.current.Number(),
+		AppliedChecksum:    c.current.Checksum(),
 		BarrierRequested:   c.View().IsStale(now),
 		UnreachableWorkers: unreachable,
 		WorkerFaults:       faults,

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -42,12 +43,13 @@ type agreement struct {
 	digests [digestCount]stateDigest
 	newest  stateDigest
 	peers   map[string]*peerComparison
-	// firstContradiction is the index since which Comparable.ContradictsLeader is true, or zero.
-	firstContradiction uint64
+	// contradictsLeader is the last result of Comparable.ContradictsLeader.
+	contradictsLeader bool
 	// disputedAt is when the current dispute began, or zero.
 	disputedAt time.Time
 	// lastSettledDispute is the highest disputed index at which a peer has confirmed this node's state.
 	lastSettledDispute uint64
+	hasSeenMismatch    atomic.Bool
 }
 
 func newAgreement(config *Config) *agreement {
@@ -75,7 +77,21 @@ func (n *Node) compareDigest(comparison *peerComparison, digest stateDigest) {
 		comparison.lastMatch, comparison.firstMismatch = max(comparison.lastMatch, digest.Index), 0
 	case own.Value != digest.Value && comparison.firstMismatch == 0:
 		comparison.lastMatch, comparison.firstMismatch = 0, digest.Index
+		n.agreement.hasSeenMismatch.Store(true)
 	}
+}
+
+// HasSeenDivergence reports whether a peer's state has differed from this node's since Open.
+func (n *Node) HasSeenDivergence() bool { return n.agreement.hasSeenMismatch.Load() }
+
+// hasIncomparableLeader reports whether the leader runs a release whose digest this node cannot use.
+func (n *Node) hasIncomparableLeader() bool {
+	for _, p := range n.peers {
+		if status := p.getStatus(); status != nil && status.State == StateLeader && status.CommandVersion != n.config.CommandVersion {
+			return true
+		}
+	}
+	return false
 }
 
 // recordOwnDigest runs on the applier's goroutine, after the entry or snapshot of index.
@@ -89,11 +105,7 @@ func (n *Node) recordOwnDigest(index uint64) {
 	defer a.mutex.Unlock()
 	a.newest = stateDigest{Index: index, Value: machine.ComputeDigest()}
 	a.digests[index%digestCount] = a.newest
-	if !machine.ContradictsLeader() {
-		a.firstContradiction = 0
-	} else if a.firstContradiction == 0 {
-		a.firstContradiction = index
-	}
+	a.contradictsLeader = machine.ContradictsLeader()
 	for _, comparison := range a.peers {
 		pending := comparison.pending
 		comparison.pending = stateDigest{}
@@ -115,14 +127,15 @@ func (n *Node) recordPeerDigest(status *nodeStatus) {
 // the query timeout to confirm this node's state. Without that, both sides stop.
 func (n *Node) updateDivergence() {
 	a := n.agreement
-	disputedIndex, confirmedIndex, mismatchCount := a.firstContradiction, uint64(0), 0
+	disputedIndex, confirmedIndex, mismatchCount := uint64(0), uint64(0), 0
 	for _, comparison := range a.peers {
 		disputedIndex, confirmedIndex = max(disputedIndex, comparison.firstMismatch), max(confirmedIndex, comparison.lastMatch)
 		if comparison.firstMismatch != 0 {
 			mismatchCount++
 		}
 	}
-	isDisputed := disputedIndex > confirmedIndex
+	// The leader's results are the acknowledged ones, so a follower with the same contradiction confirms nothing.
+	isDisputed := disputedIndex > confirmedIndex || a.contradictsLeader && n.hasIncomparableLeader()
 	if !isDisputed && disputedIndex > a.lastSettledDispute {
 		// The peer's replacement could diverge again if it replayed the same entries.
 		a.lastSettledDispute = disputedIndex

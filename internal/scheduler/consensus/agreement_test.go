@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // testDivergence makes a testMachine report another state than it has.
@@ -81,18 +83,42 @@ func TestTwoSchedulersThatDifferWaitForTheThird(t *testing.T) {
 	})
 }
 
-func TestContradictionStopsAFollowerOnlyWithoutAConfirmation(t *testing.T) {
+// startWithOlderLeader returns a leader of another command version, and its followers.
+func (c *testCluster) startWithOlderLeader() (leader *testProcess, followers []*testProcess) {
+	c.configure = func(config *Config) {
+		if config.Name != "a" {
+			config.CommandVersion = 1
+		}
+	}
+	leader, _, _ = c.startAll()
+	require.NoError(c.t, leader.TransferLeadership(c.t.Context(), "a"))
+	return c.waitForLeader("a"), []*testProcess{c.processes["b"], c.processes["c"]}
+}
+
+func TestFollowersThatContradictAnOlderLeaderDoNotConfirmEachOther(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		leader, first, second := c.startAll()
-		c.configure = func(config *Config) { config.CommandVersion = 9 }
-		c.stop(first)
-		c.start(first)
-		c.waitUntilReady(first)
-		c.processes[first].machine.contradictsLeader.Store(true)
-		c.processes[second].machine.contradictsLeader.Store(true)
+		leader, followers := c.startWithOlderLeader()
+		for _, follower := range followers {
+			follower.machine.contradictsLeader.Store(true)
+		}
 		c.commit(leader, "first")
 		time.Sleep(settleTime)
-		assert.False(t, c.processes[first].IsReady())
-		assert.True(t, c.processes[second].IsReady())
+		for _, member := range leader.ListMembers(t.Context()) {
+			assert.Equal(t, member.Name != "a", member.State == StateDiverged, member.Name)
+			assert.Equal(t, member.Name != "a", member.SafeToRestart, member.Name)
+		}
+	})
+}
+
+func TestFollowersThatDifferFromAnIdleOlderLeaderStopServing(t *testing.T) {
+	testenv.ExpectFailure(t, "a follower with another state serves")
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, followers := c.startWithOlderLeader()
+		for _, follower := range followers {
+			follower.machine.digestOffset.Store(1)
+		}
+		c.commit(leader, "first")
+		time.Sleep(settleTime)
+		assert.False(t, followers[0].IsReady(), "a follower with another state serves")
 	})
 }

@@ -92,8 +92,8 @@ type Config struct {
 	StateMachine  StateMachine
 	// CommandVersion is the newest format of commands that StateMachine applies. It is announced to the peers.
 	CommandVersion uint32
-	// OnStoredCommand is optional. Open calls it with each command of the log, committed or not.
-	OnStoredCommand func(data []byte)
+	// OnStoredCommand is optional. Open calls it with each command after the checkpoint, committed or not.
+	OnStoredCommand func(term uint64, data []byte)
 	// Dial returns a connection to address on which the named peer is
 	// authenticated. The connection must speak HTTP/1.1: do not offer h2 in ALPN.
 	Dial func(ctx context.Context, name, address string) (net.Conn, error)

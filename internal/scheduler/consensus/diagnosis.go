@@ -32,7 +32,7 @@ func (n *Node) describeRemedy() string {
 	needsProof := !isClosed(n.recovery.answered) || !n.recovery.allowsCandidate(n.store.getLastPosition())
 	switch {
 	case n.hasDiverged.Load():
-		return fmt.Sprintf("once both other schedulers serve, stop %s, empty its data directory %s, and start it again", n.config.Name, n.config.Directory)
+		return fmt.Sprintf("restart %s while both other schedulers run, even if one has diverged too; if it still differs, restart it with an empty data directory %s", n.config.Name, n.config.Directory)
 	case latency > n.timeouts.minDisk:
 		return fmt.Sprintf("repair the disk of %s, or move its data directory to another disk", n.config.Name)
 	case n.isStalled():

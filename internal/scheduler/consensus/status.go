@@ -114,6 +114,10 @@ func (n *Node) ListMembers(ctx context.Context) []Member {
 	for index, status := range statuses {
 		others := slices.Concat(statuses[:index], statuses[index+1:])
 		doBothServe := others[0].State.isServing() && others[1].State.isServing()
+		if status.State == StateDiverged && others[0].State.isServing() != others[1].State.isServing() {
+			// Another diverged member has the whole log, so the two are replaced in turn.
+			doBothServe = others[0].State == StateDiverged || others[1].State == StateDiverged
+		}
 		hasProof := status.State.isServing() && slices.ContainsFunc(others, func(other *nodeStatus) bool {
 			return other.State.isServing() && other.confirmsIncarnation(status.Name, status.MarkIncarnation)
 		})
@@ -154,7 +158,7 @@ func (n *Node) getState() MemberState {
 	switch {
 	case n.hasDiskFailed.Load():
 		return StateDiskFailed
-	case n.hasDiverged.Load():
+	case n.hasDiverged.Load() && isClosed(n.recovery.ready):
 		return StateDiverged
 	case instance == nil || !n.IsReady():
 		return StateRecovering

@@ -25,7 +25,7 @@ type store struct {
 	disk       *diskMonitor
 	mark       *markFile
 	// onCommand is Config.OnStoredCommand.
-	onCommand func(data []byte)
+	onCommand func(term uint64, data []byte)
 	// snapshotDamaged wakes the compactor.
 	snapshotDamaged signal
 

@@ -34,8 +34,10 @@ func (s *store) verifyLog() error {
 				historyID = string(entry.Data)
 			}
 		}
-		if s.onCommand != nil && entry.Type == raft.LogCommand && decodeEntryHeader(&entry).kind == kindCommand {
-			s.onCommand(entry.Data)
+		if s.onCommand != nil && entry.Type == raft.LogCommand && index > snapshot.Index {
+			if header := decodeEntryHeader(&entry); header.kind == kindCommand && header.term == entry.Term {
+				s.onCommand(entry.Term, entry.Data)
+			}
 		}
 		previous = getPosition(&entry)
 		s.entrySizes.addEntries(&entry)

@@ -79,6 +79,8 @@ type Config struct {
 	// GetCommonCommandVersion returns the newest command version that every scheduler
 	// applies. Nil means that all run this release.
 	GetCommonCommandVersion func() uint32
+	// HasSeenDivergence reports whether a scheduler's state has differed from this one's. It may be nil.
+	HasSeenDivergence func() bool
 	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
 	ReadWallClock func() time.Time
 	// NewPlanner is called at the start of each term. Nil selects planner.New.

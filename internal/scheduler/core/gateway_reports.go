@@ -25,6 +25,8 @@ type gatewayTracker struct {
 	sequence, applied uint64
 	// hasReported is false for a gateway that is known only from an earlier term.
 	hasReported bool
+	// differsSince is the time of the first of its consecutive reports of a lost snapshot, or zero.
+	differsSince time.Duration
 	// firstHeardAt is the start of the gateway's process or of this term.
 	firstHeardAt, heardAt time.Duration
 	// unreachableWorkers is the last list that was recorded.
@@ -57,7 +59,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	}
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported = true
-	l.observeGatewayNumber(report.GetApplied(), now)
+	l.observeGatewaySnapshot(report, tracker, now)
 	if report.GetBarrierRequested() && !l.isGatewayLagging(tracker, now) {
 		l.extraBarrierAt = min(l.extraBarrierAt, now+getBatchDelay(l.settings)/4)
 	}

@@ -17,6 +17,8 @@ const maxSharedSnapshotAge = 64
 type gatewayStream struct {
 	streamHeader
 	featureLevel uint32
+	// appliedChecksum is that of the Hello.
+	appliedChecksum uint64
 	// isSynchronized means that the gateway has been sent the newest snapshot.
 	isSynchronized bool
 	// unacknowledged holds the reports that no barrier has followed, oldest first.
@@ -42,6 +44,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 		return nil
 	}
 	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, featureLevel: hello.GetFeatureLevel()}
+	stream.appliedChecksum = hello.GetAppliedChecksum()
 	c.gateways.add(stream, c.output)
 	c.synchronizeGateway(stream)
 	return nil
@@ -75,6 +78,9 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 // it or has no snapshot to publish.
 func (c *Core) synchronizeGateway(stream *gatewayStream) {
 	if c.state.IsRestoring() || c.state.HasLostCommits() || c.state.Number() < stream.applied || c.closeOutdatedGateway(stream) {
+		return
+	}
+	if c.isLostSnapshot(stream.applied, stream.appliedChecksum) {
 		return
 	}
 	stream.isSynchronized = true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file notices commits that the schedulers have lost. Only gateways are witnesses,
@@ -17,17 +18,35 @@ type lossCheck struct {
 	awaitsGateways bool
 	// gatewayNumber goes into the next barrier. It can exceed the leader's number without any
 	// loss, if a follower applied a commit first or the leader is deposed.
-	gatewayNumber uint64
+	gatewayNumber  uint64
+	gatewayDiffers bool
 }
 
 func (l *leader) beginLossCheck(now time.Duration) {
 	l.loss.awaitsGateways = l.state.HasVersion3() && !l.state.IsRestoring() && len(l.state.Gateways()) > 0 && now >= l.core.lossCheckDueAt
 }
 
-func (l *leader) observeGatewayNumber(number uint64, now time.Duration) {
+// AwaitsGateways reports whether a new version could take the ID of a lost one.
+func (c *Core) AwaitsGateways() bool { return c.leader != nil && c.leader.loss.awaitsGateways }
+
+// isLostSnapshot recognizes a gateway's snapshot after this history has reused its number. One
+// that may have come from a diverged scheduler shows no loss.
+func (c *Core) isLostSnapshot(number, checksum uint64) bool {
+	return c.state.HasVersion3() && c.machine.hasOtherChecksum(number, checksum) && (c.config.HasSeenDivergence == nil || !c.config.HasSeenDivergence())
+}
+
+func (l *leader) observeGatewaySnapshot(report *pb.GatewayReport, tracker *gatewayTracker, now time.Duration) {
+	number := report.GetApplied()
+	if !l.core.isLostSnapshot(number, report.GetAppliedChecksum()) {
+		tracker.differsSince = 0
+	} else if tracker.differsSince == 0 {
+		tracker.differsSince = now
+	}
+	// The delay lets the schedulers notice a divergence first.
+	differs := tracker.differsSince != 0 && now-tracker.differsSince >= l.settings.HeartbeatInterval/2
 	isAhead := number > l.state.Number() && !nodeprotocol.IsAbandoned(number, l.state.Number())
-	if isAhead && l.state.HasVersion3() && !l.state.IsRestoring() && !l.state.HasLostCommits() {
-		l.loss.gatewayNumber = max(l.loss.gatewayNumber, number)
+	if (isAhead || differs) && l.state.HasVersion3() && !l.state.IsRestoring() && !l.state.HasLostCommits() {
+		l.loss.gatewayNumber, l.loss.gatewayDiffers = max(l.loss.gatewayNumber, number), l.loss.gatewayDiffers || differs
 		l.extraBarrierAt = now
 	}
 }

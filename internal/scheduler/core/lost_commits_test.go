@@ -27,6 +27,7 @@ func restartWithStartingGateway(t *testing.T) (h *harness, number uint64) {
 	h.workers[0].session, h.workers[0].incarnation = 2, 0
 	h.reportFromGateway(gatewayStream+1, "starting", 0)
 	require.Zero(t, h.getAcknowledged())
+	require.True(t, h.core.AwaitsGateways())
 	return h, number
 }
 
@@ -65,4 +66,20 @@ func TestNeitherAWorkerNorAFasterFollowerStopsPublication(t *testing.T) {
 	h.isPartitioned = false
 	h.runFor(time.Minute)
 	assert.Empty(t, h.getStatus().GetLostCommits())
+}
+
+func TestLateGatewayRevealsALostCommitByItsChecksum(t *testing.T) {
+	for _, checksumOffset := range []uint64{0, 1} {
+		h := newHarness(t, 3)
+		hello := newHello(h.commitNumber())
+		hello.AppliedChecksum = h.machine.Snapshot().Checksum() + checksumOffset
+		h.commitNumber()
+		require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "late", hello, h.now))
+		for sequence := range uint64(3) {
+			h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: sequence, Applied: hello.Applied, AppliedChecksum: hello.AppliedChecksum}, h.now)
+			h.runFor(2 * time.Second)
+		}
+		assert.Equal(t, checksumOffset != 0, h.getStatus().GetLostCommits() != "")
+		assert.Equal(t, checksumOffset != 0, len(h.gatewayUpdates) == 1, "the gateway must get only its Welcome")
+	}
 }

@@ -25,7 +25,7 @@ func (s *State) DescribeLostCommits() string {
 // checkLostCommits records the evidence of a barrier, and then refuses every command but a revocation.
 // A staged change is refused at its last entry, which has the key of its receipt.
 func (s *State) checkLostCommits(command *pb.Command) error {
-	if number := command.GetBarrier().GetGatewayNumber(); number > s.number && !s.restoring {
+	if number := command.GetBarrier().GetGatewayNumber(); (number > s.number || command.GetBarrier().GetGatewayDiffers()) && !s.restoring {
 		s.lostNumber = max(s.lostNumber, number)
 	}
 	if s.HasLostCommits() && command.GetRevokeNode() == nil && command.GetBarrier() == nil && command.GetStageChunks() == nil {

@@ -759,6 +759,8 @@ type Barrier struct {
 	GatewayNumber uint64 `protobuf:"varint,20,opt,name=gateway_number,json=gatewayNumber,proto3" json:"gateway_number,omitempty"`
 	// The barrier acknowledges no gateway's report. Only the cores read it.
 	AwaitsGateways bool `protobuf:"varint,21,opt,name=awaits_gateways,json=awaitsGateways,proto3" json:"awaits_gateways,omitempty"`
+	// The snapshot gateway_number had other contents on that gateway, which shows a loss too.
+	GatewayDiffers bool `protobuf:"varint,22,opt,name=gateway_differs,json=gatewayDiffers,proto3" json:"gateway_differs,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -859,6 +861,13 @@ func (x *Barrier) GetGatewayNumber() uint64 {
 func (x *Barrier) GetAwaitsGateways() bool {
 	if x != nil {
 		return x.AwaitsGateways
+	}
+	return false
+}
+
+func (x *Barrier) GetGatewayDiffers() bool {
+	if x != nil {
+		return x.GatewayDiffers
 	}
 	return false
 }
@@ -2010,7 +2019,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"Initialize\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
-	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xbb\x03\n" +
+	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xea\x03\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
@@ -2021,7 +2030,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\relapsed_since\x18\a \x01(\x04B\x04\x88\xb5\x18\x02R\felapsedSince\x123\n" +
 	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\x12+\n" +
 	"\x0egateway_number\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\rgatewayNumber\x12'\n" +
-	"\x0fawaits_gateways\x18\x15 \x01(\bR\x0eawaitsGateways\" \n" +
+	"\x0fawaits_gateways\x18\x15 \x01(\bR\x0eawaitsGateways\x12-\n" +
+	"\x0fgateway_differs\x18\x16 \x01(\bB\x04\x88\xb5\x18\x03R\x0egatewayDiffers\" \n" +
 	"\bNameList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x99\x02\n" +
 	"\rSubmitChanges\x128\n" +

@@ -143,9 +143,11 @@ type Hello struct {
 	FeatureLevel uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The node has no chunk of cluster_id. A restored cluster then answers with its Welcome
 	// alone, and the node connects again with that ID.
-	HasNoChunks   bool `protobuf:"varint,6,opt,name=has_no_chunks,json=hasNoChunks,proto3" json:"has_no_chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasNoChunks bool `protobuf:"varint,6,opt,name=has_no_chunks,json=hasNoChunks,proto3" json:"has_no_chunks,omitempty"`
+	// SnapshotDelta.checksum of a gateway's snapshot applied, or zero if it is unknown.
+	AppliedChecksum uint64 `protobuf:"fixed64,10,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -211,6 +213,13 @@ func (x *Hello) GetHasNoChunks() bool {
 		return x.HasNoChunks
 	}
 	return false
+}
+
+func (x *Hello) GetAppliedChecksum() uint64 {
+	if x != nil {
+		return x.AppliedChecksum
+	}
+	return 0
 }
 
 // Welcome is the first message of a scheduler on every stream.
@@ -2055,6 +2064,8 @@ type GatewayReport struct {
 	// Workers whose engine output differed from that of two other operators. A nondeterministic
 	// query causes this too, so status only names them.
 	OutvotedWorkers []*WorkerFault `protobuf:"bytes,15,rep,name=outvoted_workers,json=outvotedWorkers,proto3" json:"outvoted_workers,omitempty"`
+	// As in Hello.
+	AppliedChecksum uint64 `protobuf:"fixed64,20,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2178,6 +2189,13 @@ func (x *GatewayReport) GetOutvotedWorkers() []*WorkerFault {
 		return x.OutvotedWorkers
 	}
 	return nil
+}
+
+func (x *GatewayReport) GetAppliedChecksum() uint64 {
+	if x != nil {
+		return x.AppliedChecksum
+	}
+	return 0
 }
 
 type RevokedNames struct {
@@ -3370,14 +3388,16 @@ var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xba\x01\n" +
+	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xe5\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12#\n" +
 	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x12\"\n" +
-	"\rhas_no_chunks\x18\x06 \x01(\bR\vhasNoChunksJ\x04\b\x04\x10\x05\"\x88\x01\n" +
+	"\rhas_no_chunks\x18\x06 \x01(\bR\vhasNoChunks\x12)\n" +
+	"\x10applied_checksum\x18\n" +
+	" \x01(\x06R\x0fappliedChecksumJ\x04\b\x04\x10\x05\"\x88\x01\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -3518,7 +3538,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\x85\x05\n" +
+	"\x06update\"\xb0\x05\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3534,7 +3554,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\rR\ffeatureLevel\x12E\n" +
 	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\x12J\n" +
 	"\x12former_revocations\x18\f \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\x12E\n" +
-	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\"$\n" +
+	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\x12)\n" +
+	"\x10applied_checksum\x18\x14 \x01(\x06R\x0fappliedChecksum\"$\n" +
 	"\fRevokedNames\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
 	"\fVersionReads\x12\x18\n" +
