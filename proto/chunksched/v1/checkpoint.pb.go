@@ -336,8 +336,13 @@ type CheckpointHeader struct {
 	LastAmbiguousChange uint64 `protobuf:"varint,40,opt,name=last_ambiguous_change,json=lastAmbiguousChange,proto3" json:"last_ambiguous_change,omitempty"`
 	// The names of the removed workers that an administrator had drained, oldest first.
 	DrainedWorkers []string `protobuf:"bytes,50,rep,name=drained_workers,json=drainedWorkers,proto3" json:"drained_workers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// RestoreOptions.force of the last restore.
+	RestoreForced bool `protobuf:"varint,60,opt,name=restore_forced,json=restoreForced,proto3" json:"restore_forced,omitempty"`
+	// The last restore could not recover revocations, and deletions have been paused since.
+	RevocationsUnknown bool           `protobuf:"varint,61,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
+	EpochChanges       []*EpochChange `protobuf:"bytes,62,rep,name=epoch_changes,json=epochChanges,proto3" json:"epoch_changes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -545,6 +550,80 @@ func (x *CheckpointHeader) GetDrainedWorkers() []string {
 	return nil
 }
 
+func (x *CheckpointHeader) GetRestoreForced() bool {
+	if x != nil {
+		return x.RestoreForced
+	}
+	return false
+}
+
+func (x *CheckpointHeader) GetRevocationsUnknown() bool {
+	if x != nil {
+		return x.RevocationsUnknown
+	}
+	return false
+}
+
+func (x *CheckpointHeader) GetEpochChanges() []*EpochChange {
+	if x != nil {
+		return x.EpochChanges
+	}
+	return nil
+}
+
+// EpochChange states that the numbers between its two belong to discarded histories.
+type EpochChange struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PreviousNumber uint64                 `protobuf:"varint,1,opt,name=previous_number,json=previousNumber,proto3" json:"previous_number,omitempty"`
+	FirstNumber    uint64                 `protobuf:"varint,2,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *EpochChange) Reset() {
+	*x = EpochChange{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochChange) ProtoMessage() {}
+
+func (x *EpochChange) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
+func (*EpochChange) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EpochChange) GetPreviousNumber() uint64 {
+	if x != nil {
+		return x.PreviousNumber
+	}
+	return 0
+}
+
+func (x *EpochChange) GetFirstNumber() uint64 {
+	if x != nil {
+		return x.FirstNumber
+	}
+	return 0
+}
+
 // CommitTime states that a number had been applied at an elapsed time.
 type CommitTime struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -556,7 +635,7 @@ type CommitTime struct {
 
 func (x *CommitTime) Reset() {
 	*x = CommitTime{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +647,7 @@ func (x *CommitTime) String() string {
 func (*CommitTime) ProtoMessage() {}
 
 func (x *CommitTime) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +660,7 @@ func (x *CommitTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTime.ProtoReflect.Descriptor instead.
 func (*CommitTime) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommitTime) GetNumber() uint64 {
@@ -615,7 +694,7 @@ type WorkerRecord struct {
 
 func (x *WorkerRecord) Reset() {
 	*x = WorkerRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +706,7 @@ func (x *WorkerRecord) String() string {
 func (*WorkerRecord) ProtoMessage() {}
 
 func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +719,7 @@ func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRecord.ProtoReflect.Descriptor instead.
 func (*WorkerRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WorkerRecord) GetId() uint32 {
@@ -734,7 +813,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +825,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +838,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionRecord) GetId() uint64 {
@@ -896,7 +975,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +987,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1000,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaRecord) GetWorker() uint32 {
@@ -999,7 +1078,7 @@ type PendingChangeRecord struct {
 
 func (x *PendingChangeRecord) Reset() {
 	*x = PendingChangeRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1090,7 @@ func (x *PendingChangeRecord) String() string {
 func (*PendingChangeRecord) ProtoMessage() {}
 
 func (x *PendingChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1103,7 @@ func (x *PendingChangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingChangeRecord.ProtoReflect.Descriptor instead.
 func (*PendingChangeRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PendingChangeRecord) GetId() uint64 {
@@ -1181,7 +1260,7 @@ type TombstoneRecord struct {
 
 func (x *TombstoneRecord) Reset() {
 	*x = TombstoneRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1272,7 @@ func (x *TombstoneRecord) String() string {
 func (*TombstoneRecord) ProtoMessage() {}
 
 func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1285,7 @@ func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
 func (*TombstoneRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TombstoneRecord) GetKey() []byte {
@@ -1254,7 +1333,7 @@ type DeletionRecord struct {
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1345,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1358,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeletionRecord) GetChange() uint64 {
@@ -1336,7 +1415,7 @@ type ReceiptRecord struct {
 
 func (x *ReceiptRecord) Reset() {
 	*x = ReceiptRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1427,7 @@ func (x *ReceiptRecord) String() string {
 func (*ReceiptRecord) ProtoMessage() {}
 
 func (x *ReceiptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1440,7 @@ func (x *ReceiptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRecord.ProtoReflect.Descriptor instead.
 func (*ReceiptRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReceiptRecord) GetKeyHigh() uint64 {
@@ -1404,7 +1483,7 @@ type CallReceiptRecord struct {
 
 func (x *CallReceiptRecord) Reset() {
 	*x = CallReceiptRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1495,7 @@ func (x *CallReceiptRecord) String() string {
 func (*CallReceiptRecord) ProtoMessage() {}
 
 func (x *CallReceiptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1508,7 @@ func (x *CallReceiptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReceiptRecord.ProtoReflect.Descriptor instead.
 func (*CallReceiptRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CallReceiptRecord) GetCall() *Call {
@@ -1458,7 +1537,7 @@ type ChangeDetails struct {
 
 func (x *ChangeDetails) Reset() {
 	*x = ChangeDetails{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1549,7 @@ func (x *ChangeDetails) String() string {
 func (*ChangeDetails) ProtoMessage() {}
 
 func (x *ChangeDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1562,7 @@ func (x *ChangeDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDetails.ProtoReflect.Descriptor instead.
 func (*ChangeDetails) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeDetails) GetStatus() *Change {
@@ -1512,7 +1591,7 @@ type ChangeContents struct {
 
 func (x *ChangeContents) Reset() {
 	*x = ChangeContents{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1603,7 @@ func (x *ChangeContents) String() string {
 func (*ChangeContents) ProtoMessage() {}
 
 func (x *ChangeContents) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1616,7 @@ func (x *ChangeContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeContents.ProtoReflect.Descriptor instead.
 func (*ChangeContents) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeContents) GetAdded() []*VersionRecord {
@@ -1572,7 +1651,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1663,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1676,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UploadRecord) GetUrl() string {
@@ -1663,7 +1742,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0echange_details\x18\f \x01(\fH\x00R\rchangeDetails\x125\n" +
 	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06upload\x12K\n" +
 	"\fcall_receipt\x18\x0f \x01(\v2 .chunksched.v1.CallReceiptRecordB\x04\x88\xb5\x18\x03H\x00R\vcallReceiptB\b\n" +
-	"\x06record\"\xa6\b\n" +
+	"\x06record\"\xd1\t\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1695,7 +1774,13 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x17dataset_key_generations\x18\x1e \x03(\x04B\x04\x88\xb5\x18\x03R\x15datasetKeyGenerations\x12>\n" +
 	"\x18dataset_explicit_formats\x18\x1f \x03(\bB\x04\x88\xb5\x18\x03R\x16datasetExplicitFormats\x128\n" +
 	"\x15last_ambiguous_change\x18( \x01(\x04B\x04\x88\xb5\x18\x03R\x13lastAmbiguousChange\x12-\n" +
-	"\x0fdrained_workers\x182 \x03(\tB\x04\x88\xb5\x18\x03R\x0edrainedWorkers\"U\n" +
+	"\x0fdrained_workers\x182 \x03(\tB\x04\x88\xb5\x18\x03R\x0edrainedWorkers\x12+\n" +
+	"\x0erestore_forced\x18< \x01(\bB\x04\x88\xb5\x18\x03R\rrestoreForced\x125\n" +
+	"\x13revocations_unknown\x18= \x01(\bB\x04\x88\xb5\x18\x03R\x12revocationsUnknown\x12E\n" +
+	"\repoch_changes\x18> \x03(\v2\x1a.chunksched.v1.EpochChangeB\x04\x88\xb5\x18\x03R\fepochChanges\"Y\n" +
+	"\vEpochChange\x12'\n" +
+	"\x0fprevious_number\x18\x01 \x01(\x04R\x0epreviousNumber\x12!\n" +
+	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
@@ -1809,78 +1894,80 @@ func file_chunksched_v1_checkpoint_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_checkpoint_proto_rawDescData
 }
 
-var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*CheckpointRecord)(nil),    // 0: chunksched.v1.CheckpointRecord
 	(*CheckpointHeader)(nil),    // 1: chunksched.v1.CheckpointHeader
-	(*CommitTime)(nil),          // 2: chunksched.v1.CommitTime
-	(*WorkerRecord)(nil),        // 3: chunksched.v1.WorkerRecord
-	(*VersionRecord)(nil),       // 4: chunksched.v1.VersionRecord
-	(*ReplicaRecord)(nil),       // 5: chunksched.v1.ReplicaRecord
-	(*PendingChangeRecord)(nil), // 6: chunksched.v1.PendingChangeRecord
-	(*TombstoneRecord)(nil),     // 7: chunksched.v1.TombstoneRecord
-	(*DeletionRecord)(nil),      // 8: chunksched.v1.DeletionRecord
-	(*ReceiptRecord)(nil),       // 9: chunksched.v1.ReceiptRecord
-	(*CallReceiptRecord)(nil),   // 10: chunksched.v1.CallReceiptRecord
-	(*ChangeDetails)(nil),       // 11: chunksched.v1.ChangeDetails
-	(*ChangeContents)(nil),      // 12: chunksched.v1.ChangeContents
-	(*UploadRecord)(nil),        // 13: chunksched.v1.UploadRecord
-	(*Change)(nil),              // 14: chunksched.v1.Change
-	(*StageChunks)(nil),         // 15: chunksched.v1.StageChunks
-	(*Settings)(nil),            // 16: chunksched.v1.Settings
-	(*Dataset)(nil),             // 17: chunksched.v1.Dataset
-	(*Registration)(nil),        // 18: chunksched.v1.Registration
-	(*WorkerStatus)(nil),        // 19: chunksched.v1.WorkerStatus
-	(ChunkFormat)(0),            // 20: chunksched.v1.ChunkFormat
-	(*Patch)(nil),               // 21: chunksched.v1.Patch
-	(ObjectState)(0),            // 22: chunksched.v1.ObjectState
-	(ReplicaState)(0),           // 23: chunksched.v1.ReplicaState
-	(Reason)(0),                 // 24: chunksched.v1.Reason
-	(ChangePriority)(0),         // 25: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),            // 26: chunksched.v1.KeyRange
-	(*Call)(nil),                // 27: chunksched.v1.Call
-	(*CallOutcome)(nil),         // 28: chunksched.v1.CallOutcome
+	(*EpochChange)(nil),         // 2: chunksched.v1.EpochChange
+	(*CommitTime)(nil),          // 3: chunksched.v1.CommitTime
+	(*WorkerRecord)(nil),        // 4: chunksched.v1.WorkerRecord
+	(*VersionRecord)(nil),       // 5: chunksched.v1.VersionRecord
+	(*ReplicaRecord)(nil),       // 6: chunksched.v1.ReplicaRecord
+	(*PendingChangeRecord)(nil), // 7: chunksched.v1.PendingChangeRecord
+	(*TombstoneRecord)(nil),     // 8: chunksched.v1.TombstoneRecord
+	(*DeletionRecord)(nil),      // 9: chunksched.v1.DeletionRecord
+	(*ReceiptRecord)(nil),       // 10: chunksched.v1.ReceiptRecord
+	(*CallReceiptRecord)(nil),   // 11: chunksched.v1.CallReceiptRecord
+	(*ChangeDetails)(nil),       // 12: chunksched.v1.ChangeDetails
+	(*ChangeContents)(nil),      // 13: chunksched.v1.ChangeContents
+	(*UploadRecord)(nil),        // 14: chunksched.v1.UploadRecord
+	(*Change)(nil),              // 15: chunksched.v1.Change
+	(*StageChunks)(nil),         // 16: chunksched.v1.StageChunks
+	(*Settings)(nil),            // 17: chunksched.v1.Settings
+	(*Dataset)(nil),             // 18: chunksched.v1.Dataset
+	(*Registration)(nil),        // 19: chunksched.v1.Registration
+	(*WorkerStatus)(nil),        // 20: chunksched.v1.WorkerStatus
+	(ChunkFormat)(0),            // 21: chunksched.v1.ChunkFormat
+	(*Patch)(nil),               // 22: chunksched.v1.Patch
+	(ObjectState)(0),            // 23: chunksched.v1.ObjectState
+	(ReplicaState)(0),           // 24: chunksched.v1.ReplicaState
+	(Reason)(0),                 // 25: chunksched.v1.Reason
+	(ChangePriority)(0),         // 26: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),            // 27: chunksched.v1.KeyRange
+	(*Call)(nil),                // 28: chunksched.v1.Call
+	(*CallOutcome)(nil),         // 29: chunksched.v1.CallOutcome
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	1,  // 0: chunksched.v1.CheckpointRecord.header:type_name -> chunksched.v1.CheckpointHeader
-	3,  // 1: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
-	4,  // 2: chunksched.v1.CheckpointRecord.version:type_name -> chunksched.v1.VersionRecord
-	6,  // 3: chunksched.v1.CheckpointRecord.pending_change:type_name -> chunksched.v1.PendingChangeRecord
-	14, // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
-	14, // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
-	9,  // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
-	15, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
-	7,  // 8: chunksched.v1.CheckpointRecord.tombstone:type_name -> chunksched.v1.TombstoneRecord
-	8,  // 9: chunksched.v1.CheckpointRecord.deletion:type_name -> chunksched.v1.DeletionRecord
-	13, // 10: chunksched.v1.CheckpointRecord.upload:type_name -> chunksched.v1.UploadRecord
-	10, // 11: chunksched.v1.CheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceiptRecord
-	16, // 12: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
-	17, // 13: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
-	2,  // 14: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
-	18, // 15: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	19, // 16: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	20, // 17: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
-	5,  // 18: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	20, // 19: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	21, // 20: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
-	22, // 21: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
-	23, // 22: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	24, // 23: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	25, // 24: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
-	4,  // 25: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
-	26, // 26: chunksched.v1.PendingChangeRecord.requested_ranges:type_name -> chunksched.v1.KeyRange
-	26, // 27: chunksched.v1.PendingChangeRecord.altered_ranges:type_name -> chunksched.v1.KeyRange
-	26, // 28: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
-	27, // 29: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
-	28, // 30: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
-	14, // 31: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
-	4,  // 32: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
-	4,  // 33: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	4,  // 1: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
+	5,  // 2: chunksched.v1.CheckpointRecord.version:type_name -> chunksched.v1.VersionRecord
+	7,  // 3: chunksched.v1.CheckpointRecord.pending_change:type_name -> chunksched.v1.PendingChangeRecord
+	15, // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
+	15, // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
+	10, // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
+	16, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
+	8,  // 8: chunksched.v1.CheckpointRecord.tombstone:type_name -> chunksched.v1.TombstoneRecord
+	9,  // 9: chunksched.v1.CheckpointRecord.deletion:type_name -> chunksched.v1.DeletionRecord
+	14, // 10: chunksched.v1.CheckpointRecord.upload:type_name -> chunksched.v1.UploadRecord
+	11, // 11: chunksched.v1.CheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceiptRecord
+	17, // 12: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
+	18, // 13: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
+	3,  // 14: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
+	2,  // 15: chunksched.v1.CheckpointHeader.epoch_changes:type_name -> chunksched.v1.EpochChange
+	19, // 16: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	20, // 17: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	21, // 18: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
+	6,  // 19: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	21, // 20: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	22, // 21: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
+	23, // 22: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
+	24, // 23: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	25, // 24: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	26, // 25: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
+	5,  // 26: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
+	27, // 27: chunksched.v1.PendingChangeRecord.requested_ranges:type_name -> chunksched.v1.KeyRange
+	27, // 28: chunksched.v1.PendingChangeRecord.altered_ranges:type_name -> chunksched.v1.KeyRange
+	27, // 29: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
+	28, // 30: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
+	29, // 31: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
+	15, // 32: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
+	5,  // 33: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
+	5,  // 34: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }
@@ -1912,7 +1999,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_checkpoint_proto_rawDesc), len(file_chunksched_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1824,8 +1824,10 @@ type RestoreOptions struct {
 	UnixMilliseconds int64 `protobuf:"varint,1,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
 	// The visible versions whose objects the leader did not find.
 	MissingVersions []uint64 `protobuf:"varint,2,rep,packed,name=missing_versions,json=missingVersions,proto3" json:"missing_versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The operator accepts chunks that cannot be placed.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreOptions) Reset() {
@@ -1870,6 +1872,13 @@ func (x *RestoreOptions) GetMissingVersions() []uint64 {
 		return x.MissingVersions
 	}
 	return nil
+}
+
+func (x *RestoreOptions) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type CommitCommandResponse struct {
@@ -2106,10 +2115,11 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12-\n" +
-	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\"h\n" +
+	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\"~\n" +
 	"\x0eRestoreOptions\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12)\n" +
-	"\x10missing_versions\x18\x02 \x03(\x04R\x0fmissingVersions\"]\n" +
+	"\x10missing_versions\x18\x02 \x03(\x04R\x0fmissingVersions\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"]\n" +
 	"\x15CommitCommandResponse\x12D\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\".chunksched.v1.CommittedSubmissionR\vsubmissions\"z\n" +
 	"\x13CommittedSubmission\x12-\n" +
