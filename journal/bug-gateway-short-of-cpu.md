@@ -18,10 +18,10 @@ In several failures all gateways and the test's client stalled together, so thes
 | --- | --- | --- |
 | `silences`, 9101 | 33 avoidable, 4 late (235); pass (176) | pass (214) |
 | `silences`, 2 | pass (165); pass (154) | pass (143) |
-| `silences`, 3 | pass (140) | |
+| `silences`, 3 | pass (140) | pass (40) |
 | `pauses`, 9101 | pass (263); pass (144) | 1 avoidable, 104 late (148) |
 | `pauses`, 2 | 3 late (186); pass (141) | pass (152) |
-| `pauses`, 3 | pass (123) | |
+| `pauses`, 3 | pass (123) | pass (57) |
 | `pauses`, 9101, all gateways on one further core | pass (125); pass (120) | pass (126) |
 | `stalls`, 9101 | 1,129 avoidable (267); 1,136 (261) | 96 avoidable, none of them refused, and 1 late (239) |
 | `stalls`, 2 | pass (144) | pass (149) |
@@ -31,4 +31,8 @@ In several failures all gateways and the test's client stalled together, so thes
 | `flood`, 9101 | pass (83) | the first goodput window (78) |
 | `flood`, 2 | pass (128) | pass (109) |
 | `surge`, 9101 | pass (81) | pass (75) |
-| `surge`, 2 | | [2 engine queries](bug-skipped-fault-tests.md) (115) |
+| `surge`, 1 | pass (59) | pass (34) |
+| `surge`, 2 | pass (45) | [2 engine queries](bug-skipped-fault-tests.md) (115); without agreement, one goodput window (from 109 to 74) |
+
+Both goodput failures are of the changed gate. The throughput doubled within each run, probably with the machine's other load; an idle machine has not confirmed that.
+In three runs of `.ci/open-loop`, at load averages up to about 140, `overload`, `surge` and `flood` always violated rules that depend on speed.
