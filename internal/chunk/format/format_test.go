@@ -108,6 +108,8 @@ func TestValidatorNamesTheDefectOfAParquetFile(t *testing.T) {
 	padded := editFooter(t, valid, "undescribed bytes", func(*parquetformat.FileMetaData) {})
 	for expected, text := range map[string]string{
 		fmt.Sprint("starts at offset ", len(padded)): padded + padded,
+		"starts at offset 778":                       valid[:778] + padded,
+		"starts at offset 5:":                        valid[:5] + padded,
 		"starts at offset 777":                       valid[:777] + valid,
 		`no numeric column "key"`:                    encodeKey(t, "1000"),
 		`no numeric column`:                          formattest.EncodeParquet(t, []struct{ Inner keyRow[int64] }{{}}),
@@ -240,4 +242,14 @@ func FuzzParallelValidationEqualsSequential(f *testing.F) {
 			require.Equal(t, err == nil && index.RowCount > 0, hasValidRows(strings.NewReader(text), chunk, "", partCount), fmt.Sprint(partCount, " parts"))
 		}
 	})
+}
+
+func TestValidatorAcceptsAParquetFileInsideAValue(t *testing.T) {
+	type row struct {
+		Attachment []byte `parquet:"attachment,plain"`
+		Key        int64  `parquet:"key"`
+	}
+	outer := formattest.EncodeParquet(t, []row{{[]byte(encodeKey[int64](t, 1)), 1000}})
+	_, err := validateText(editFooter(t, outer, strings.Repeat("x", len(outer)), func(*parquetformat.FileMetaData) {}), Parquet)
+	assert.NoError(t, err)
 }
