@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -124,4 +125,35 @@ func TestObjectThatARepairHasAvoidedIsChecked(t *testing.T) {
 	h.answerChecksFor(time.Minute, state.ObjectVerified, "")
 	h.runFor(10 * time.Second)
 	assert.Empty(t, h.checks, "a holder cannot request checks indefinitely")
+}
+
+func TestUpgradeChecksTheVisibleObjectsOfAdoptingWorkers(t *testing.T) {
+	assertObjectCheckAfterUpgrade(t, true)
+}
+
+func TestUpgradeChecksAnAdoptedObjectWithoutAnAdoptingHolder(t *testing.T) {
+	testenv.ExpectFailure(t, "the adopted object is not checked")
+	assertObjectCheckAfterUpgrade(t, false)
+}
+
+// assertObjectCheckAfterUpgrade starts from the state that an adoption by an earlier
+// release leaves, which equals that of a download.
+func assertObjectCheckAfterUpgrade(t *testing.T, holderAdopts bool) {
+	commandVersion := uint32(2)
+	h := newHarnessAtVersion(t, 0, &commandVersion)
+	h.addWorkers(3, false)
+	h.submitChunk(3, nil)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	if holder := h.workers[0]; holderAdopts {
+		holder.session, holder.incarnation, holder.findings.Spec = 2, 0, &pb.WorkerSpec{Adopts: true}
+	}
+	h.runFor(5 * time.Second)
+	require.Equal(t, state.Visible, h.getVersion().Phase)
+	require.Empty(t, h.checks)
+	commandVersion = state.CommandVersion
+	h.runFor(10 * time.Second)
+	require.NotEmpty(t, h.checks, "the adopted object is not checked")
+	assert.True(t, h.answerCheck(state.ObjectWrong, wrongHashMessage).IsBackground)
+	h.runFor(3 * time.Second)
+	assert.Equal(t, []uint64{1}, h.getStatus().GetWrongObjects())
 }

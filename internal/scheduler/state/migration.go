@@ -29,12 +29,22 @@ func (s *State) ExplainUncheckedAdoption(version *Version) string {
 }
 
 func (s *State) mayBeAdopted(version *Version) bool {
-	return s.needsObjectRead(version) && !version.Change.NewObjects &&
-		version.count(func(replica *Replica) bool { return replica.Worker.Spec.GetAdopts() }) > 0
+	return s.needsObjectRead(version) && !version.Change.NewObjects && version.hasAdoptingHolder()
 }
 
-// migrateAdoptions follows the raise to command version 3.
+func (v *Version) hasAdoptingHolder() bool {
+	return v.count(func(replica *Replica) bool { return replica.Worker.Spec.GetAdopts() }) > 0
+}
+
+// migrateAdoptions follows the raise to command version 3. Earlier releases recorded no
+// adoption, so it schedules a check of each version that an adopting worker holds.
 func (s *State) migrateAdoptions() {
+	for _, version := range s.versions.ordered.Values() {
+		if version.Phase == Visible && version.Object == ObjectVerified && !s.isOwnUpload(version.URL) && version.hasAdoptingHolder() {
+			s.touchVersion(version)
+			version.Object = ObjectPresent
+		}
+	}
 	for change := range s.PendingChanges() {
 		for _, version := range change.Adds {
 			if s.mayBeAdopted(version) {
