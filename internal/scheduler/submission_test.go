@@ -2,12 +2,14 @@ package scheduler_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -100,4 +102,15 @@ func TestBatchOfWideRangesIsAnsweredInOrder(t *testing.T) {
 		}
 	}
 	assert.EqualValues(t, 4, f.getStatus().PendingChanges)
+}
+
+func TestSchedulerRefusesAReplacementUnderHalfTheSize(t *testing.T) {
+	testenv.ExpectFailure(t, "a tenth replaced the chunk")
+	f := newCallFixture(t)
+	change := f.buildChange("blocks", 0, 1)
+	change.Add[0].Size = 1000
+	f.submitChange(f.follower, change)
+	change.Add[0].Size, change.Add[0].Sha256, change.Add[0].Url = 100, strings.Repeat("a", 64), f.originURL+"/truncated"
+	_, err := f.follower.admin.SubmitChange(t.Context(), &pb.SubmitChangeRequest{Change: change})
+	require.Error(t, err, "a tenth replaced the chunk")
 }

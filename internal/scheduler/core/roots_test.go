@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -117,4 +118,13 @@ func (h *harness) getChange() *pb.Change {
 	change, err := h.core.GetChange(1, h.now)
 	require.NoError(h.t, err)
 	return change
+}
+
+func TestColludingFloorSetsNoFalseRoot(t *testing.T) {
+	testenv.ExpectFailure(t, "the version has the false root")
+	h := newHarness(t, 3)
+	h.submitChunk(3, nil)
+	h.completeChunk(falseRoot, falseRoot, falseRoot)
+	h.answerChecksFor(time.Minute, state.ObjectVerified, "")
+	assert.NotEqual(t, falseRoot, h.getVersion().Root[:], "the version has the false root")
 }

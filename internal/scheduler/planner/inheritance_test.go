@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -40,4 +41,17 @@ func TestChangeThatCannotFitIsSupersededWhenItsReplacementIsVisible(t *testing.T
 	for _, change := range []*state.Change{first, second} {
 		assert.Equal(t, pb.ChangeState_CHANGE_STATE_SUPERSEDED, change.State)
 	}
+}
+
+func TestChangeWithAnExpectationSupersedesOneThatCannotFit(t *testing.T) {
+	testenv.ExpectFailure(t, "condition not reached")
+	h := newHarness(t)
+	h.addChunks(1, h.AddWorkers(6, 10*chunkSize))
+	oversized := h.Put(h.NewChunk(0, 10, 11*chunkSize))
+	request := &pb.ChangeRequest{
+		Dataset: oversized.Dataset.Name, Add: []*pb.ChunkSpec{h.NewChunk(0, 10, chunkSize)}, ExpectedVersions: []uint64{oversized.Adds[0].ID},
+	}
+	h.MustRun(state.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0])
+	h.runUntilVisible(20, h.PendingChange(oversized.ID+1))
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_SUPERSEDED, oversized.State)
 }

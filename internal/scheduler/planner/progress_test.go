@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -219,6 +220,15 @@ func TestExtraReplicasFollowTheReadsOfACorrectedChunk(t *testing.T) {
 }
 
 func TestDownloadsThatAreAllLateAreNotReplaced(t *testing.T) {
+	assertNoReplacementDuringStall(t, 20)
+}
+
+func TestLongStallOfAllDisksDuplicatesNoDownload(t *testing.T) {
+	testenv.ExpectFailure(t, "a stalled download was replaced")
+	assertNoReplacementDuringStall(t, 200)
+}
+
+func assertNoReplacementDuringStall(t *testing.T, cycleCount int) {
 	h := newHarness(t)
 	h.SetSetting("repair_delay", "2m")
 	h.SetSetting("grace_window", "10m")
@@ -228,7 +238,8 @@ func TestDownloadsThatAreAllLateAreNotReplaced(t *testing.T) {
 		h.hung[worker] = true
 	}
 	change := h.putChunks(0, 2, chunkSize)
-	h.runCycles(20)
+	h.runCycles(cycleCount)
+	require.Equal(t, 6, h.assignedCount[pb.Reason_REASON_CHANGE], "a stalled download was replaced")
 	for _, worker := range workers {
 		delete(h.hung, worker)
 		h.runCycles(1)

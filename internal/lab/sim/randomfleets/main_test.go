@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,19 @@ func TestRunFleetsPrintsTheDistributionAndWritesTheScenario(t *testing.T) {
 	require.NoError(t, runFleets(t.Context(), o, &output))
 	assert.Regexp(t, `all [1-9][0-9]+ finished changes: p50 [1-9]`, output.String())
 	assert.FileExists(t, filepath.Join(o.outputDirectory, drawFleet(o.firstSeed).getName()+".yaml"))
+}
+
+// Ten workers with budgets of about 16 GB/h need hours to replace one disk.
+func TestRepairTimeOfASmallFleetIsNearTheBoundOfItsBudgets(t *testing.T) {
+	drawn := drawFleet(5)
+	spec, err := scenario.Parse([]byte(drawn.formatScenario()))
+	require.NoError(t, err)
+	spec.Duration = 3 * time.Hour // It includes only the first crash.
+	newPlanner, err := sim.FindPlanner(sim.DefaultPlanner)
+	require.NoError(t, err)
+	result, err := sim.Run(t.Context(), spec, sim.Options{NewPlanner: newPlanner, Scale: sim.ScaleLarge})
+	require.NoError(t, err)
+	lostBytes := float64(result.RepairSeconds.Count) * drawn.chunkSize
+	require.Less(t, lostBytes, drawn.classes[0].capacity)
+	assert.InDelta(t, 1, result.RepairSeconds.Max/convertHours(lostBytes/drawn.budget).Seconds(), 0.25)
 }
