@@ -6,9 +6,30 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
+
+// callSchedulerInOrder sets previousCall, a field of request, so that an attempt that arrives after
+// the caller has given up cannot follow a later call. It starts again if another call precedes it.
+func callSchedulerInOrder[Request proto.Message, Response any](ctx context.Context, c *Client,
+	method func(schedulerService, context.Context, Request) (*Response, error), request Request, previousCall *uint64,
+) (response *Response, err error) {
+	for {
+		current, readErr := callScheduler(ctx, c, schedulerService.GetSettings, &pb.GetSettingsRequest{})
+		if readErr != nil {
+			return nil, readErr
+		}
+		if err != nil && current.LastCall == *previousCall {
+			return nil, err
+		}
+		*previousCall = current.LastCall
+		if response, err = callScheduler(ctx, c, method, request); !hasRefusalCode(err, connect.CodeAlreadyExists) {
+			return response, err
+		}
+	}
+}
 
 // GetStatus returns the leader's summary of the cluster.
 func (c *Client) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
@@ -28,13 +49,15 @@ func (c *Client) ListNodes(ctx context.Context) (*pb.ListNodesResponse, error) {
 
 // DrainNode starts moving a worker's replicas to other workers.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
-	_, err := callScheduler(ctx, c, schedulerService.DrainNode, &pb.DrainNodeRequest{Name: name})
+	request := &pb.DrainNodeRequest{Name: name}
+	_, err := callSchedulerInOrder(ctx, c, schedulerService.DrainNode, request, &request.PreviousCall)
 	return err
 }
 
 // UndrainNode ends the drain of a worker.
 func (c *Client) UndrainNode(ctx context.Context, name string) error {
-	_, err := callScheduler(ctx, c, schedulerService.DrainNode, &pb.DrainNodeRequest{Name: name, Undrain: true})
+	request := &pb.DrainNodeRequest{Name: name, Undrain: true}
+	_, err := callSchedulerInOrder(ctx, c, schedulerService.DrainNode, request, &request.PreviousCall)
 	return err
 }
 
@@ -42,7 +65,8 @@ func (c *Client) UndrainNode(ctx context.Context, name string) error {
 // repair_delay. No names select every suspect worker. The name of a silent gateway
 // removes it from the status.
 func (c *Client) MarkNodesDead(ctx context.Context, names ...string) error {
-	_, err := callScheduler(ctx, c, schedulerService.MarkNodesDead, &pb.MarkNodesDeadRequest{Names: names})
+	request := &pb.MarkNodesDeadRequest{Names: names}
+	_, err := callSchedulerInOrder(ctx, c, schedulerService.MarkNodesDead, request, &request.PreviousCall)
 	return err
 }
 
@@ -74,7 +98,7 @@ func (c *Client) GetSettings(ctx context.Context) (map[string]string, error) {
 // UpdateSettings applies all of the values or none, and returns every setting.
 func (c *Client) UpdateSettings(ctx context.Context, values map[string]string) (map[string]string, error) {
 	request := &pb.UpdateSettingsRequest{Settings: &pb.Settings{Values: values}}
-	response, err := callScheduler(ctx, c, schedulerService.UpdateSettings, request)
+	response, err := callSchedulerInOrder(ctx, c, schedulerService.UpdateSettings, request, &request.PreviousCall)
 	return response.GetSettings().GetValues(), err
 }
 

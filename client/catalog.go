@@ -21,7 +21,8 @@ func (c *Client) CreateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Da
 
 // UpdateDataset changes the replica floor or the format of a dataset. Zero fields change nothing.
 func (c *Client) UpdateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Dataset, error) {
-	response, err := callScheduler(ctx, c, schedulerService.UpdateDataset, &pb.UpdateDatasetRequest{Dataset: dataset})
+	request := &pb.UpdateDatasetRequest{Dataset: dataset}
+	response, err := callSchedulerInOrder(ctx, c, schedulerService.UpdateDataset, request, &request.PreviousCall)
 	return response.GetDataset(), cmp.Or(err, checkStoredFormat(dataset, response.GetDataset()))
 }
 

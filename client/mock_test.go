@@ -33,6 +33,16 @@ type mockScheduler struct {
 	createUpload   func(*pb.CreateUploadRequest) *pb.CreateUploadResponse
 	completeUpload func(*pb.CompleteUploadRequest)
 	backup         func(send func(data string)) error
+	getLastCall    func() uint64
+	drainNode      func(*pb.DrainNodeRequest) error
+}
+
+func (m mockScheduler) GetSettings(context.Context, *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
+	return &pb.GetSettingsResponse{LastCall: m.getLastCall()}, nil
+}
+
+func (m mockScheduler) DrainNode(_ context.Context, request *pb.DrainNodeRequest) (*pb.DrainNodeResponse, error) {
+	return &pb.DrainNodeResponse{}, m.drainNode(request)
 }
 
 func (m mockScheduler) SubmitChange(ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {

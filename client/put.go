@@ -73,6 +73,9 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	}
 
 	request := &pb.CreateUploadRequest{Dataset: dataset, Size: chunk.Size, Sha256: chunk.Sha256}
+	if !options.DryRun {
+		request.Keys, request.Replace, request.RecordOnFailure = replaced.keys, options.Replace, true
+	}
 	upload, err := c.createUpload(ctx, request)
 	if err != nil {
 		return nil, err

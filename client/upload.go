@@ -103,6 +103,10 @@ func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadReque
 			return err
 		})
 		if _, isArchived := errors.AsType[archivedObjectError](err); err != nil && !isArchived {
+			if request.RecordOnFailure && upload.AcceptsDetectedFormats {
+				request.RecordOnly = true
+				_, _ = callScheduler(ctx, c, schedulerService.CreateUpload, request) // err is the cause of the failure.
+			}
 			return nil, fmt.Errorf("verify the existing object %s: %w", upload.Url, err)
 		}
 		if digest == request.Sha256 {

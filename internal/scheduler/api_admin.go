@@ -101,7 +101,9 @@ func (s apiService) TransferLeader(ctx context.Context, request *pb.TransferLead
 
 func (s apiService) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
 	err := s.node.Barrier(ctx)
-	return &pb.GetSettingsResponse{Settings: s.getSettings().ToProto()}, err
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &pb.GetSettingsResponse{Settings: s.getSettings().ToProto(), LastCall: s.machine.State().GetLastAdministrativeCall()}, err
 }
 
 func (s apiService) UpdateSettings(ctx context.Context, request *pb.UpdateSettingsRequest) (*pb.UpdateSettingsResponse, error) {

@@ -42,6 +42,14 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 	response, err := s.origins.CreateUpload(ctx, request, func(contentURL string) (string, bool, error) {
 		return s.registerUpload(ctx, contentURL, request)
 	})
+	if err != nil && request.GetRecordOnFailure() && s.hasVersion3() {
+		// ctx has ended if the origin did not answer within the caller's timeout.
+		recordContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.getTimeout())
+		defer cancel()
+		if err := s.recordUploadTarget(recordContext, request); err != nil {
+			return nil, err
+		}
+	}
 	if err != nil {
 		return nil, s.handleUploadFailure(err)
 	}
@@ -72,7 +80,10 @@ func (s apiService) registerUpload(ctx context.Context, contentURL string, reque
 	if err != nil || !hasVersion2 {
 		return contentURL, true, err
 	}
-	registration := &pb.RegisterUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: request.GetSize(), Target: buildUploadTarget(request)}
+	registration := &pb.RegisterUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: request.GetSize()}
+	if !request.GetRecordOnFailure() {
+		registration.Target = buildUploadTarget(request)
+	}
 	result, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: registration}})
 	if err != nil {
 		return "", false, err

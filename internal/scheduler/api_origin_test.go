@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -64,4 +65,30 @@ func TestLateCollectionDeletesNoLaterUpload(t *testing.T) {
 	require.Equal(t, http.StatusOK, sendRequest(http.MethodHead, laterURL, ""))
 	collectOrigin("second")
 	require.Equal(t, http.StatusNotFound, sendRequest(http.MethodHead, laterURL, ""))
+}
+
+func TestRerunOfAPutThatTheOriginFailedKeepsALaterCorrection(t *testing.T) {
+	t.Parallel()
+	f, ctx := callFixture{cluster: newCluster(t, "10s")}, t.Context()
+	f.interceptOrigin = func(writer http.ResponseWriter, _ *http.Request) bool {
+		writer.WriteHeader(http.StatusForbidden)
+		return true
+	}
+	f.startEmptyMembers()
+	for start, isDryRun := range map[int64]bool{0: false, 1: true} {
+		row := fmt.Sprintf("{\"key\":%d}\n", start)
+		object := client.Object{Start: start, End: start + 1, Content: strings.NewReader(row), Size: int64(len(row))}
+		_, err := f.openClient().Put(ctx, "blocks", object, client.PutOptions{ChangeOptions: client.ChangeOptions{DryRun: isDryRun}})
+		require.ErrorContains(t, err, "accepts uploads")
+		f.submitChange(f.follower, f.buildChange("blocks", start, 1))
+
+		rerun := f.buildChange("blocks", start, 1)
+		rerun.Add[0].Size, rerun.Add[0].Sha256 = object.Size, fmt.Sprintf("%x", sha256.Sum256([]byte(row)))
+		_, err = f.follower.admin.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: rerun})
+		if isDryRun {
+			assert.NoError(t, err)
+		} else {
+			assert.ErrorContains(t, err, "outdated")
+		}
+	}
 }

@@ -57,6 +57,9 @@ func (s *server) identifyCall(ctx context.Context, request callRequest) (*pb.Cal
 	if request, concernsChange := request.(changeCallRequest); concernsChange {
 		call.Owner, call.ClusterId = caller, request.GetClusterId()
 	}
+	if request, isOrdered := request.(interface{ GetPreviousCall() uint64 }); isOrdered {
+		call.PreviousCall = request.GetPreviousCall()
+	}
 	return call, nil
 }
 

@@ -3,8 +3,10 @@ package scheduler_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/stretchr/testify/assert"
@@ -280,4 +282,52 @@ func TestLargeSubmissionSurvivesLeaderChanges(t *testing.T) {
 	require.NoError(t, submitErr)
 	assert.EqualValues(t, chunkCount, response.Change.AddedCount)
 	assert.EqualValues(t, 1, f.getStatus().PendingChanges)
+}
+
+func TestAbandonedCallUndoesNoLaterCall(t *testing.T) {
+	f, ctx := newCallFixture(t), t.Context()
+	before, err := f.follower.admin.GetSettings(ctx, &pb.GetSettingsRequest{})
+	require.NoError(t, err)
+	expected, err := f.openClient().UpdateSettings(ctx, map[string]string{"pause_downloads": "false"})
+	require.NoError(t, err)
+	for method, fields := range map[string]string{
+		"UpdateSettings": `"settings": {"values": {"pause_downloads": "true"}}`,
+		"UpdateDataset":  `"dataset": {"name": "blocks", "replicas": 2}`,
+		"DrainNode":      `"name": "worker"`,
+		"MarkNodesDead":  `"names": []`,
+	} {
+		request := fmt.Sprintf(`{"callId": %q, "previousCall": "%d", %s}`, method, before.LastCall, fields)
+		assert.Regexp(t, "already_exists.*previous_call", f.callJSON(method, request), method)
+	}
+	actual, err := f.openClient().GetSettings(ctx)
+	require.NoError(t, err)
+	assert.Equal(t, expected, actual)
+}
+
+func TestConcurrentAdministrativeCallsSucceed(t *testing.T) {
+	f := newCallFixture(t)
+	shared := f.openClient()
+	var calls sync.WaitGroup
+	for range 32 {
+		calls.Go(func() {
+			_, err := shared.UpdateDataset(t.Context(), &pb.Dataset{Name: "blocks", Replicas: 2})
+			assert.NoError(t, err)
+		})
+	}
+	calls.Wait()
+}
+
+func TestUpdatedHeartbeatIntervalAppliesToElections(t *testing.T) {
+	testenv.ExpectFailure(t, "the former heartbeat_interval still applies")
+	c := newCluster(t, "40s") // Its lease is 5 s, and that of the new value 1 s.
+	c.startMembers(c.members...)
+	leader, follower := c.findLeader()
+	update := &pb.UpdateSettingsRequest{CallId: "update", Settings: &pb.Settings{Values: map[string]string{"heartbeat_interval": "2s"}}}
+	_, err := leader.admin.UpdateSettings(t.Context(), update)
+	require.NoError(t, err)
+	leader.isPaused.Store(true)
+	assert.Eventually(t, func() bool {
+		status, err := follower.admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
+		return err == nil && status.Leader != leader.name
+	}, 3*time.Second, pollInterval, "the former heartbeat_interval still applies")
 }

@@ -2,6 +2,8 @@ package state
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -24,6 +26,19 @@ func (s *State) CheckChangeID(clusterID string, id uint64) error {
 		return Errorf(Conflict, "change ID %d is ambiguous, because a cluster that a restore replaced had it too: for this cluster's change, set cluster_id (--cluster-id) to %s", id, s.clusterID)
 	}
 	return s.CheckClusterID(clusterID)
+}
+
+// GetLastAdministrativeCall returns pb.GetSettingsResponse.LastCall.
+func (s *State) GetLastAdministrativeCall() uint64 {
+	if !s.HasVersion3() {
+		return 0
+	}
+	var keyPrefix [8]byte
+	s.calls.byAge.Descend(&callReceipt{sequence: math.MaxUint64}, func(last *callReceipt) bool {
+		copy(keyPrefix[:], last.key)
+		return false
+	})
+	return binary.BigEndian.Uint64(keyPrefix[:]) | 1
 }
 
 // inheritCalls follows a restore.
@@ -55,6 +70,10 @@ func (s *State) dispatchCall(command *pb.Command) error {
 		first := s.repeatOutcome(earlier)
 		result.IsRepeated, result.Claim, result.Submissions = true, earlier.message, []Submission{first}
 		return first.Err
+	}
+	if previous := call.GetPreviousCall(); previous != 0 && previous != s.GetLastAdministrativeCall() {
+		// This refusal is permanent without a receipt, which would in turn refuse each concurrent call.
+		return Errorf(AlreadyExists, "another administrative call has followed previous_call: read last_call of GetSettings again")
 	}
 	if outcome := command.GetRecordOutcome(); outcome != nil {
 		s.calls.addReceipt(newCallReceipt(call.GetReceiptKey(), call, outcome))

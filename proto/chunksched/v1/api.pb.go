@@ -122,7 +122,9 @@ type UpdateDatasetRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Dataset *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	// Required; see SchedulerService.
-	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// Optional; see GetSettingsResponse.last_call.
+	PreviousCall  uint64 `protobuf:"fixed64,3,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *UpdateDatasetRequest) GetCallId() string {
 		return x.CallId
 	}
 	return ""
+}
+
+func (x *UpdateDatasetRequest) GetPreviousCall() uint64 {
+	if x != nil {
+		return x.PreviousCall
+	}
+	return 0
 }
 
 type UpdateDatasetResponse struct {
@@ -775,9 +784,11 @@ type CreateUploadRequest struct {
 	Replace []*KeyRange `protobuf:"bytes,7,rep,name=replace,proto3" json:"replace,omitempty"`
 	// Only records keys and replace, and returns an empty response. It lets a caller
 	// validate the submission first. It needs accepts_detected_formats in an earlier response.
-	RecordOnly    bool `protobuf:"varint,8,opt,name=record_only,json=recordOnly,proto3" json:"record_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecordOnly bool `protobuf:"varint,8,opt,name=record_only,json=recordOnly,proto3" json:"record_only,omitempty"`
+	// Records keys and replace only if the origin fails this call, which no record_only call would follow.
+	RecordOnFailure bool `protobuf:"varint,9,opt,name=record_on_failure,json=recordOnFailure,proto3" json:"record_on_failure,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateUploadRequest) Reset() {
@@ -862,6 +873,13 @@ func (x *CreateUploadRequest) GetReplace() []*KeyRange {
 func (x *CreateUploadRequest) GetRecordOnly() bool {
 	if x != nil {
 		return x.RecordOnly
+	}
+	return false
+}
+
+func (x *CreateUploadRequest) GetRecordOnFailure() bool {
+	if x != nil {
+		return x.RecordOnFailure
 	}
 	return false
 }
@@ -3416,7 +3434,9 @@ type DrainNodeRequest struct {
 	// Ends the drain.
 	Undrain bool `protobuf:"varint,2,opt,name=undrain,proto3" json:"undrain,omitempty"`
 	// Required; see SchedulerService.
-	CallId        string `protobuf:"bytes,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId string `protobuf:"bytes,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// Optional; see GetSettingsResponse.last_call.
+	PreviousCall  uint64 `protobuf:"fixed64,4,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3472,6 +3492,13 @@ func (x *DrainNodeRequest) GetCallId() string {
 	return ""
 }
 
+func (x *DrainNodeRequest) GetPreviousCall() uint64 {
+	if x != nil {
+		return x.PreviousCall
+	}
+	return 0
+}
+
 type DrainNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3513,7 +3540,9 @@ type MarkNodesDeadRequest struct {
 	// Empty selects every suspect worker.
 	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	// Required; see SchedulerService.
-	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// Optional; see GetSettingsResponse.last_call.
+	PreviousCall  uint64 `protobuf:"fixed64,3,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3560,6 +3589,13 @@ func (x *MarkNodesDeadRequest) GetCallId() string {
 		return x.CallId
 	}
 	return ""
+}
+
+func (x *MarkNodesDeadRequest) GetPreviousCall() uint64 {
+	if x != nil {
+		return x.PreviousCall
+	}
+	return 0
 }
 
 type MarkNodesDeadResponse struct {
@@ -3822,8 +3858,11 @@ func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetSettingsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Identifies the last administrative call; zero below command version 3. A request with it as
+	// previous_call gets already_exists if another administrative call has been answered since.
+	LastCall      uint64 `protobuf:"fixed64,2,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3865,11 +3904,20 @@ func (x *GetSettingsResponse) GetSettings() *Settings {
 	return nil
 }
 
+func (x *GetSettingsResponse) GetLastCall() uint64 {
+	if x != nil {
+		return x.LastCall
+	}
+	return 0
+}
+
 type UpdateSettingsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Required; see SchedulerService.
-	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// Optional; see GetSettingsResponse.last_call.
+	PreviousCall  uint64 `protobuf:"fixed64,3,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3916,6 +3964,13 @@ func (x *UpdateSettingsRequest) GetCallId() string {
 		return x.CallId
 	}
 	return ""
+}
+
+func (x *UpdateSettingsRequest) GetPreviousCall() uint64 {
+	if x != nil {
+		return x.PreviousCall
+	}
+	return 0
 }
 
 type UpdateSettingsResponse struct {
@@ -4186,10 +4241,11 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\"I\n" +
 	"\x15CreateDatasetResponse\x120\n" +
-	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"a\n" +
+	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"\x86\x01\n" +
 	"\x14UpdateDatasetRequest\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\tR\x06callId\"I\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
+	"\rprevious_call\x18\x03 \x01(\x06R\fpreviousCall\"I\n" +
 	"\x15UpdateDatasetResponse\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"\x15\n" +
 	"\x13ListDatasetsRequest\"N\n" +
@@ -4224,7 +4280,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x03 \x01(\rR\x0einheritedCount\"4\n" +
 	"\fOriginObject\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\x97\x02\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\xc3\x02\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -4236,7 +4292,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x04keys\x18\x06 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x121\n" +
 	"\areplace\x18\a \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12\x1f\n" +
 	"\vrecord_only\x18\b \x01(\bR\n" +
-	"recordOnly\"\xf3\x01\n" +
+	"recordOnly\x12*\n" +
+	"\x11record_on_failure\x18\t \x01(\bR\x0frecordOnFailure\"\xf3\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
@@ -4457,15 +4514,17 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
 	"\alagging\x18\x03 \x01(\bR\alagging\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
-	"\x06silent\x18\x05 \x01(\bR\x06silent\"Y\n" +
+	"\x06silent\x18\x05 \x01(\bR\x06silent\"~\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aundrain\x18\x02 \x01(\bR\aundrain\x12\x17\n" +
-	"\acall_id\x18\x03 \x01(\tR\x06callId\"\x13\n" +
-	"\x11DrainNodeResponse\"E\n" +
+	"\acall_id\x18\x03 \x01(\tR\x06callId\x12#\n" +
+	"\rprevious_call\x18\x04 \x01(\x06R\fpreviousCall\"\x13\n" +
+	"\x11DrainNodeResponse\"j\n" +
 	"\x14MarkNodesDeadRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\tR\x06callId\"\x17\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
+	"\rprevious_call\x18\x03 \x01(\x06R\fpreviousCall\"\x17\n" +
 	"\x15MarkNodesDeadResponse\"@\n" +
 	"\x11RevokeNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
@@ -4476,12 +4535,14 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x14\n" +
-	"\x12GetSettingsRequest\"J\n" +
+	"\x12GetSettingsRequest\"g\n" +
 	"\x13GetSettingsResponse\x123\n" +
-	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"e\n" +
+	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12\x1b\n" +
+	"\tlast_call\x18\x02 \x01(\x06R\blastCall\"\x8a\x01\n" +
 	"\x15UpdateSettingsRequest\x123\n" +
 	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\tR\x06callId\"M\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
+	"\rprevious_call\x18\x03 \x01(\x06R\fpreviousCall\"M\n" +
 	"\x16UpdateSettingsResponse\x123\n" +
 	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"/\n" +
 	"\rBackupRequest\x12\x1e\n" +

@@ -557,7 +557,9 @@ type Call struct {
 	// The name whose limit the call's receipts count toward. Administrative calls share the empty one.
 	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// If not empty, another cluster refuses the command.
-	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// If not zero, the command is refused unless this is GetSettingsResponse.last_call.
+	PreviousCall  uint64 `protobuf:"fixed64,5,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +620,13 @@ func (x *Call) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *Call) GetPreviousCall() uint64 {
+	if x != nil {
+		return x.PreviousCall
+	}
+	return 0
 }
 
 // CallOutcome is the result of a call, or of one of its change requests.
@@ -2011,14 +2020,15 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x121\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03B\x04\x88\xb5\x18\x02R\x10unixMilliseconds\x12-\n" +
 	"\x04call\x18\x14 \x01(\v2\x13.chunksched.v1.CallB\x04\x88\xb5\x18\x03R\x04callB\t\n" +
-	"\acommand\"\x7f\n" +
+	"\acommand\"\xa4\x01\n" +
 	"\x04Call\x12\x1f\n" +
 	"\vreceipt_key\x18\x01 \x01(\fR\n" +
 	"receiptKey\x12!\n" +
 	"\frequest_hash\x18\x02 \x01(\x06R\vrequestHash\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"^\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12#\n" +
+	"\rprevious_call\x18\x05 \x01(\x06R\fpreviousCall\"^\n" +
 	"\vCallOutcome\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12\x18\n" +
