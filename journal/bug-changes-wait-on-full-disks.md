@@ -12,6 +12,6 @@ Each row has atomic edits of 120 chunks and their reverts, on two or three seeds
 
 **Cause.** In the last row, repairs fill the remaining disks. A correction then needs space that only the end of a retention frees, and an earlier drop would break the grace window. A revert needs no space, since it links retained copies, but both the state and the worker charge each link in full.
 
-**Open.** A fix must charge copies with the same bytes once, in the state's capacity rule and in the worker's, and only on workers that do so. It was not attempted. The random fleets 47 and 78 were not run again. Fleet 5, of ten workers that are 67% full, still has a repair p99 of 2 h, whose cause was not examined.
+**Open.** A fix must charge copies with the same bytes once, in the state's capacity rule and in the worker's, and only on workers that do so. It was not attempted. The random fleets 47 and 78 were not run again. Fleet 5, of ten workers that are 67% full, has a repair p99 of 2.2 h for another reason: a crash loses about 295 GB, and all budgets together move 162 GB/h, so no plan takes under 1.8 h. `TestRepairTimeOfASmallFleetIsNearTheBoundOfItsBudgets` checks that ratio.
 
 **Test.** `TestRevertFromRetainedCopiesNeedsNoFreeSpace` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** With fewer than three replicas, the leader reads each object that is imported without a root. A whole floor that colludes can still set one; a publisher prevents that by supplying it.
 
 **Tests.** `TestOriginDecidesARootWithoutAgreement`.
+
+**Open.** `TestColludingFloorSetsNoFalseRoot` is expected to fail. A root cannot be replaced once gateways rely on it, so a fix must hash each such object before visibility: 9 days for an import of 100 TB at 125 MB/s. It was not attempted.

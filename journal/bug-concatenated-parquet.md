@@ -6,7 +6,7 @@
 
 **Cause.** The check looked at one offset, which assumes that the footer describes every byte before it.
 
-**Fix.** The whole undescribed length is searched for a trailer that another file follows. A truncated first file is found if the last one has no undescribed bytes. All 58 readable test files of parquet-go are now refused when doubled, and none when single.
+**Fix.** The whole undescribed length is searched for a trailer that another file follows. A truncated first file has [its own rule](bug-truncated-then-padded-parquet.md). All 58 readable test files of parquet-go are now refused when doubled, and none when single.
 
 **Cost.** A valid file is read for as many bytes as its footer leaves undescribed.
 

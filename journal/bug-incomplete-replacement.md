@@ -11,3 +11,5 @@
 **Cost.** A correction or import lists the pending changes and the chunks in its range. A suspicious import takes one more dry run.
 
 **Tests.** `TestIncompleteInputDoesNotReplaceRows`, `TestReplacementFindsLostKeysAndBytes`.
+
+**Open.** `TestSchedulerRefusesAReplacementUnderHalfTheSize` is expected to fail. A released client sends the same request for an intended and an accidental shrink, and its only override, `force`, also disables the rerun guard. A check of only the requests with a `call_id` is possible, and was not attempted.

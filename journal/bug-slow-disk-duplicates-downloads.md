@@ -11,3 +11,5 @@
 **Cost.** If most busy workers hang together, their replacement starts up to 2.5 silence timeouts later: 15 s by default.
 
 **Tests.** `TestDownloadsThatAreAllLateAreNotReplaced`.
+
+**Open.** `TestLongStallOfAllDisksDuplicatesNoDownload` is expected to fail. An idle worker shows a stall only once it gets a download, so without the limit, workers that hang together would never be replaced. Most real-time tests still keep their files in memory.

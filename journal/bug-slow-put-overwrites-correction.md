@@ -8,3 +8,5 @@
 - **Tests:** `TestPutKeepsAChangeThatBeganAfterItsFirstUpload`, `TestPutReplacesAnEarlierPutButNoRevert`.
 
 A job that is slow before its first call cannot be recognized. Take two histories: a job reads its input, a correction is published, and the job puts its bytes; or the correction comes first, and the job deliberately replaces it by the same bytes. The cluster receives the same calls in the same order, and must refuse one and accept the other. Only the job can tell them apart, by `--expect`.
+
+**Open.** That case, and a put that reaches no scheduler, remain. `TestRerunOfAPutThatReachedNoSchedulerKeepsALaterCorrection` is expected to fail.

@@ -17,6 +17,6 @@
 | the same, 2,000 edits at once | 22 s | 451 s |
 | their revert | 55 s | 55 s |
 
-A migration now reads every object once: 100 TB take 9 days at 125 MB/s, without delaying visibility. Versions that an earlier release adopted are not checked.
+A migration now reads every object once: 100 TB take 9 days at 125 MB/s, without delaying visibility. Versions that an earlier release adopted are [checked in part](bug-earlier-adoptions-unchecked.md).
 
 **Tests.** `TestPatchedObjectIsHashedBeforeVisibility`, `TestObjectThatNoWorkerReadsIsHashedBeforeVisibility`, `TestAdoptedObjectIsSizedBeforeVisibilityAndHashedAfter`, `TestAdoptionDuringAnUpgradeWaitsForItsCheck`, `TestSourcesOfAnUnverifiedObjectAreNotCollected`.
