@@ -120,16 +120,29 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 	return chosen, chosenTier
 }
 
-// isSkipped reports whether no attempt may start on the worker now. A slow replica is
-// no reason to accept an unproven answer, unless the leader has lost contact with it too.
+// isSkipped reports whether no attempt may start on the worker now.
 func (r *Read) isSkipped(worker *snapshot.Worker) bool {
 	if r.request.IsSkipped != nil && r.request.IsSkipped(worker) {
 		return true
 	}
-	return r.request.IsProven != nil && !r.request.IsProven(worker) && slices.ContainsFunc(r.candidates, func(other candidate) bool {
-		isSilent := other.state == candidatePending && other.worker.Liveness != pb.Liveness_LIVENESS_ALIVE
-		return other.failure == Succeeded && other.state != candidateExcluded && !isSilent && r.request.IsProven(other.worker)
-	})
+	return r.request.IsProven != nil && !r.request.IsProven(worker) && slices.ContainsFunc(r.candidates, r.mayProveAnswer)
+}
+
+// mayProveAnswer reports whether the read waits for entry rather than accept an unproven answer. Any client
+// can make a replica slow or overloaded, so neither ends that wait.
+func (r *Read) mayProveAnswer(entry candidate) bool {
+	isAlive := entry.worker.Liveness == pb.Liveness_LIVENESS_ALIVE
+	switch {
+	case !r.request.IsProven(entry.worker):
+		return false
+	case entry.failure == Overloaded:
+		return true
+	case entry.state == candidateExcluded:
+		return false
+	case entry.failure == Succeeded:
+		return isAlive || entry.state != candidatePending
+	}
+	return isAlive && !r.areProvenRetriesExhausted
 }
 
 // RankReplicas returns the replicas in the order in which a read would try them.

@@ -39,6 +39,8 @@ type Read struct {
 	active bool
 	// exhausted is true while no candidate is left to try in this round.
 	exhausted bool
+	// areProvenRetriesExhausted is true once a retry period has passed in which unproven replicas were skipped.
+	areProvenRetriesExhausted bool
 	// winner is the index of the candidate that last succeeded.
 	winner int
 	// sampleBytes of its answer have taken sampleTime since the last throughput sample.
@@ -111,6 +113,10 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	case r.hasCandidate(candidateFailed) && mayRetry:
 		r.scheduleRound(now)
 	case isWaiting:
+	case r.request.IsProven != nil && !r.request.Engine && !r.areProvenRetriesExhausted && r.hasCandidate(candidateReady):
+		r.restartRetryPeriod()
+		r.areProvenRetriesExhausted = true
+		r.continueRead(kind, now)
 	case slices.ContainsFunc(r.candidates, func(entry candidate) bool { return entry.failure == Rejected }):
 		r.failRead(ErrRejected)
 	default:
@@ -143,7 +149,7 @@ func (r *Read) scheduleRound(now time.Duration) {
 }
 
 func (r *Read) restartRetryPeriod() {
-	r.failingSince, r.roundCount, r.backoffTime = timeline.Never, 0, 0
+	r.failingSince, r.roundCount, r.backoffTime, r.areProvenRetriesExhausted = timeline.Never, 0, 0, false
 }
 
 // discountPause extends the timeout of the retries by the time for which a timer has been overdue.

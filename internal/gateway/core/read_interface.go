@@ -90,7 +90,8 @@ type ReadRequest struct {
 	Operator string
 	// IsSkipped, if not nil, selects the replicas on which no attempt starts for now.
 	IsSkipped func(*snapshot.Worker) bool
-	// IsProven, if not nil, selects the replicas whose answers are verified. The others are tried only after those have failed.
+	// IsProven, if not nil, selects the replicas whose answers are verified. The others are tried
+	// only after those have failed for a retry period, and never while one is overloaded.
 	IsProven func(*snapshot.Worker) bool
 	// IsConnected, if not nil, makes the read prefer the replicas that need no handshake.
 	IsConnected func(*snapshot.Worker) bool
