@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 )
@@ -115,7 +116,7 @@ func (s *replicaStream) Read(buffer []byte) (int, error) {
 
 // resumeAnswer replaces the transfer after its failure, or sets s.err.
 func (s *replicaStream) resumeAnswer(err error) {
-	router, worker := s.query.router, s.transfer.attempt.worker
+	router, worker, refusedSize := s.query.router, s.transfer.attempt.worker, s.transfer.refusedSize
 	hasProgressed := s.replacement == nil && s.recordProgress()
 	s.transfer.release()
 	now := router.getTime()
@@ -129,6 +130,10 @@ func (s *replicaStream) resumeAnswer(err error) {
 		s.replacement = nil
 		return
 	}
+	if errors.Is(err, errBufferRefused) {
+		s.resumeWithBuffer(refusedSize)
+		return
+	}
 	outcome, cause := s.classifyTransferError(err)
 	if outcome == gatewaycore.InvalidProof {
 		router.logInvalidProof(worker, s.chunk, err)
@@ -136,6 +141,22 @@ func (s *replicaStream) resumeAnswer(err error) {
 	s.recordFailure(worker, cause, fmt.Sprintf("the answer broke at offset %d: %v", s.offset, err))
 	s.read.FailTransfer(outcome, hasProgressed, now)
 	s.awaitAnswer()
+}
+
+// resumeWithBuffer waits for size bytes of memory while the stream holds none, and then
+// requests the incomplete row again, or sets s.err.
+func (s *replicaStream) resumeWithBuffer(size int) {
+	account := memorybudget.GetAccount(s.ctx)
+	if s.err = account.ResizeBuffer(0, size); s.err != nil {
+		return
+	}
+	s.read.RestartTransfer(s.query.router.getTime())
+	s.awaitAnswer()
+	if s.err != nil {
+		_ = account.ResizeBuffer(size, 0) // A smaller size is never refused.
+		return
+	}
+	s.transfer.bufferSize = size
 }
 
 // recordProgress reports whether the transfer has delivered bytes, after which new attempts then start.

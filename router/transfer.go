@@ -17,6 +17,7 @@ import (
 
 var (
 	errSlowWorker     = errors.New("the worker is much slower than another replica")
+	errBufferRefused  = errors.New("no memory is free for a long row")
 	errRevokedWorker  = errors.New("the worker is revoked")
 	errUnreadResponse = errors.New("the worker ended a response that the caller was slow to read")
 )
@@ -38,8 +39,8 @@ type transfer struct {
 	// One verifier is set if the attempt is proven.
 	byteVerifier *proof.Verifier
 	rowVerifier  *rows.Verifier
-	// bufferSize is the reserved memory of rowVerifier.
-	bufferSize int
+	// bufferSize is the reserved memory of rowVerifier, and refusedSize what it needed at errBufferRefused.
+	bufferSize, refusedSize int
 	// answer is that verifier, or else body.
 	answer io.Reader
 	// err is returned by every further readAnswer.
@@ -113,11 +114,15 @@ func (t *transfer) skipRepeatedBytes() error {
 	return err
 }
 
-// ReserveBuffer implements rows.MemoryLimit. A refusal ends the stream, because no other replica can help.
+// ReserveBuffer implements rows.MemoryLimit. It never waits, because transfers that hold one
+// buffer while they wait for a larger one would deadlock. See resumeWithBuffer.
 func (t *transfer) ReserveBuffer(size int) error {
-	if err := memorybudget.GetAccount(t.stream.ctx).ResizeBuffer(t.bufferSize, size); err != nil {
-		t.stream.err = err
-		return err
+	if size > 0 && size <= t.bufferSize {
+		return nil
+	}
+	if !memorybudget.GetAccount(t.stream.ctx).TryResizeBuffer(t.bufferSize, size) {
+		t.refusedSize = size
+		return errBufferRefused
 	}
 	t.bufferSize = size
 	return nil

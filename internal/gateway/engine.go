@@ -15,6 +15,9 @@ import (
 // bodyReadTimeout limits the upload of a POST query's body.
 const bodyReadTimeout = 30 * time.Second
 
+// bodyReadSize is all that a query allocates for a body that has not arrived.
+const bodyReadSize = 4 << 10
+
 // serveEngineQuery concatenates the engines' answers in key order.
 func serveEngineQuery(e *exchange) error {
 	if err := e.requireChunkedEncoding(); err != nil {
@@ -53,16 +56,13 @@ func (e *exchange) readBody() ([]byte, error) {
 	if e.request.ContentLength > limit {
 		return nil, newProblem(codeBodyTooLarge, "the body has %d bytes, above the limit of %d", e.request.ContentLength, limit)
 	}
-	reservedSize := int(e.request.ContentLength)
-	if reservedSize < 0 {
-		reservedSize = int(limit)
-	}
-	if err := e.ResizeBuffer(0, reservedSize); err != nil {
-		return nil, err
-	}
 	controller := http.NewResponseController(e.writer)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout))
-	body, err := io.ReadAll(http.MaxBytesReader(e.writer, e.request.Body, limit))
+	body := bodyBuffer{exchange: e}
+	_, err := io.CopyBuffer(&body, http.MaxBytesReader(e.writer, e.request.Body, limit), make([]byte, bodyReadSize))
+	if refusal, isRefused := errors.AsType[*problem](err); isRefused {
+		return nil, refusal
+	}
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, newProblem(codeBodyTooLarge, "the body exceeds the limit of %d bytes", limit)
 	}
@@ -71,5 +71,23 @@ func (e *exchange) readBody() ([]byte, error) {
 	}
 	// An expired read deadline would cancel the request's context during the answer.
 	_ = controller.SetReadDeadline(time.Time{})
-	return body, e.ResizeBuffer(reservedSize, len(body))
+	return body.data, nil
+}
+
+// bodyBuffer reserves memory as the bytes of a body arrive.
+type bodyBuffer struct {
+	exchange *exchange
+	data     []byte
+}
+
+func (b *bodyBuffer) Write(data []byte) (int, error) {
+	if size := len(b.data) + len(data); size > cap(b.data) {
+		size = max(size, min(2*cap(b.data), int(b.exchange.server.config.MaxQueryBodySize)))
+		if err := b.exchange.ResizeBuffer(cap(b.data), size); err != nil {
+			return 0, err
+		}
+		b.data = append(make([]byte, 0, size), b.data...)
+	}
+	b.data = append(b.data, data...)
+	return len(data), nil
 }

@@ -19,7 +19,8 @@ const (
 	// maxUnreservedBufferSize is about what every query takes anyway.
 	maxUnreservedBufferSize = 64 << 10
 
-	// A refusal aborts an answer that has started, so that waits longer for memory.
+	// A refusal aborts an answer that has started, so that waits longer for memory, counted from
+	// the last time that any waiting query got some.
 	memoryTimeout, startedMemoryTimeout = time.Second, 30 * time.Second
 	memoryPollInterval                  = 50 * time.Millisecond
 	// shortResponseTimeout limits the write of every response but the answer of a query.
@@ -34,9 +35,9 @@ var (
 	bufferScope = memorybudget.Scope{Description: "buffers", Limit: 256 << 20}
 )
 
-// listScopes gives one client most of total, because it may be a load balancer.
+// listScopes gives one client 75% of what the others leave of total, because it may be a load balancer.
 func listScopes(total memorybudget.Scope, client httpserver.Client) []memorybudget.Scope {
-	return []memorybudget.Scope{{Description: total.Description + " of " + netip.Addr(client).String(), Limit: total.Limit / 4 * 3}, total}
+	return []memorybudget.Scope{{Description: total.Description + " of " + netip.Addr(client).String(), Limit: total.Limit, MaxHeldPerFree: 3}, total}
 }
 
 func measureHeader(request *http.Request) int {
@@ -83,22 +84,30 @@ func newMemoryProblem(total memorybudget.Scope) *problem {
 	return newProblem(codeTooManyQueries, "the gateway's %d MiB for %s, or this client's share of them, are in use", total.Limit>>20, total.Description)
 }
 
-// ResizeBuffer implements memorybudget.Account. releaseSlots frees what remains.
-func (e *exchange) ResizeBuffer(oldSize, newSize int) error {
+// TryResizeBuffer implements memorybudget.Account. releaseSlots frees what remains.
+func (e *exchange) TryResizeBuffer(oldSize, newSize int) bool {
 	growth := max(newSize, maxUnreservedBufferSize) - max(oldSize, maxUnreservedBufferSize)
-	if growth == 0 {
-		return nil
-	}
-	scopes, startedAt := listScopes(bufferScope, e.client), time.Now()
-	for e.server.memory.AddBytes(scopes, growth) != nil {
-		timeout := memoryTimeout
-		if e.headerSent {
-			timeout = startedMemoryTimeout
-		}
-		if time.Since(startedAt) >= timeout || !ctxtime.Sleep(e.request.Context(), memoryPollInterval) {
-			return newMemoryProblem(bufferScope)
-		}
+	if growth != 0 && e.server.memory.AddBytes(listScopes(bufferScope, e.client), growth) != nil {
+		return false
 	}
 	e.bufferBytes += growth
-	return nil
+	return true
+}
+
+// ResizeBuffer implements memorybudget.Account.
+func (e *exchange) ResizeBuffer(oldSize, newSize int) error {
+	if e.TryResizeBuffer(oldSize, newSize) {
+		return nil
+	}
+	deadline, previousCount := time.Now().Add(memoryTimeout), int64(-1)
+	for time.Now().Before(deadline) && ctxtime.Sleep(e.request.Context(), memoryPollInterval) {
+		if e.TryResizeBuffer(oldSize, newSize) {
+			e.server.delayedBufferCount.Add(1)
+			return nil
+		}
+		if count := e.server.delayedBufferCount.Load(); e.headerSent && count != previousCount {
+			previousCount, deadline = count, time.Now().Add(min(startedMemoryTimeout, time.Until(e.query.Deadline())))
+		}
+	}
+	return newMemoryProblem(bufferScope)
 }

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bufio"
 	"io"
 	"net/http"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/gateway"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
 )
 
@@ -41,4 +43,18 @@ func TestUnreadLargeRowsAreLimited(t *testing.T) {
 	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "5s"})
 	cluster.PutLargeRow(16 << 20)
 	startGateway(t, cluster).requireRefusalOfUnreadAnswers(datasetPath+"/rows", http.StatusOK, 16)
+}
+
+func TestUnsentBodiesReserveNoMemory(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "5s"})
+	cluster.PutLargeRow(5 << 20)
+	g := launchGateway(t, cluster, gateway.Config{MaxQueryBodySize: 4 << 20}).waitUntilCurrent()
+	for range 70 {
+		connection := g.sendRaw("POST " + datasetPath + "/query HTTP/1.1\r\nHost: gateway\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n")
+		statusLine, err := bufio.NewReader(connection).ReadString('\n')
+		require.NoError(t, err)
+		require.Contains(t, statusLine, "100 Continue")
+	}
+	assert.Equal(t, http.StatusOK, g.get(datasetPath+"/rows").status)
 }

@@ -58,6 +58,10 @@ func TestUnreadErrorsAreLimitedInNumberAndTime(t *testing.T) {
 		assert.Positive(t, statusCounts[http.StatusTooManyRequests])
 		assert.Less(t, runningCount.Load(), int64(2700))
 		assert.Equal(t, http.StatusNotFound, startRequest("192.0.2.2:1"))
+		for range 1000 {
+			startRequest("192.0.2.2:1")
+		}
+		assert.Equal(t, http.StatusNotFound, startRequest("192.0.2.3:1"), "two addresses must leave memory for a third")
 		time.Sleep(11 * time.Second)
 		assert.Zero(t, runningCount.Load())
 		assert.Equal(t, http.StatusNotFound, startRequest("192.0.2.1:1"))

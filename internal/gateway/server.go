@@ -45,8 +45,10 @@ type server struct {
 	queryCount atomic.Int64
 	querySlots *httpserver.ClientLimit
 	memory     memorybudget.Budget
-	gate       *admission.Gate
-	isDraining atomic.Bool
+	// delayedBufferCount counts the reservations in bufferScope that have succeeded after a wait.
+	delayedBufferCount atomic.Int64
+	gate               *admission.Gate
+	isDraining         atomic.Bool
 	// drainCount is the part of queryCount that started before isDraining was set.
 	drainCount atomic.Int64
 	// failureLog keeps an outage from logging every query.

@@ -11,6 +11,9 @@ type Scope struct {
 	Description string
 	// Limit is in bytes.
 	Limit int
+	// MaxHeldPerFree, if not zero, also limits the scope to that multiple of the bytes that remain
+	// free in the last scope of a reservation, so that a few callers cannot exhaust that one.
+	MaxHeldPerFree int
 }
 
 // LimitError names the scope that has refused a reservation.
@@ -34,7 +37,9 @@ func (b *Budget) AddBytes(scopes []Scope, byteCount int) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, scope := range scopes {
-		if b.reservedBytes[scope]+byteCount > scope.Limit {
+		total, heldCount := scopes[len(scopes)-1], b.reservedBytes[scope]+byteCount
+		exceedsShare := byteCount > 0 && scope.MaxHeldPerFree > 0 && heldCount > scope.MaxHeldPerFree*(total.Limit-b.reservedBytes[total]-byteCount)
+		if heldCount > scope.Limit || exceedsShare {
 			return &LimitError{scope}
 		}
 	}

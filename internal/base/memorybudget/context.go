@@ -4,15 +4,18 @@ import "context"
 
 // Account charges the large buffers of one caller. It is not safe for concurrent use.
 type Account interface {
-	// ResizeBuffer precedes the growth of a buffer. It never fails unless newSize exceeds oldSize.
+	// ResizeBuffer precedes the growth of a buffer. It neither waits nor fails unless newSize exceeds oldSize.
 	ResizeBuffer(oldSize, newSize int) error
+	// TryResizeBuffer is ResizeBuffer without the wait, and reports whether it succeeded.
+	TryResizeBuffer(oldSize, newSize int) bool
 }
 
 type accountKey struct{}
 
 type unlimitedAccount struct{}
 
-func (unlimitedAccount) ResizeBuffer(int, int) error { return nil }
+func (unlimitedAccount) ResizeBuffer(int, int) error   { return nil }
+func (unlimitedAccount) TryResizeBuffer(int, int) bool { return true }
 
 // WithAccount returns a context for which GetAccount returns account.
 func WithAccount(ctx context.Context, account Account) context.Context {

@@ -22,6 +22,7 @@ const (
 // MemoryLimit bounds the buffers of long lines.
 type MemoryLimit interface {
 	// ReserveBuffer precedes the allocation of a buffer, which replaces the previous one. Read returns its error.
+	// A size of zero releases the buffer, and must not fail.
 	ReserveBuffer(size int) error
 }
 
@@ -165,6 +166,7 @@ func (v *Verifier) readRows() error {
 func (v *Verifier) readLines() ([]byte, error) {
 	carriedSize := len(v.incompleteLine)
 	if carriedSize < len(v.buffer) {
+		v.releaseLargeBuffer()
 		v.buffer = append(v.buffer[:0], v.incompleteLine...)
 	}
 	if err := v.growBuffer(carriedSize + proof.GroupSize + 1); err != nil {
@@ -184,6 +186,14 @@ func (v *Verifier) readLines() ([]byte, error) {
 	}
 	v.incompleteLine = v.buffer[size:]
 	return v.buffer[:size], nil
+}
+
+// releaseLargeBuffer returns to v.storage once short lines follow a long one.
+func (v *Verifier) releaseLargeBuffer() {
+	if cap(v.buffer) > maxUnreservedSize && len(v.buffer) <= len(v.storage) && v.query.Memory != nil {
+		v.buffer, v.rows = v.storage[:0], nil
+		_ = v.query.Memory.ReserveBuffer(0)
+	}
 }
 
 func (v *Verifier) growBuffer(minSize int) error {

@@ -150,3 +150,21 @@ func FuzzVerifier(f *testing.F) {
 		require.True(t, strings.HasPrefix(expected, string(answer)))
 	})
 }
+
+type recordedReservations []int
+
+func (r *recordedReservations) ReserveBuffer(size int) error {
+	*r = append(*r, size)
+	return nil
+}
+
+func TestBufferOfALongRowIsReleasedAtShortRows(t *testing.T) {
+	longRow := fmt.Sprintf("{\"key\":1,\"text\":%q}\n", strings.Repeat("x", 300_000))
+	text := strings.Repeat(longRow+strings.Repeat("{\"key\":1}\n", 5000), 2)
+	file := newProvenFile(t, text)
+	var sizes recordedReservations
+	answer, err := io.ReadAll(rows.NewVerifier(bytes.NewReader(file.encodeAnswer(t, 0, 2, 0)), rows.Query{Root: file.root, Size: int64(len(text)), To: 2, Memory: &sizes}))
+	require.NoError(t, err)
+	require.Equal(t, text, string(answer))
+	require.Equal(t, recordedReservations{512 << 10, 0, 512 << 10, 0}, sizes)
+}

@@ -45,6 +45,13 @@ func (r *Read) FailTransfer(outcome Outcome, progressed bool, now time.Duration)
 	r.continueRead(RetryAttempt, now)
 }
 
+// RestartTransfer requests the rest of an answer that the driver has closed through no fault of the winner.
+func (r *Read) RestartTransfer(now time.Duration) {
+	r.active = true
+	r.restartRetryPeriod()
+	r.continueRead(RetryAttempt, now)
+}
+
 // RecordOvertakenWinner ends an engine's read whose answer another read has continued sooner.
 // That steers this gateway's reads, but is no fault: an honest engine can be slow.
 func (r *Read) RecordOvertakenWinner(now time.Duration) {
