@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"io"
 	"slices"
@@ -9,10 +10,15 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 )
 
 // backupWindowSize is the part of an answer for which a primary and a backup compete, and all that is buffered.
 const backupWindowSize = 256 << 10
+
+// maxUnreadTime is how long an answer may wait for its first Read. The rest of
+// workerapi.MinPreemptedStall is for the caller to drain the socket buffers.
+const maxUnreadTime = workerapi.MinPreemptedStall / 4
 
 // engineStream reads an engine's answer. A silent or trickling engine may be computing, and another may
 // be unable to repeat its bytes, so it is not abandoned. A backup reads the same answer from
@@ -28,6 +34,8 @@ type engineStream struct {
 	window *backupWindow
 	// unread precedes the next bytes of primary.
 	unread []byte
+	// openedAt is zero after the first Read, and for a backup.
+	openedAt time.Time
 }
 
 // backupWindow is the race for backupWindowSize bytes from position on.
@@ -66,7 +74,40 @@ func (s *engineStream) closeStream() {
 	s.cancelPrimary()
 }
 
+// reopenLongAnswer precedes the first byte of an answer that has waited unread. Its worker may have aborted
+// it behind the bytes in the socket buffers, which no engine need repeat. The answer is kept only if it ends
+// within backupWindowSize, or arrives so slowly that it cannot have filled those buffers.
+func (s *engineStream) reopenLongAnswer() {
+	start, startedAt := s.primary.clonePosition(), time.Now()
+	data := make([]byte, backupWindowSize)
+	var size int
+	var err error
+	for err == nil && size < len(data) && time.Since(startedAt) < workerapi.MinPreemptedStall {
+		var count int
+		count, err = s.Read(data[size:])
+		size += count
+	}
+	mayBeAborted := err == nil && size == len(data) || size > 0 && errors.Is(err, ErrEngineFailed)
+	if !mayBeAborted {
+		// The primary repeats err.
+		s.unread = append(data[:size], s.unread...)
+		return
+	}
+	s.closeStream()
+	reopened, err := startEngineStream(s.ctx, start)
+	if err != nil {
+		s.primary, s.unread = start, nil
+		return
+	}
+	*s = *reopened
+}
+
 func (s *engineStream) Read(buffer []byte) (int, error) {
+	hasWaited := !s.openedAt.IsZero() && time.Since(s.openedAt) >= maxUnreadTime
+	s.openedAt = time.Time{}
+	if hasWaited {
+		s.reopenLongAnswer()
+	}
 	if len(s.unread) > 0 {
 		byteCount := copy(buffer, s.unread)
 		s.unread = s.unread[byteCount:]

@@ -127,3 +127,26 @@ func TestWorkersOfOneOperatorAreNoAgreement(t *testing.T) {
 	require.ErrorIs(t, err, router.ErrNoAgreement)
 	assert.Empty(t, answer)
 }
+
+func TestLongEngineAnswerIsRequestedAgainAfterWaitingUnread(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "10s", "repair_delay": "10m"}, router.Config{})
+	for size, expectedRequestCount := range map[int]int64{1000: 1, 1 << 20: 2} {
+		var requestCount atomic.Int64
+		r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
+			// Each answer is different, and the worker preempts the first.
+			number := requestCount.Add(1)
+			fault := fakecluster.Fault{Alter: func([]byte) []byte { return bytes.Repeat([]byte{byte(number)}, size) }}
+			if number == 1 {
+				fault.BreakAfter = 512 << 10
+			}
+			return fault
+		})
+		query, chunk := r.pinNewest()
+		reader, err := query.OpenEngine(t.Context(), chunk, 0, 1, router.EngineRequest{SkipAgreement: true})
+		time.Sleep(workerapi.MinPreemptedStall / 2)
+		answer, err := readAll(reader, err)
+		require.NoError(t, err)
+		assert.Equal(t, expectedRequestCount, requestCount.Load())
+		assert.True(t, bytes.Equal(bytes.Repeat([]byte{byte(expectedRequestCount)}, size), answer))
+	}
+}

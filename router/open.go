@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -76,6 +77,7 @@ func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, re
 	if err != nil {
 		return nil, err
 	}
+	stream.openedAt = time.Now()
 	return &Reader{stream: stream, size: -1, contentType: stream.primary.transfer.attempt.response.ContentType}, nil
 }
 

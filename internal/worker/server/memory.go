@@ -106,14 +106,19 @@ func (s *Server) preemptStalledResponse(needsEngineMemory bool) {
 	table, now := &s.responses, s.getUptime()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	// The longest stall is the least likely to be that of a slow but steady client.
+	var stalled *response
+	earliestStart := now - workerapi.MinPreemptedStall + 1
 	for element := table.gatewayResponses.Front(); element != nil; element = element.Next() {
 		r := element.Value.(*response)
 		startedAt := time.Duration(r.writeStartedAt.Load())
-		if startedAt != 0 && now-startedAt >= workerapi.MinPreemptedStall && (!needsEngineMemory || r.engineBytes.Load() > 0) {
-			table.gatewayResponses.Remove(element)
-			_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now()) // Only writers without a connection lack deadlines.
-			return
+		if startedAt != 0 && startedAt < earliestStart && (!needsEngineMemory || r.engineBytes.Load() > 0) {
+			stalled, earliestStart = r, startedAt
 		}
+	}
+	if stalled != nil {
+		table.gatewayResponses.Remove(stalled.element)
+		_ = http.NewResponseController(stalled.writer).SetWriteDeadline(time.Now()) // Only writers without a connection lack deadlines.
 	}
 }
 
