@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,6 +32,16 @@ func TestUploadIsOutstandingWhileInTheSendBuffer(t *testing.T) {
 		},
 		FinishPeerUpload: func(count int) { finishedBytes.Add(int64(count)); outstandingBytes.Add(-int64(count)) },
 	}, object)
+	body := f.openOverTCP(t)
+	// Several writes of grantSize have returned, of which the client has received none.
+	require.Eventually(t, func() bool { return outstandingBytes.Load() >= 4*grantSize }, 5*time.Second, time.Millisecond)
+	_, err := io.Copy(io.Discard, body)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return finishedBytes.Load() == int64(len(object)) }, 5*time.Second, time.Millisecond)
+}
+
+// openOverTCP returns the body of version 1.
+func (f fixture) openOverTCP(t *testing.T) io.Reader {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	stopped := make(chan error, 1)
@@ -40,10 +51,24 @@ func TestUploadIsOutstandingWhileInTheSendBuffer(t *testing.T) {
 	t.Cleanup(func() { assert.NoError(t, <-stopped) })
 	response, err := http.Get("http://" + listener.Addr().String() + workerapi.GetVersionPath(1))
 	require.NoError(t, err)
-	defer response.Body.Close()
-	// Several writes of grantSize have returned, of which the client has received none.
-	require.Eventually(t, func() bool { return outstandingBytes.Load() >= 4*grantSize }, 5*time.Second, time.Millisecond)
-	_, err = io.Copy(io.Discard, response.Body)
+	t.Cleanup(func() { response.Body.Close() })
+	return response.Body
+}
+
+func TestPeerIsResetOnlyIfItAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, queryserver.Config{
+		GetCaller: func(*http.Request) pki.Identity { return pki.Identity{Role: pki.RoleWorker} },
+	}, strings.Repeat("x", 16<<20))
+	slow, stalled := f.openOverTCP(t), f.openOverTCP(t)
+	for range 130 {
+		_, err := io.CopyN(io.Discard, slow, 8<<10)
+		require.NoError(t, err)
+		time.Sleep(100 * time.Millisecond)
+	}
+	_, err := io.Copy(io.Discard, slow)
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return finishedBytes.Load() == int64(len(object)) }, 5*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return f.GetStatistics().Failures == 1 }, 5*time.Second, 10*time.Millisecond)
+	_, err = io.Copy(io.Discard, stalled)
+	assert.Error(t, err)
 }

@@ -130,7 +130,7 @@ func (r *response) waitForAllowance(ctx context.Context, count int) (int, error)
 func (r *response) sendBytes(data []byte) (int, error) {
 	r.sendHeader()
 	if r.isPeer() {
-		defer r.server.watchDelivery(httpserver.GetSocket(r.writer, r.request), len(data))()
+		defer r.server.watchDelivery(httpserver.GetSocket(r.writer, r.request), len(data), r.deadline)()
 	}
 	r.writeStartedAt.Store(int64(r.server.getUptime()))
 	count, err := httpserver.WriteAndFlush(r.writer, r.request, data)
