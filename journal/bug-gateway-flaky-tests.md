@@ -7,4 +7,4 @@
 - **Cost:** None.
 - **Test:** `TestListingOutlastsAPauseAfterTheDeadline`.
 
-`TestFaultyWorkersAreBypassedAndReported` also failed 2 of 8 runs under the race detector on a loaded machine. A forger that loses one hedge gets almost no reads for a minute, and so is not caught. The faulty workers are now at the gateway's site, and so are asked first.
+`TestFaultyWorkersAreBypassedAndReported` also failed 2 of 8 runs under the race detector on a loaded machine. A forger that loses one hedge gets almost no reads for a minute, and so is not caught. The fake forgers hashed their whole copy for each read, and now keep its tree.

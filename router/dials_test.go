@@ -24,10 +24,10 @@ func TestStalledWorkerGetsFewHandshakes(t *testing.T) {
 	listener, err := net.Listen("tcp", portstest.ReserveAddress(t))
 	require.NoError(t, err)
 	defer listener.Close()
-	var dialCount atomic.Int64
+	var connectionCount, dialCount atomic.Int64
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			// After a pause of the process, one dial can open a second connection, on which it starts no handshake.
+			connectionCount.Add(1)
 			go func() {
 				byteCount, _ := connection.Read(make([]byte, 1))
 				dialCount.Add(int64(byteCount))
@@ -44,6 +44,7 @@ func TestStalledWorkerGetsFewHandshakes(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var reads sync.WaitGroup
+	startedAt := time.Now()
 	for range readCount {
 		reads.Go(func() {
 			_, err := query.OpenRows(ctx, chunk, 0, 10)
@@ -53,7 +54,9 @@ func TestStalledWorkerGetsFewHandshakes(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return r.getCounter("attempts_total", "") >= readCount && dialCount.Load() >= maxDialCount
 	}, waitTimeout, pollInterval)
-	assert.Never(t, func() bool { return dialCount.Load() > maxDialCount }, 200*time.Millisecond, pollInterval)
+	// A dial connects once more for each 500 ms without a connection, which takes a pause of the process here.
+	maxConnectionCount := maxDialCount * int64(1+time.Since(startedAt)/(500*time.Millisecond))
+	assert.Never(t, func() bool { return dialCount.Load() > maxDialCount || connectionCount.Load() > maxConnectionCount }, 200*time.Millisecond, pollInterval)
 	cancel()
 	reads.Wait()
 }

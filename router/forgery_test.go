@@ -86,9 +86,7 @@ func TestFaultyWorkersAreBypassedAndReported(t *testing.T) {
 	faults["stall"] = fakecluster.Fault{BreakAfter: 40000, Stall: true}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
-			// Without the sites, one slow answer of a faulty worker steers all reads away from it for a minute.
-			r := startRouter(t, nil, router.Config{Site: "near"})
-			r.updateWorkers(func(worker *pb.RoutingWorker) { worker.Site = []string{"near", "near", "far"}[worker.Id-1] })
+			r := startRouter(t, nil, router.Config{})
 			r.cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) fakecluster.Fault {
 				if worker == r.cluster.Workers[2] {
 					return fakecluster.Fault{}

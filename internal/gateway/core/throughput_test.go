@@ -13,7 +13,8 @@ import (
 
 // streamAnswer reads for 100 s. The workers have the given bytes per second, in
 // the order of their first attempts. It returns the throughput of each attempt.
-func streamAnswer(t *testing.T, throughputs ...int) (history []int) {
+// The rest of the answer is always 1 TiB if isLong is set, and otherwise takes 10 s.
+func streamAnswer(t *testing.T, isLong bool, throughputs ...int) (history []int) {
 	fleet := buildFleet(t, 3, 1)
 	h := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 1, 0)
 	byWorker := map[uint32]int{}
@@ -27,7 +28,11 @@ func streamAnswer(t *testing.T, throughputs ...int) (history []int) {
 			history = append(history, byWorker[worker])
 		}
 		h.now += time.Second
-		if h.ObserveTransfer(byWorker[worker], time.Second, 10*int64(byWorker[worker]), h.now) {
+		remaining := 10 * int64(byWorker[worker])
+		if isLong {
+			remaining = 1 << 40
+		}
+		if h.ObserveTransfer(byWorker[worker], time.Second, remaining, h.now) {
 			h.ReplaceSlowWinner(h.now)
 		}
 	}
@@ -35,10 +40,16 @@ func streamAnswer(t *testing.T, throughputs ...int) (history []int) {
 }
 
 func TestSlowWinnerIsReplacedWithoutOscillation(t *testing.T) {
-	assert.Equal(t, []int{2e6}, streamAnswer(t, 2e6, 1e9, 1e9), "a worker of typical speed")
-	assert.Equal(t, []int{100, 2e6}, streamAnswer(t, 100, 2e6, 2e6), "one slow worker")
-	assert.Equal(t, []int{100, 100, 100}, streamAnswer(t, 100, 100, 100), "equally slow workers")
-	assert.Equal(t, []int{9000, 100, 10, 9000}, streamAnswer(t, 9000, 100, 10), "even slower workers")
+	assert.Equal(t, []int{2e6}, streamAnswer(t, false, 2e6, 1e9, 1e9), "a worker of typical speed")
+	assert.Equal(t, []int{100, 2e6}, streamAnswer(t, false, 100, 2e6, 2e6), "one slow worker")
+	for _, isLong := range []bool{false, true} {
+		assert.Equal(t, []int{100, 100, 100}, streamAnswer(t, isLong, 100, 100, 100), "equally slow workers")
+		assert.Equal(t, []int{9000, 100, 10, 9000}, streamAnswer(t, isLong, 9000, 100, 10), "even slower workers")
+	}
+	for _, throughputs := range [][]int{{2e6, 1e9, 1e9}, {100, 2e6, 2e6}, {2e6, 2e6, 2e6}, {2.2e6, 2e6, 2.1e6}} {
+		assert.Equal(t, throughputs, streamAnswer(t, true, throughputs...), "a long transfer measures each replica exactly once")
+	}
+	assert.Equal(t, []int{1e9, 2e6, 2e6, 1e9}, streamAnswer(t, true, 1e9, 2e6, 2e6), "and then stays on the fastest")
 }
 
 func startSlowRead(t *testing.T) *readHarness {

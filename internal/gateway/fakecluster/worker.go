@@ -51,6 +51,7 @@ type Worker struct {
 
 	cluster     *Cluster
 	chooseFault atomic.Pointer[func(version uint64) Fault]
+	altered     atomic.Pointer[content]
 }
 
 func (c *Cluster) startWorker(name string) *Worker {
@@ -107,6 +108,16 @@ func (w *Worker) serveRead(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
+// getAlteredContent reuses the last tree. A forger that hashed for each read would lose every hedge, and go unchecked.
+func (w *Worker) getAlteredContent(data []byte) *content {
+	altered := w.altered.Load()
+	if altered == nil || !bytes.Equal(altered.data, data) {
+		altered = newContent(data)
+		w.altered.Store(altered)
+	}
+	return altered
+}
+
 func (w *Worker) serveChunk(writer *faultyWriter, request *http.Request, chunk *snapshot.Chunk, body []byte) {
 	parameters, fault, suffix := request.URL.Query(), writer.fault, "/"+request.PathValue("operation")
 	getParameter := func(name string) int64 {
@@ -119,7 +130,7 @@ func (w *Worker) serveChunk(writer *faultyWriter, request *http.Request, chunk *
 		stored = &content{data: fmt.Appendf(nil, "%d %d %d %s\n", chunk.Version, from, to, body)}
 	}
 	if fault.Alter != nil {
-		stored = newContent(fault.Alter(bytes.Clone(stored.data)))
+		stored = w.getAlteredContent(fault.Alter(bytes.Clone(stored.data)))
 	}
 	rowsStart, rowsEnd := (from+fault.DroppedFirstRows-chunk.Start)*RowSize, (to-fault.DroppedLastRows-chunk.Start)*RowSize
 	if to-fault.DroppedLastRows == chunk.End {
