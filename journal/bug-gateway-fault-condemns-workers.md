@@ -5,4 +5,4 @@
 - **Cause:** A gateway accused workers without checking its own network.
 - **Fix:** It reports a worker as unreachable only while it reaches another, which it probes if necessary. A broken read only requests an audit if the gateway is slow at most workers, or the worker is completing other transfers.
 - **Cost:** One more probe for each heartbeat on an idle gateway that has unreachable workers. A fleet that no gateway reaches stays alive.
-- **Test:** `TestGatewayThatReachesNoWorkerReportsNone`, `TestCongestedGatewayReportsNoBrokenReadAsAFault`.
+- **Test:** `TestGatewayReportsUnreachableWorkersOnlyIfItReachesMost`, `TestCongestedGatewayReportsNoBrokenReadAsAFault`.

@@ -30,7 +30,7 @@ const (
 	// the sum of the timeouts of the dial and the handshake.
 	responseTimeoutFactor = 3
 	// overloadAttemptCount reads, spread over the response timeout, must all be refused for overload before
-	// an audit fails. A current worker exempts audits from its limits, and an earlier one admits some read.
+	// an audit fails, unless it has MayBeOverloaded set.
 	overloadAttemptCount = 200
 )
 
@@ -68,7 +68,11 @@ func (s *server) auditWorker(audit schedulercore.Audit) schedulercore.AuditResul
 	defer cancel()
 	client := s.newWorkerClient(audit.Name, audit.Address)
 	defer client.transport.CloseIdleConnections()
-	return client.auditCopies(ctx, audit.Copies, func() error { return s.probeWorker(audit.Name, audit.Address) })
+	result := client.auditCopies(ctx, audit.Copies, func() error { return s.probeWorker(audit.Name, audit.Address) })
+	if audit.MayBeOverloaded && errors.Is(result.Err, errOverloadedRead) {
+		result.Outcome = schedulercore.AuditInconclusive
+	}
+	return result
 }
 
 // auditCopies blames the worker for an unanswered read only if probe succeeds afterwards,
@@ -148,6 +152,8 @@ func (c workerClient) verifyRead(ctx context.Context, path string, newVerifier f
 		return err
 	case workerapi.StatusOverloaded, http.StatusServiceUnavailable:
 		return fmt.Errorf("%w: status %d", errOverloadedRead, response.StatusCode)
+	case workerapi.StatusLimitTooLow:
+		return fmt.Errorf("%w: its query capacity is below %g/s, or its upload limit below %g B/s", errRefusedRead, workerapi.MinQueryCapacity, workerapi.MinUploadLimit)
 	default:
 		return fmt.Errorf("%w with status %d", errRefusedRead, response.StatusCode)
 	}

@@ -46,6 +46,8 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 		"refuses":            {workerapi.StatusNotHeld, object, size, schedulercore.AuditFailed},
 		"always overloaded":  {workerapi.StatusOverloaded, object, size, schedulercore.AuditFailed},
 		"always unavailable": {http.StatusServiceUnavailable, object, size, schedulercore.AuditFailed},
+		"busy old release":   {workerapi.StatusOverloaded, object, size, schedulercore.AuditInconclusive},
+		"limit too low":      {workerapi.StatusLimitTooLow, object, size, schedulercore.AuditFailed},
 		"mostly overloaded":  {http.StatusOK, object, size, schedulercore.AuditPassed},
 	} {
 		var requestCount atomic.Int64
@@ -66,7 +68,7 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 		}))
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []schedulercore.StoredChunk{chunk}})
+			result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []schedulercore.StoredChunk{chunk}, MayBeOverloaded: name == "busy old release"})
 			assert.Equal(t, worker.expected, result.Outcome, "%v", result.Err)
 		})
 	}

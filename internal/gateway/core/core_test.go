@@ -266,14 +266,13 @@ func TestUnreachableWorkerIsReportedUntilProbeSucceeds(t *testing.T) {
 	refused := read.attempts[0].worker.ID
 	read.finishLast(gatewaycore.Unreachable)
 	read.finishLast(gatewaycore.Succeeded)
-	control := read.attempts[1].worker.ID
 	for range 2 {
 		h.advanceTime(heartbeatInterval)
 		h.acknowledge(h.getLastReport().Sequence, 1)
 		assert.Equal(t, []uint32{refused}, h.getLastReport().UnreachableWorkers)
 		h.Selector().ProbeFinished(refused, false)
 	}
-	assert.Equal(t, []uint32{refused, control, refused, control}, h.probed)
+	assert.ElementsMatch(t, []uint32{1, 2, 3, 1, 2, 3}, h.probed, "the worker and both controls, once for each report")
 	assert.Equal(t, refused, h.Selector().RankReplicas(newRequest(fleet, 0), h.now)[2].ID)
 
 	h.Selector().ProbeFinished(refused, true)

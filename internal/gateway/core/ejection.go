@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -114,11 +115,15 @@ func (s *Selector) forgetRecoveredWorkers(previous, newest *snapshot.Snapshot) {
 }
 
 // startProbes probes the ejected workers that are due, and returns the unreachable and the faulty ones.
-func (s *Selector) startProbes(probe func(*snapshot.Worker), now time.Duration) (unreachable []uint32, faults []*pb.WorkerFault) {
+func (s *Selector) startProbes(probe func(*snapshot.Worker), random *rand.Rand, now time.Duration) (unreachable []uint32, faults []*pb.WorkerFault) {
 	newest := s.newest.Load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.forgetRemovedWorkers(newest, now)
+	if slices.ContainsFunc(s.ejections, func(entry ejection) bool { return entry.unreachable }) {
+		s.refreshControlWorkers(newest, random)
+		s.startControlProbes(newest, probe, now)
+	}
 	for index := range s.ejections {
 		entry := &s.ejections[index]
 		if now >= entry.faultExpiresAt {
@@ -132,42 +137,14 @@ func (s *Selector) startProbes(probe func(*snapshot.Worker), now time.Duration) 
 			entry.probeAt = now + interval
 			probe(worker)
 		}
-		// A gateway that reaches no other worker either has a fault of its own.
-		if entry.unreachable && s.reachedAt >= max(entry.unreachableAt, now-newest.Settings().SilenceTimeout()) {
+		if entry.unreachable && s.reachesControlWorkers(entry, now) {
 			unreachable = append(unreachable, entry.id)
 		}
 		if entry.fault != nil {
 			faults = append(faults, entry.fault)
 		}
 	}
-	if now-s.reachedAt >= newest.Settings().HeartbeatInterval && slices.ContainsFunc(s.ejections, func(entry ejection) bool { return entry.unreachable }) {
-		s.startControlProbe(probe, now)
-	}
 	return unreachable, faults
-}
-
-// startControlProbe tests the gateway's own network on the last worker reached, or else on each in turn.
-func (s *Selector) startControlProbe(probe func(*snapshot.Worker), now time.Duration) {
-	var candidates []*snapshot.Worker
-	for worker := range s.Snapshot().Workers() {
-		switch {
-		case worker.Liveness != pb.Liveness_LIVENESS_ALIVE || s.workers[worker.ID].ejected:
-		case worker.ID == s.reachedWorker && now-s.reachedAt < s.Snapshot().Settings().SilenceTimeout():
-			probe(worker)
-			return
-		default:
-			candidates = append(candidates, worker)
-		}
-	}
-	if len(candidates) > 0 {
-		probe(candidates[s.probeRoundCount%len(candidates)])
-	}
-}
-
-func (s *Selector) recordReached(id uint32, now time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.reachedWorker, s.reachedAt = id, now
 }
 
 // forgetRemovedWorkers leaves no probe due for a worker that newest lacks or revokes.

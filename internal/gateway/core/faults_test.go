@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,18 +66,43 @@ func TestCongestedGatewayReportsNoBrokenReadAsAFault(t *testing.T) {
 	}
 }
 
-func TestGatewayThatReachesNoWorkerReportsNone(t *testing.T) {
-	h := newServingHarness(buildFleet(t, 24, 1))
-	read := startRead(h.Selector(), h.Snapshot(), 1, h.now)
-	for range 3 {
-		read.finishLast(gatewaycore.Unreachable)
+func TestGatewayReportsUnreachableWorkersOnlyIfItReachesMost(t *testing.T) {
+	for reachableCount, expectedReportCount := range map[int]int{0: 0, 1: 0, 3: 0, 21: 3} {
+		h := newServingHarness(buildFleet(t, 24, 1))
+		read := startRead(h.Selector(), h.Snapshot(), 1, h.now)
+		for range 3 {
+			read.finishLast(gatewaycore.Unreachable)
+		}
+		isReachable := map[uint32]bool{}
+		for worker := range h.Snapshot().Workers() {
+			if len(isReachable) < reachableCount && !slices.Contains(h.Snapshot().Version(1).Replicas, worker.ID) {
+				isReachable[worker.ID] = true
+			}
+		}
+		h.advanceTime(heartbeatInterval)
+		require.Empty(t, h.getLastReport().UnreachableWorkers)
+		for range 50 {
+			require.LessOrEqual(t, len(h.probed), 12, "three replicas and nine controls")
+			for _, id := range h.probed {
+				h.ProbeFinished(id, isReachable[id], h.now)
+			}
+			h.probed = nil
+			h.acknowledge(h.getLastReport().Sequence, 1)
+			h.advanceTime(heartbeatInterval)
+			require.Len(t, h.getLastReport().UnreachableWorkers, expectedReportCount, "%d reachable workers", reachableCount)
+		}
 	}
-	h.advanceTime(heartbeatInterval)
-	require.Empty(t, h.getLastReport().UnreachableWorkers)
-	require.Len(t, h.probed, 4, "three replicas and a control")
-	h.ProbeFinished(h.probed[3], true, h.now)
-	h.advanceTime(heartbeatInterval)
-	assert.Len(t, h.getLastReport().UnreachableWorkers, 3)
+}
+
+func TestTricklingWorkerIsAudited(t *testing.T) {
+	for throughput, expectedAuditCount := range map[int]int{10: 1, 50e3: 0} {
+		h := newServingHarness(buildFleet(t, 3, 1))
+		read := startRead(h.Selector(), h.Snapshot(), 1, h.now)
+		read.finishLast(gatewaycore.Succeeded)
+		read.ObserveTransfer(throughput, time.Second, 1<<20, h.now)
+		h.advanceTime(heartbeatInterval)
+		assert.Len(t, h.getLastReport().UnansweredReads, expectedAuditCount)
+	}
 }
 
 func TestFaultOutlastsProbesAndThenExpires(t *testing.T) {

@@ -57,7 +57,7 @@ func (c *Core) getReportDeadline() time.Duration {
 // sendReport also starts the probes that are due, which continue without a stream.
 func (c *Core) sendReport(now time.Duration) {
 	c.reportedAt, c.earlyReportAt = now, timeline.Never
-	unreachable, faults := c.selector.startProbes(c.output.Probe, now)
+	unreachable, faults := c.selector.startProbes(c.output.Probe, c.isolation.random, now)
 	c.reportedUnreachable = unreachable
 	if !c.connected {
 		return

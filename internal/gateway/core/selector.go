@@ -41,13 +41,16 @@ type workerHealth struct {
 	// Until reachableUntil, a read that the worker has served outweighs the leader's
 	// suspicion, which may only mean that its site is cut off from the schedulers.
 	reachableUntil time.Duration
-	refusals       refusalScore
+	// reachedAt is the time of the last answer to a read or a probe, if wasReached is set.
+	reachedAt time.Duration
+	refusals  refusalScore
 	// pendingCount is the number of attempts without an answer yet.
 	pendingCount int32
 	failureCount uint8
 	// ejectionCount is the number of ejections since the last complete answer.
 	ejectionCount uint8
 	ejected       bool
+	wasReached    bool
 }
 
 // Selector holds what all reads of a gateway share: the newest snapshot, each
@@ -65,16 +68,16 @@ type Selector struct {
 	// ejections are sorted by ID. They are exactly the workers whose health has ejected set.
 	ejections       []ejection
 	probeRoundCount int
-	// reachedWorker was the last to answer a read or a probe, at reachedAt.
-	reachedWorker uint32
-	reachedAt     time.Duration
+	// controlWorkers are the IDs of a random sample of the live workers, whose next probes are due at controlProbeAt.
+	controlWorkers []uint32
+	controlProbeAt time.Duration
 	// These have at most one entry for each worker, and are emptied by each report.
 	unansweredReads, outvotedReads []*pb.WorkerFault
 }
 
 // NewSelector returns a selector without observations. site may be empty.
 func NewSelector(newest *snapshot.Snapshot, site string) *Selector {
-	s := &Selector{site: site, workers: map[uint32]workerHealth{}, reachedAt: unknownTime}
+	s := &Selector{site: site, workers: map[uint32]workerHealth{}}
 	s.newest.Store(newest)
 	return s
 }
@@ -157,7 +160,7 @@ func (s *Selector) addPending(id uint32, change int32) {
 func (s *Selector) recordLatency(id uint32, latency, now time.Duration) {
 	s.latencies.addSample(latency)
 	s.updateHealth(id, func(health workerHealth) workerHealth {
-		s.reachedWorker, s.reachedAt = id, now
+		health.wasReached, health.reachedAt = true, now
 		if s.hasRecentSample(health, now) {
 			latency = (latency + health.latency) / 2
 		}

@@ -17,7 +17,7 @@ const (
 	MinProtocolVersion = 1
 	// FeatureLevel states what this build adds within ProtocolVersion. Level 1 has
 	// proofs, patches and sites; a release before it sends zero. Level 2 checks the keys
-	// and the whole layout of every Parquet file.
+	// and the whole layout of every Parquet file, and exempts audits from the query capacity.
 	FeatureLevel = 2
 	// MaxReportEntries limits each list of a worker report.
 	MaxReportEntries = 2048

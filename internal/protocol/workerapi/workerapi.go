@@ -46,6 +46,13 @@ const (
 // that is short of memory may abort it.
 const MinPreemptedStall = 2 * time.Second
 
+// MinQueryCapacity is in reads per second, and MinUploadLimit in bytes per second. A worker with
+// a lower limit serves practically no read, so it answers audits with StatusLimitTooLow.
+const (
+	MinQueryCapacity = 0.1
+	MinUploadLimit   = 1000.0
+)
+
 // ContactAgeHeader is the time since the worker's last heartbeat from a scheduler, in
 // the syntax of time.ParseDuration.
 const ContactAgeHeader = "Chunksched-Contact-Age"
@@ -90,6 +97,8 @@ const (
 	StatusOverloaded = http.StatusTooManyRequests
 	StatusCorrupt    = http.StatusInternalServerError
 	StatusNoEngine   = http.StatusNotImplemented
+	// StatusLimitTooLow is sent only to schedulers.
+	StatusLimitTooLow = http.StatusPreconditionFailed
 )
 
 // GetVersionPath returns the path of a version's bytes.

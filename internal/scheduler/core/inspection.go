@@ -49,6 +49,8 @@ type Audit struct {
 	Session       uint64
 	Name, Address string
 	Copies        []StoredChunk
+	// MayBeOverloaded means that the worker counts audits against its query capacity, so that a refusal for overload is no fault.
+	MayBeOverloaded bool
 }
 
 // AuditOutcome classifies the end of an audit.

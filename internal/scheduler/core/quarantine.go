@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -34,6 +35,8 @@ const (
 	maxVerdictsPerCycle = 128
 	maxRunningAudits    = 16
 	maxAuditedCopies    = 32
+	// From auditExemptionFeatureLevel on, a busy worker still admits audits.
+	auditExemptionFeatureLevel = 2
 )
 
 // faultTable holds a record for each worker that is quarantined or was recently accused, by ID.
@@ -224,8 +227,10 @@ func (l *leader) startAudit(record *faultRecord, now time.Duration) {
 	}
 	record.isAuditing, record.isAuditRequested = true, false
 	l.core.runningAuditCount++
+	hasNegligibleCapacity := worker.Spec.GetQueryCapacity() > 0 && worker.Spec.GetQueryCapacity() < workerapi.MinQueryCapacity
 	l.core.output.AuditWorker(Audit{
 		Worker: worker.ID, Session: worker.Session, Name: worker.Name, Address: worker.Spec.GetAddress(), Copies: l.sampleCopies(record, now),
+		MayBeOverloaded: worker.Spec.GetFeatureLevel() < auditExemptionFeatureLevel && !hasNegligibleCapacity,
 	})
 }
 

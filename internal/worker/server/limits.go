@@ -54,3 +54,9 @@ func (s *Server) admitQuery(ctx context.Context) error {
 	}
 	return nil
 }
+
+// isLimitTooLow reports whether a passed audit would misrepresent what gateways get.
+func (s *Server) isLimitTooLow() bool {
+	upload := s.uploadLimiter.Load()
+	return s.queryLimiter != nil && s.queryLimiter.Limit() < workerapi.MinQueryCapacity || upload != nil && upload.tokens.Limit() < workerapi.MinUploadLimit
+}

@@ -132,6 +132,9 @@ func (s *Server) serveVersion(response *response) (uint64, error) {
 	if s.config.GetCaller != nil {
 		response.caller = s.config.GetCaller(request)
 	}
+	if response.caller.Role == pki.RoleScheduler && s.isLimitTooLow() {
+		return version, newStatusError(workerapi.StatusLimitTooLow, "the query capacity or the upload limit is too low to serve gateways")
+	}
 	if s.queryLimiter != nil && response.isGateway() {
 		if err := s.admitQuery(request.Context()); err != nil {
 			return version, err
