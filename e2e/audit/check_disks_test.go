@@ -1,10 +1,14 @@
 package audit
 
 import (
+	"cmp"
+	"maps"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/assert"
 )
 
 // checkRetention requires each listed copy on disk, from its listing until one
@@ -64,16 +68,7 @@ func (c *checker) checkFiles(worker string, scans []*diskScan) {
 // A partly covered cycle counts as a whole one.
 func (c *checker) checkBudget(worker string, scans []*diskScan) {
 	const maxWindowScans = 20
-	// A worker links bytes that it holds already.
-	isLinked, versionsByDigest := map[uint64]bool{}, map[uint64]uint64{}
-	for index, scan := range scans {
-		for version, digest := range scan.Digests {
-			if base, found := versionsByDigest[digest]; found && base != version {
-				isLinked[version] = scan.Complete[base] > 0 || scans[max(index-1, 0)].Complete[base] > 0
-			}
-			versionsByDigest[digest] = version
-		}
-	}
+	linked := findLinkedVersions(scans)
 	for index, first := range scans {
 		for _, last := range scans[index+1 : min(len(scans), index+maxWindowScans)] {
 			if last.Generation != first.Generation {
@@ -81,7 +76,7 @@ func (c *checker) checkBudget(worker string, scans []*diskScan) {
 			}
 			var downloadedBytes int64
 			for version, size := range last.Complete {
-				if _, wasStarted := first.Partial[version]; !wasStarted && first.Complete[version] == 0 && !isLinked[version] {
+				if _, wasStarted := first.Partial[version]; !wasStarted && first.Complete[version] == 0 && !linked[last][version] {
 					downloadedBytes += size
 				}
 			}
@@ -89,5 +84,43 @@ func (c *checker) checkBudget(worker string, scans []*diskScan) {
 			c.checkRule("P5 budget", downloadedBytes <= limit, "%s stored %d bytes from %s to %s", worker, downloadedBytes, first.Start, last.End)
 			c.counts["peak budget percent"] = max(c.counts["peak budget percent"], int(100*downloadedBytes/limit))
 		}
+	}
+}
+
+// findLinkedVersions returns, for each scan, the files whose bytes the worker held when they appeared.
+// Of equal files that appear in one scan, one was downloaded.
+func findLinkedVersions(scans []*diskScan) map[*diskScan]map[uint64]bool {
+	linked, digests, previous := map[*diskScan]map[uint64]bool{}, map[uint64]uint64{}, &diskScan{}
+	for _, scan := range scans {
+		if scan.Generation != previous.Generation {
+			previous = &diskScan{}
+		}
+		isLinked, isHeld := map[uint64]bool{}, map[uint64]bool{}
+		for version := range previous.Complete {
+			isLinked[version], isHeld[digests[version]] = linked[previous][version], true
+		}
+		// A file that was partial is the download.
+		compareVersions := func(a, b uint64) int {
+			return cmp.Or(cmp.Compare(previous.Partial[b], previous.Partial[a]), cmp.Compare(a, b))
+		}
+		for _, version := range slices.SortedFunc(maps.Keys(scan.Digests), compareVersions) {
+			digest := scan.Digests[version]
+			isLinked[version], isHeld[digest], digests[version] = isHeld[digest], true, digest
+		}
+		linked[scan], previous = isLinked, scan
+	}
+	return linked
+}
+
+func TestBaseOfALinkCountsAsADownload(t *testing.T) {
+	scans := []*diskScan{
+		{Complete: map[uint64]int64{1: 10}, Digests: map[uint64]uint64{1: 7}},
+		{Complete: map[uint64]int64{1: 10, 2: 10}, Digests: map[uint64]uint64{2: 7}},
+		{},
+		{Complete: map[uint64]int64{1: 10, 2: 10}, Digests: map[uint64]uint64{1: 7, 2: 7}},
+	}
+	linked := findLinkedVersions(scans)
+	for _, index := range []int{1, 3} {
+		assert.Equal(t, map[uint64]bool{1: false, 2: true}, linked[scans[index]], "scan %d", index)
 	}
 }
