@@ -57,7 +57,7 @@ func (c *Client) openResponse(ctx context.Context, objectURL, rangeHeader string
 		err = checkResponse(response, selected)
 	}
 	if err == nil {
-		return &exactReader{ReadCloser: response.Body, remaining: selected.Length}, nil
+		return &exactReader{ReadCloser: response.Body, remaining: selected.Length, isWholeObject: response.StatusCode == http.StatusOK}, nil
 	}
 	if response != nil {
 		// Closing an unread body closes the connection, which ends the transfer.
@@ -134,19 +134,27 @@ func newSizeError(size int64, selected Range) *Error {
 type exactReader struct {
 	io.ReadCloser
 	remaining int64
+	// isWholeObject means status 200, which a proxy's error page can have too.
+	isWholeObject bool
 }
 
-func (r *exactReader) Read(buffer []byte) (int, error) {
-	if r.remaining == 0 {
-		if _, err := io.ReadFull(r.ReadCloser, make([]byte, 1)); err != nil {
-			return 0, err
-		}
-		return 0, newAccessError("the response is longer than the requested range")
+// Read withholds the last bytes of an overlong body, so that no caller takes its prefix for the range.
+func (r *exactReader) Read(buffer []byte) (byteCount int, err error) {
+	if r.remaining > 0 {
+		byteCount, err = r.ReadCloser.Read(buffer[:min(int64(len(buffer)), r.remaining)])
+		r.remaining -= int64(byteCount)
 	}
-	byteCount, err := r.ReadCloser.Read(buffer[:min(int64(len(buffer)), r.remaining)])
-	r.remaining -= int64(byteCount)
+	if r.remaining == 0 && err == nil {
+		if _, err = io.ReadFull(r.ReadCloser, make([]byte, 1)); err == nil {
+			return 0, newAccessError("the response is longer than the requested range")
+		}
+	}
 	if errors.Is(err, io.EOF) && r.remaining > 0 {
 		err = fmt.Errorf("the response ended %d bytes before the end of the range: %w", r.remaining, io.ErrUnexpectedEOF)
+		if r.isWholeObject {
+			// A caller resumes after a transient error, and would keep the bytes of an error page.
+			err = &Error{Kind: KindAccess, Err: err}
+		}
 	}
 	return byteCount, err
 }

@@ -27,6 +27,13 @@ func newMovedOrigin(formerText, currentText string, config SetConfig) (configure
 	return configuredOrigin{former, movedBackend{former, current}}, err
 }
 
+// isRelocated reports whether reads of objectURL go to a moved prefix's current location.
+func (s *Set) isRelocated(objectURL string) bool {
+	found, _, _ := s.findOrigin(objectURL)
+	_, isMoved := found.(movedBackend)
+	return isMoved
+}
+
 func (b movedBackend) relocate(object location) location {
 	key := strings.TrimPrefix(strings.TrimPrefix(object.key, b.former.key), "/")
 	segments := strings.Split(object.escapedKey, "/")

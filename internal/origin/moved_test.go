@@ -1,10 +1,15 @@
 package origin
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestMovedPrefixResolvesToTheCurrentOne(t *testing.T) {
@@ -42,4 +47,13 @@ func TestResolvedURLKeepsTheSubmittedEscapes(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, current+expected, resolved)
 	}
+}
+
+func TestUploadInsideAMovedPrefixIsRefused(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	set, err := NewSet(SetConfig{URLs: []string{server.URL, server.URL + "/v1=" + server.URL}})
+	require.NoError(t, err)
+	_, err = set.CreateUpload(t.Context(), &pb.CreateUploadRequest{Dataset: "v1", Sha256: strings.Repeat("a", 64), Size: 1}, nil)
+	assert.ErrorContains(t, err, server.URL+"/v1/"+strings.Repeat("a", 64)+" lies inside the prefix OLD")
 }

@@ -66,6 +66,10 @@ func (s *Set) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest,
 func (s *Set) createAtFirstWritable(ctx context.Context, key string, request *pb.CreateUploadRequest, register RegisterFunc) (*pb.CreateUploadResponse, error) {
 	var refusals []string
 	for index, origin := range s.origins {
+		if objectURL := origin.prefix.join(key).String(); s.isRelocated(objectURL) {
+			refusals = append(refusals, objectURL+" lies inside the prefix OLD of an origin OLD=NEW, so it would be read from another URL")
+			continue
+		}
 		object, target, err := origin.selectTarget(ctx, origin.prefix.join(key), register)
 		if errors.Is(err, errReadOnly) {
 			refusals = append(refusals, err.Error())

@@ -190,7 +190,25 @@ type originObject struct {
 	progress io.Writer
 }
 
+// copyRange resumes a response that is interrupted after some progress, because a proxy
+// may limit the size or the duration of every response.
 func (o originObject) copyRange(output io.Writer, offset, length int64) error {
+	var outputErr error
+	countingOutput := writerFunc(func(data []byte) (count int, _ error) {
+		count, outputErr = output.Write(data)
+		offset, length = offset+int64(count), length-int64(count)
+		return count, outputErr
+	})
+	for {
+		startOffset := offset
+		err := o.copyResponse(countingOutput, offset, length)
+		if err == nil || outputErr != nil || offset == startOffset || length == 0 || origin.GetKind(err) != origin.KindTransient {
+			return err
+		}
+	}
+}
+
+func (o originObject) copyResponse(output io.Writer, offset, length int64) error {
 	body, err := o.client.OpenRange(o.ctx, o.url, origin.Range{Offset: offset, Length: length, ObjectSize: o.size})
 	if err != nil {
 		return err

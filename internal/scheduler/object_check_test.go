@@ -129,6 +129,9 @@ func TestRefusalWithoutAReadableObjectFailsNoChange(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, pb.ChangeState_CHANGE_STATE_PENDING, response.Change.State, response.Change.Error)
 	}
+	status, err := m.admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
+	require.NoError(t, err)
+	assert.NotEmpty(t, status.OriginProblem)
 }
 
 func TestRefusedObjectFailsItsChangeAlthoughTheReplacedOneIsRefusedToo(t *testing.T) {
@@ -174,4 +177,26 @@ func TestTricklingObjectsDoNotBlockOtherChecks(t *testing.T) {
 	request := addPatch(c.writeRowObject(50))
 	c.writeObject("50", `{"key": 50}`)
 	assert.Contains(t, c.waitForEnd(m, request).Error, "SHA-256")
+}
+
+func TestInterruptedObjectCheckResumes(t *testing.T) {
+	t.Parallel()
+	c, object := newCluster(t, "20s"), buildRow(1)
+	c.interceptOrigin = func(writer http.ResponseWriter, request *http.Request) bool {
+		var first, last int
+		if _, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last); err != nil {
+			return false
+		}
+		// Every response is cut after four bytes.
+		writer.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, last, len(object)))
+		writer.Header().Set("Content-Length", fmt.Sprint(last+1-first))
+		writer.WriteHeader(http.StatusPartialContent)
+		_, _ = writer.Write([]byte(object[first:min(first+4, last+1)]))
+		return true
+	}
+	c.startMembers(c.members...)
+	m := c.members[0]
+	c.createDatasets(m, "blocks")
+	c.startWorker(m.address, "worker")
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, c.waitForEnd(m, addPatch(c.writeRowObject(1))).State)
 }

@@ -333,3 +333,20 @@ func (l *leader) explainObjects(change *state.Change) string {
 	}
 	return ""
 }
+
+// explainUnreadableObject describes the oldest pending version whose checks fail repeatedly, or returns "".
+// An ambiguous refusal fails no change, so an operator has to act on it.
+func (l *leader) explainUnreadableObject() string {
+	const minFailureCount = 3
+	var oldest *state.Version
+	for version, task := range l.objects.tasks {
+		isFailing := version.Phase == state.Pending && task.lastError != "" && task.failureCount >= minFailureCount
+		if isFailing && (oldest == nil || version.ID < oldest.ID) && l.getNeededCheck(task) != checkNothing {
+			oldest = version
+		}
+	}
+	if oldest == nil {
+		return ""
+	}
+	return fmt.Sprintf("change %d stays pending until its object is readable, or it is cancelled: %s", oldest.Change.ID, l.objects.tasks[oldest].lastError)
+}

@@ -157,3 +157,11 @@ func assertObjectCheckAfterUpgrade(t *testing.T, holderAdopts bool) {
 	h.runFor(3 * time.Second)
 	assert.Equal(t, []uint64{1}, h.getStatus().GetWrongObjects())
 }
+
+func TestStatusWarnsOfAChangeWhoseObjectIsUnreadable(t *testing.T) {
+	h := newPatchedHarness(t)
+	h.answerChecksFor(30*time.Second, state.ObjectUnchecked, "status 404")
+	assert.Regexp(t, "change .* stays pending.*status 404", h.getStatus().GetOriginProblem())
+	h.answerChecksFor(10*time.Second, state.ObjectVerified, "")
+	assert.Empty(t, h.getStatus().GetOriginProblem())
+}

@@ -32,7 +32,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 	status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
 	status.LostCommits = c.state.DescribeLostCommits()
 	l.countNodes(status, now)
-	status.OriginProblem = l.planner.ExplainOrigin()
+	status.OriginProblem = cmp.Or(l.planner.ExplainOrigin(), l.explainUnreadableObject())
 	if status.GetAliveWorkers()+status.GetSuspectWorkers() > 0 {
 		status.WatermarkAgeSeconds = c.commitTimes.GetAgeAbove(c.state.Watermark(), now).Seconds()
 	}
