@@ -38,6 +38,10 @@ func (s nodeService) GetChunkSources(ctx context.Context, request *pb.GetChunkSo
 	if err != nil {
 		return nil, err
 	}
+	if request.GetPeersOnly() {
+		response.Url, response.PatchUrl = "", ""
+		return response, nil
+	}
 	return response, s.resolveURLs(ctx, response)
 }
 

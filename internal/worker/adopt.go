@@ -62,10 +62,13 @@ func (w *worker) offerLocalFiles() {
 		}
 	})
 	w.logger.Info("hashed the adopt directory", "directory", w.config.AdoptDirectory, "files", listing.ReadableFileCount, "unreadable", listing.UnreadableCount)
+	// The first search covers every hash, because the worker is not reconciled without its offeredBelow.
+	hasSearched := false
 	for heartbeatCount := 1; len(offers.byHash) > 0; {
 		delay := w.settings.Load().Cycle
-		offeredBelow, canOffer := w.offerHashes(offers, offers.listHashes(w.settings.Load().Migrating))
+		offeredBelow, canOffer := w.offerHashes(offers, offers.listHashes(!hasSearched || w.settings.Load().Migrating))
 		if offeredBelow > 0 {
+			hasSearched = true
 			w.runEvent(func(time.Duration) { w.core.SetOfferedBelow(offeredBelow) })
 		}
 		if canOffer {

@@ -3,13 +3,12 @@ package worker
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/origin"
-	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
 	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
 )
@@ -48,15 +47,18 @@ func (w *worker) describeCopy(held chunkstore.Copy) workercore.Copy {
 	return workercore.Copy{Version: held.Version, Size: held.Size, SHA256: w.store.GetSHA256(held.Version)}
 }
 
-// reportUnreadable returns true if the copy obstructs its own download, or has outlasted every query that could need it.
+// reportUnreadable returns true if the copy has outlasted every query that could need it.
 func (w *worker) reportUnreadable(verdict chunkstore.Verdict) (isDeletionDue bool) {
 	w.runEvent(func(now time.Duration) {
 		if w.store.IsUnreadable(verdict.Version) && w.core.CopyUnreadable(verdict.Version, now) {
 			w.logger.Error("a copy is unreadable, and no longer counts as a replica", "version", verdict.Version, "error", verdict.Err)
 		}
-		isDeletionDue = w.core.IsAssigned(verdict.Version)
+		if errors.Is(verdict.Err, fs.ErrNotExist) {
+			// Any other missing file is corruption, so this is a dangling link to an adopted file.
+			w.core.ReleaseUnreadableCharge(verdict.Version, now)
+		}
 	})
-	return isDeletionDue || time.Since(verdict.FailedAt) > w.settings.Load().Retention()
+	return time.Since(verdict.FailedAt) > w.settings.Load().Retention()
 }
 
 func (w *worker) discardReplaceableCopies(unreadable []chunkstore.Verdict) {
@@ -67,34 +69,25 @@ func (w *worker) discardReplaceableCopies(unreadable []chunkstore.Verdict) {
 	ctx, cancel := context.WithTimeout(w.ctx, timeout)
 	defer cancel()
 	for _, verdict := range unreadable {
-		canDiscard := w.store.CheckInodes(verdict.Version) == nil && w.fetcher.isReplaceable(ctx, verdict.Copy)
+		if w.store.CheckInodes(verdict.Version) != nil || !w.fetcher.isReplaceable(ctx, verdict.Copy) {
+			continue
+		}
 		w.runEvent(func(now time.Duration) {
-			switch {
-			case !w.store.IsUnreadable(verdict.Version):
-			case canDiscard && w.core.GetStatus().DiskError == "":
+			// Without contact, the answer may be that of an outdated scheduler or an empty cluster.
+			if status := w.core.GetStatus(); w.store.IsUnreadable(verdict.Version) && status.DiskError == "" && status.InContact {
 				w.discardCopy(verdict.Version, verdict.Err, now)
-			default:
-				w.core.FailObstructedDownload(verdict.Version, verdict.Err.Error(), now)
 			}
 		})
 	}
 	w.sourcesCheckedAt = time.Now()
 }
 
-// isReplaceable reports whether the version has left the catalog, or the origin or another worker has it.
+// isReplaceable reports whether the version has left the catalog, or has its floor on other workers.
+// The origin does not count, because only a download shows that its object is intact.
 func (f *fetcher) isReplaceable(ctx context.Context, held chunkstore.Copy) bool {
-	sources, err := f.schedulers.GetChunkSources(ctx, held.Version, 0)
-	if err != nil || held.Size == 0 {
-		return connect.CodeOf(err) == connect.CodeNotFound || held.Size == 0
+	holders, err := f.schedulers.GetChunkPeers(ctx, held.Version)
+	if err != nil {
+		return connect.CodeOf(err) == connect.CodeNotFound
 	}
-	canRead := func(client *origin.Client, url string) bool {
-		body, err := client.OpenRange(ctx, url, origin.Range{Length: 1, ObjectSize: held.Size})
-		return err == nil && body.Close() == nil
-	}
-	for _, peer := range f.listPeers(sources) {
-		if canRead(f.peers, "https://"+peer.Address+workerapi.GetVersionPath(held.Version)) {
-			return true
-		}
-	}
-	return canRead(f.origin, sources.GetUrl())
+	return holders.ReplicaFloor > 0 && len(f.listPeers(holders)) >= int(holders.ReplicaFloor)
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -102,4 +103,66 @@ func TestAdoptionOfAFormerDataDirectoryLosesNoReplica(t *testing.T) {
 		require.False(t, w.scheduler.copyRecord(w.name).hasReportedAbsence)
 		w.requireServes(1, data)
 	}
+}
+
+func TestUnreadableCopySurvivesTheDownloadOfAWrongObject(t *testing.T) {
+	w, data := startWithReplica(t)
+	require.NoError(t, os.WriteFile(filepath.Join(w.originDirectory, "1"), make([]byte, len(data)), 0o644))
+	restoreFile := obstructFile(t, w.getPath("chunks", 1))
+	w.waitUntilAbsent(1)
+	w.setState(1, stateAssigned)
+	w.waitForReport(func(report *pb.WorkerReport) bool { return len(report.Failures) > 0 })
+	restoreFile()
+	w.waitUntilComplete(1)
+	w.requireServes(1, data)
+	w.waitForStatus(func(status *Status) bool { return status.UsedBytes == int64(len(data)) })
+}
+
+func TestUnreadableCopyIsDeletedOnlyAtItsFloor(t *testing.T) {
+	f := newFixture(t)
+	f.scheduler.commitChange(func() {
+		f.scheduler.settings.GraceWindow, f.scheduler.settings.MaxQueryDuration, f.scheduler.replicaFloor = time.Second, time.Second, 2
+	})
+	f.addObject(1, 1000)
+	w := f.createWorker("alpha").startProcess()
+	w.placeReplica(1)
+	f.createWorker("beta").startProcess().placeReplica(1)
+	obstructFile(t, w.getPath("chunks", 1))
+	w.waitUntilAbsent(1)
+	isDeleted := func() bool { _, err := os.Lstat(w.getPath("chunks", 1)); return err != nil }
+	require.Never(t, isDeleted, 2*reviewInterval, 10*time.Millisecond)
+	f.scheduler.commitChange(func() { f.scheduler.replicaFloor = 1 })
+	w.waitUntil(isDeleted)
+}
+
+func TestDanglingLinkOccupiesNoCapacity(t *testing.T) {
+	f := newFixture(t)
+	w, data := f.createWorker("alpha"), f.addObject(1, 1000)
+	w.config.Capacity, w.config.AdoptDirectory = 1500, t.TempDir()
+	original := filepath.Join(w.config.AdoptDirectory, "chunk")
+	require.NoError(t, os.WriteFile(original, data, 0o644))
+	w.startProcess().placeReplica(1)
+	require.NoError(t, os.Remove(original))
+	w.waitUntilAbsent(1)
+	f.addObject(2, 1000)
+	w.placeReplica(2)
+	w.setState(2, stateDropping)
+	w.waitUntilAbsent(2)
+	w.placeReplica(1)
+	w.requireServes(1, data)
+}
+
+func TestWorkerReconcilesAfterOfferingEveryFileDuringTheHashing(t *testing.T) {
+	f := newFixture(t)
+	w := f.createWorker("alpha")
+	w.config.Capacity, w.config.AdoptDirectory = 1<<30, t.TempDir()
+	// Hashing this sparse file takes longer than the registration and a heartbeat interval.
+	const size, zerosSHA256 = 512 << 20, "9acca8e8c22201155389f65abbf6bc9723edc7384ead80503839f49dcc56d767"
+	original := filepath.Join(w.config.AdoptDirectory, "chunk")
+	require.NoError(t, os.WriteFile(original, nil, 0o644))
+	require.NoError(t, os.Truncate(original, size))
+	f.addData(1, nil, func(chunk *pb.ChunkSpec) { chunk.Size, chunk.Sha256, chunk.Root = size, zerosSHA256, "" })
+	w.setState(1, stateListed)
+	w.setState(2, stateListed)
+	w.startProcess().waitUntilAbsent(2)
 }

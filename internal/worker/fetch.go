@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ const (
 	fetchBufferSize = 32 << 10
 	// connectionWindow is what TCP's slow start reaches in five round trips.
 	connectionWindow = 256 << 10
+	// stalledLinkCycles exceeds the one cycle for which an exhausted budget silences a link.
+	stalledLinkCycles = 2
 
 	sourcePeer  = pb.TransferSource_TRANSFER_SOURCE_PEER
 	sourcePatch = pb.TransferSource_TRANSFER_SOURCE_PATCH
@@ -41,6 +44,7 @@ func (w *worker) Fetch(request workercore.FetchRequest) {
 	ctx := t.ctx
 	w.startFileTask(func() {
 		var result workercore.FetchResult
+		requestedAt := time.Since(w.startedAt)
 		err := w.fetchRange(ctx, t, request, &result)
 		source := enumname.Format(request.Source)
 		w.metrics.downloadedBytes.WithLabelValues(source).Add(float64(result.Received))
@@ -49,7 +53,11 @@ func (w *worker) Fetch(request workercore.FetchRequest) {
 		}
 		if err != nil {
 			classifyFetchError(&result, err, request.Source)
+			if !result.Rejected {
+				w.detectStalledLink(requestedAt)
+			}
 			t.sources.isCurrent.Store(false)
+			t.sources.areHoldersCurrent.Store(false)
 			w.metrics.fetchFailures.WithLabelValues(source).Inc()
 			if ctx.Err() == nil && result.Fault != workercore.FaultNoPeer {
 				w.fetchLog.Do(func() { w.logger.Warn("download failed", "version", request.Version, "source", source, "error", err) })
@@ -110,12 +118,23 @@ func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore
 	return err
 }
 
-// waitForPredecessor covers the ranges of an earlier process, which a stalled link can deliver
-// at any time until a new connection has crossed it. They may use the cycle that follows.
+// detectStalledLink follows an interrupted range. If no range has received a byte for
+// stalledLinkCycles, the link may still hold its bytes, and an idle connection does not show otherwise.
+func (w *worker) detectStalledLink(requestedAt time.Duration) {
+	silence := time.Since(w.startedAt) - max(requestedAt, time.Duration(w.lastReceivedAt.Load()))
+	if silence > stalledLinkCycles*w.settings.Load().Cycle {
+		w.fetcher.closeConnections()
+		w.resumeAt.Store(nil)
+	}
+}
+
+// waitForPredecessor covers the interrupted ranges of this or an earlier process, which a stalled link
+// can deliver at any time until a new connection has crossed it. They may use the cycle that follows.
 func (w *worker) waitForPredecessor(ctx context.Context) {
-	if w.hasInterruptedDownloads {
-		w.resumeAt.CompareAndSwap(nil, new(time.Now().Add(w.settings.Load().Cycle)))
-		ctxtime.Sleep(ctx, time.Until(*w.resumeAt.Load()))
+	resumeAt := new(time.Now().Add(w.settings.Load().Cycle))
+	w.resumeAt.CompareAndSwap(nil, resumeAt)
+	if delay := time.Until(*cmp.Or(w.resumeAt.Load(), resumeAt)); delay > 0 {
+		ctxtime.Sleep(ctx, delay)
 	}
 }
 
@@ -124,6 +143,9 @@ func (w *worker) storeRange(destination io.WriterAt, body io.Reader, request wor
 	defer fetchBuffers.Put(buffer)
 	for {
 		byteCount, readErr := body.Read(buffer[:])
+		if byteCount > 0 {
+			w.lastReceivedAt.Store(int64(time.Since(w.startedAt)))
+		}
 		if _, err := destination.WriteAt(buffer[:byteCount], request.Offset+received); err != nil {
 			return received, fmt.Errorf("%w: %w", errDisk, err)
 		}

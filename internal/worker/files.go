@@ -51,6 +51,10 @@ func (w *worker) Verify(request workercore.VerifyRequest) {
 			if root != nil {
 				w.core.RootComputed(root, now)
 			}
+			if err != nil && !w.store.HasCopy(request.Version) {
+				// The failure may have followed the deletion of an unreadable copy.
+				w.core.CopyCorrupted(request.Version, now)
+			}
 			w.core.VerifyFinished(request.Version, fault, message, now)
 		})
 	})

@@ -27,3 +27,11 @@ func TestWorkerRequestsOnlyResolvedURLs(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairFromAPeerNeedsNoResolvedURL(t *testing.T) {
+	holder, data := startWithReplica(t)
+	holder.scheduler.commitChange(func() { holder.scheduler.sourcesError = connect.NewError(connect.CodeFailedPrecondition, "no URL") })
+	w := holder.createWorker("beta").startProcess()
+	w.placeReplica(1)
+	w.requireServes(1, data)
+}

@@ -45,6 +45,7 @@ type scriptedScheduler struct {
 	orders       map[uint64]*pb.DownloadOrder
 	presignedURL string
 	sourcesError error
+	replicaFloor uint32
 }
 
 type workerRecord struct {
@@ -162,11 +163,11 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 func (s *scriptedScheduler) GetChunkSources(_ context.Context, request *pb.GetChunkSourcesRequest) (*pb.GetChunkSourcesResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sourcesError != nil {
+	if s.sourcesError != nil && !request.PeersOnly {
 		return nil, s.sourcesError
 	}
 	chunk := s.orders[request.Version].GetChunk()
-	response := &pb.GetChunkSourcesResponse{Url: cmp.Or(s.presignedURL, chunk.GetUrl()), PatchUrl: chunk.GetPatch().GetUrl()}
+	response := &pb.GetChunkSourcesResponse{Url: cmp.Or(s.presignedURL, chunk.GetUrl()), PatchUrl: chunk.GetPatch().GetUrl(), ReplicaFloor: s.replicaFloor}
 	for name, record := range s.workers {
 		if record.entries[request.Version].GetState() == stateListed {
 			response.Peers = append(response.Peers, &pb.RoutingWorker{Name: name, Address: record.spec.Address})

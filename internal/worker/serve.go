@@ -41,9 +41,19 @@ func getCaller(request *http.Request) pki.Identity {
 }
 
 func (w *worker) isRefused(version uint64, query workerapi.StaleQuery) bool {
+	w.waitForFirstHeartbeat()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.core.IsRefused(version, query, time.Since(w.startedAt))
+}
+
+// waitForFirstHeartbeat delays a stale query just after the start, because the assignment that
+// precedes the heartbeat names the versions that were replaced while the worker was down.
+func (w *worker) waitForFirstHeartbeat() {
+	const timeout, pollInterval = time.Second, 10 * time.Millisecond
+	for w.lastHeartbeatAt.Load() == 0 && time.Since(w.startedAt) < timeout {
+		time.Sleep(pollInterval)
+	}
 }
 
 func (w *worker) finishPeerUpload(byteCount int) {

@@ -49,6 +49,9 @@ type sourceCache struct {
 	// then raises skipCount, and so asks another scheduler.
 	isSignerSuspect atomic.Bool
 	skipCount       int
+	// holders is looked up separately, so that a URL that cannot be resolved hides no peer.
+	holders           *pb.GetChunkSourcesResponse
+	areHoldersCurrent atomic.Bool
 }
 
 func newFetcher(credentials *pki.Credentials, schedulers *controlstream.Client, proxy *url.URL) *fetcher {
@@ -73,15 +76,23 @@ func (f *fetcher) closeConnections() {
 	f.peers.HTTP.CloseIdleConnections()
 }
 
+// newLookupContext has the cancellation of ctx, but not the trace that times the range's request.
+func newLookupContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	lookupContext, cancel := context.WithCancel(context.Background())
+	stop := context.AfterFunc(ctx, cancel)
+	return lookupContext, func() {
+		stop()
+		cancel()
+	}
+}
+
 // refreshSources asks a scheduler unless cache is current. The caller holds cache.mutex.
 func (f *fetcher) refreshSources(ctx context.Context, cache *sourceCache, version uint64) error {
 	if cache.isCurrent.Load() {
 		return nil
 	}
-	// The call gets the cancellation of ctx, but not the trace that times the range's request.
-	lookupContext, cancel := context.WithCancel(context.Background())
+	lookupContext, cancel := newLookupContext(ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, cancel)()
 	if cache.isSignerSuspect.Swap(false) {
 		cache.skipCount++
 	}
@@ -173,10 +184,17 @@ func (f *fetcher) selectPeer(ctx context.Context, cache *sourceCache, request wo
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if err := f.refreshSources(ctx, cache, request.Version); err != nil {
-		return nil, err
+	if !cache.areHoldersCurrent.Load() {
+		lookupContext, cancel := newLookupContext(ctx)
+		defer cancel()
+		holders, err := f.schedulers.GetChunkPeers(lookupContext, request.Version)
+		if err != nil {
+			return nil, &origin.Error{Rejected: true, Err: err}
+		}
+		cache.holders = holders
+		cache.areHoldersCurrent.Store(true)
 	}
-	peers := f.listPeers(cache.known)
+	peers := f.listPeers(cache.holders)
 	if len(peers) == 0 {
 		return nil, &origin.Error{Rejected: true, Err: errNoPeer}
 	}

@@ -2,12 +2,17 @@ package worker
 
 import (
 	"bytes"
+	"context"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -189,4 +194,46 @@ func TestVanishedDirectoryIsReportedUntilItReturns(t *testing.T) {
 	w.waitForReport(func(report *pb.WorkerReport) bool { return report.DiskError == "" })
 	w.waitUntilAbsent(1)
 	w.placeReplica(3)
+}
+
+func TestErrorPageWithoutContentLengthIsAccessFailure(t *testing.T) {
+	f := newFixture(t)
+	f.interceptOrigin(func(writer http.ResponseWriter, _ *http.Request) bool {
+		_ = http.NewResponseController(writer).Flush()
+		_, _ = writer.Write(make([]byte, 2400))
+		return true
+	})
+	f.addObject(1, 1000)
+	f.addObject(2, 3000)
+	w := f.createWorker("alpha").startProcess()
+	w.setState(1, stateAssigned)
+	w.setState(2, stateAssigned)
+	for _, failure := range w.waitForReport(func(report *pb.WorkerReport) bool { return len(report.Failures) == 2 }).Failures {
+		assert.Equal(t, pb.FailureKind_FAILURE_KIND_ACCESS, failure.Kind, failure.Message)
+	}
+}
+
+func TestRangeAfterAStallWaitsOneCycleOnItsConnection(t *testing.T) {
+	f := newFixture(t)
+	const cycle = time.Second
+	f.scheduler.commitChange(func() { f.scheduler.settings.Cycle, f.scheduler.settings.HeartbeatInterval = cycle, cycle })
+	var requestCount atomic.Int32
+	var connectedAt atomic.Pointer[time.Time]
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) == 1 {
+			<-request.Context().Done()
+			return
+		}
+		assert.Greater(t, time.Since(*connectedAt.Load()), cycle/4)
+		f.serveOrigin(writer, request)
+	}))
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		connectedAt.Store(new(time.Now()))
+		return ctx
+	}
+	server.Start()
+	t.Cleanup(server.Close)
+	f.originURL = server.URL
+	f.addObject(1, 1000)
+	f.createWorker("alpha").startProcess().placeReplica(1)
 }

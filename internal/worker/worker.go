@@ -53,9 +53,10 @@ type worker struct {
 	saveRequests chan struct{}
 	// sourcesCheckedAt belongs to inspectCopies.
 	sourcesCheckedAt time.Time
-	// hasInterruptedDownloads means that the start has found partial files. No range is then requested before resumeAt.
-	hasInterruptedDownloads bool
-	resumeAt                atomic.Pointer[time.Time]
+	// No range is requested before resumeAt. It is nil while a link may hold interrupted ranges; see waitForPredecessor.
+	resumeAt atomic.Pointer[time.Time]
+	// lastReceivedAt is when a range last received a byte, on the core's clock.
+	lastReceivedAt atomic.Int64
 	// fetchLog and diskLog limit the log during an outage of the origin or the disk.
 	fetchLog, diskLog rate.Sometimes
 
@@ -121,7 +122,10 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	if err != nil {
 		return nil, err
 	}
-	w.startedAt, w.hasInterruptedDownloads = time.Now(), len(coreConfig.Partials) > 0
+	w.startedAt = time.Now()
+	if len(coreConfig.Partials) == 0 {
+		w.resumeAt.Store(new(w.startedAt))
+	}
 	w.core = workercore.New(coreConfig, w, 0)
 	for _, held := range coreConfig.Copies {
 		if store.IsUnreadable(held.Version) && w.core.CopyUnreadable(held.Version, 0) {

@@ -192,6 +192,9 @@ func (c *Core) GetChunkSources(id uint64) (*pb.GetChunkSourcesResponse, error) {
 		return nil, state.Errorf(state.NotFound, "version %d is neither pending, visible nor retained", id)
 	}
 	sources := &pb.GetChunkSourcesResponse{Url: version.URL}
+	if version.Dataset != nil {
+		sources.ReplicaFloor = uint32(version.Floor())
+	}
 	if version.Patch != nil {
 		sources.PatchUrl = version.Patch.URL
 	}

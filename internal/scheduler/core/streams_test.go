@@ -130,3 +130,19 @@ func TestOversizedSpecIsRefused(t *testing.T) {
 	require.ErrorContains(t, h.closed[0], "the spec has")
 	assert.Empty(t, h.getRecord(0).Spec.ProtoReflect().GetUnknown())
 }
+
+func TestFullAssignmentDatesCommitsFromBeforeARestart(t *testing.T) {
+	h := newHarness(t, 1)
+	number := h.commitNumber()
+	h.runFor(time.Minute)
+	h.restartFromCheckpoint()
+	h.sendReports()
+	var age time.Duration
+	for _, sample := range h.workers[0].lastAssignment.GetCommitAges() {
+		if sample.GetNumber() >= number {
+			age = max(age, time.Duration(sample.GetAgeNanoseconds()))
+		}
+	}
+	assert.Greater(t, age, 50*time.Second)
+	assert.LessOrEqual(t, age, time.Minute)
+}

@@ -65,7 +65,7 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 		stream.isSynchronized, stream.isUnregistered = false, false
 	}
 	if !stream.isSynchronized {
-		c.synchronizeWorker(stream)
+		c.synchronizeWorker(stream, now)
 	}
 	c.queueWorkerReport(report, now)
 }
@@ -102,7 +102,7 @@ func validateWorkerReport(report *pb.WorkerReport) error {
 
 // synchronizeWorker sends the full assignment once the stream's session is
 // registered, or tells the worker that it no longer is.
-func (c *Core) synchronizeWorker(stream *workerStream) {
+func (c *Core) synchronizeWorker(stream *workerStream, now time.Duration) {
 	stream.isSynchronized = false
 	if stream.session == 0 || stream.isUnregistered || c.state.Number() < max(stream.applied, stream.incarnation) {
 		return
@@ -112,6 +112,9 @@ func (c *Core) synchronizeWorker(stream *workerStream) {
 	case worker != nil && worker.Session == stream.session && (stream.incarnation == 0 || stream.incarnation == worker.Incarnation):
 		stream.isSynchronized, stream.incarnation = true, worker.Incarnation
 		for _, page := range c.state.BuildFullAssignment(worker) {
+			if !page.GetMorePages() {
+				page.CommitAges = c.listCommitAges(now)
+			}
 			c.sendAssignment(stream, page)
 		}
 	case stream.incarnation != 0:
@@ -120,12 +123,22 @@ func (c *Core) synchronizeWorker(stream *workerStream) {
 	}
 }
 
+// listCommitAges adds this process's own exact times to the committed ones, which survive its restart.
+func (c *Core) listCommitAges(now time.Duration) []*pb.CommitAge {
+	const maxSampleCount = 64
+	ages := c.state.ListCommitAges()
+	for number, committedAt := range c.commitTimes.IterateSamples(maxSampleCount) {
+		ages = append(ages, &pb.CommitAge{Number: number, AgeNanoseconds: int64(now - committedAt)})
+	}
+	return ages
+}
+
 func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
 	message.Restoring = c.state.IsRestoring()
 	c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Assignment{Assignment: message}})
 }
 
-func (c *Core) pushAssignments(commit *Commit) {
+func (c *Core) pushAssignments(commit *Commit, now time.Duration) {
 	// maxDeltaEntries keeps a delta below the message limit.
 	const maxDeltaEntries = 400
 	for _, delta := range commit.Assignments {
@@ -137,7 +150,7 @@ func (c *Core) pushAssignments(commit *Commit) {
 		if isRegistered && stream.isSynchronized && len(delta.Assignment.GetEntries()) <= maxDeltaEntries {
 			c.sendAssignment(stream, delta.Assignment)
 		} else {
-			c.synchronizeWorker(stream)
+			c.synchronizeWorker(stream, now)
 		}
 	}
 	if commit.SettingsChanged {
@@ -158,12 +171,12 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 	}
 }
 
-func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
+func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier, now time.Duration) {
 	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.state.IsRestoring()}
 	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
 	for _, stream := range c.workers.all {
 		if !stream.isSynchronized {
-			c.synchronizeWorker(stream)
+			c.synchronizeWorker(stream, now)
 		}
 		if stream.isSynchronized {
 			c.output.SendToWorker(stream.id, update)

@@ -26,6 +26,19 @@ func (s *State) GetExpiredNumber() uint64 {
 	return 0
 }
 
+// ListCommitAges samples the numbers of the retention, in ascending order.
+func (s *State) ListCommitAges() (ages []*pb.CommitAge) {
+	const samplesPerRetention = 64
+	width := max(int64(s.Retention()/samplesPerRetention), 1)
+	for index, sample := range s.commitTimes {
+		// The last sample of each interval covers the numbers of the others.
+		if index+1 == len(s.commitTimes) || s.commitTimes[index+1].GetElapsedNanoseconds()/width > sample.GetElapsedNanoseconds()/width {
+			ages = append(ages, &pb.CommitAge{Number: sample.GetNumber(), AgeNanoseconds: int64(s.elapsed) - sample.GetElapsedNanoseconds()})
+		}
+	}
+	return ages
+}
+
 func (s *State) countExpiredCommitTimes() int {
 	limit := int64(s.elapsed - s.Retention())
 	return sort.Search(len(s.commitTimes), func(i int) bool { return s.commitTimes[i].GetElapsedNanoseconds() > limit })

@@ -25,6 +25,12 @@ func (c *Client) GetChunkSources(ctx context.Context, version uint64, skipCount 
 		chunkschedv1connect.NodeServiceClient.GetChunkSources, &pb.GetChunkSourcesRequest{Version: version})
 }
 
+// GetChunkPeers is GetChunkSources without the URLs, whose resolution can fail.
+func (c *Client) GetChunkPeers(ctx context.Context, version uint64) (*pb.GetChunkSourcesResponse, error) {
+	return callSchedulers(ctx, c, 0, fmt.Sprintf("get the holders of version %d", version),
+		chunkschedv1connect.NodeServiceClient.GetChunkSources, &pb.GetChunkSourcesRequest{Version: version, PeersOnly: true})
+}
+
 // FindVersionsByHash asks each scheduler in turn, like GetChunkSources.
 func (c *Client) FindVersionsByHash(ctx context.Context, sha256 []string) (*pb.FindVersionsResponse, error) {
 	return callSchedulers(ctx, c, 0, "find versions by hash", chunkschedv1connect.NodeServiceClient.FindVersions, &pb.FindVersionsRequest{Sha256: sha256})

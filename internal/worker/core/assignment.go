@@ -61,6 +61,7 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	c.setRestoring(message.Restoring)
 	c.setApplied(message.Number, now)
 	if message.Full {
+		c.recordCommitAges(message.CommitAges, now)
 		c.removeOtherEntries(entries, hadAssignment)
 	}
 	for _, entry := range entries {

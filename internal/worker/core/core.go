@@ -90,6 +90,8 @@ type Core struct {
 	// sampleAt is when appliedTimes next takes a sample of highestNumber.
 	sampleAt     time.Duration
 	appliedTimes timeline.Timeline
+	// commitTimes holds the Assignment.commit_ages received.
+	commitTimes timeline.Timeline
 	// haveRefusalsChanged is cleared by TakeRefusals.
 	haveRefusalsChanged bool
 	stream              streamState

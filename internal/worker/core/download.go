@@ -189,6 +189,8 @@ func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now t
 		held.file, held.fingerprint = fileComplete, nodeprotocol.ComputeFingerprint(d.order.Chunk.Sha256)
 		c.contents.insert(held.fingerprint, version)
 		c.setPatchCharge(d, 0)
+		c.setShadowedCharge(&held, 0)
+		held.shadowed.file = fileNone
 	case d.restarting:
 		// The order lost its patch during the build, so d.method is not the one that failed.
 	case d.method != VerifyDownload:

@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // Refusals is what IsRefused needs after a restart.
@@ -13,6 +16,8 @@ type Refusals struct {
 	Versions []uint64 `json:"versions"`
 	// Applied is in ascending order of number.
 	Applied []AppliedSample `json:"applied"`
+	// Committed is like Applied, for the ages that schedulers have sent.
+	Committed []AppliedSample `json:"committed,omitempty"`
 }
 
 // AppliedSample says that the worker applied Number at least Age ago.
@@ -23,7 +28,28 @@ type AppliedSample struct {
 
 // IsRefused reports whether a stale query must not read a version; see workerapi.StaleQuery.
 func (c *Core) IsRefused(version uint64, query workerapi.StaleQuery, now time.Duration) bool {
-	return c.replicas[version].isRefusable && c.appliedTimes.GetNumberAt(now-query.Horizon) > query.Snapshot
+	superseding := c.appliedTimes.GetNumberAt(now - query.Horizon)
+	// A commit of a later epoch may be that of a restore that was still unfinished.
+	if committed := c.commitTimes.GetNumberAt(now - query.Horizon); nodeprotocol.GetEpoch(committed) == nodeprotocol.GetEpoch(query.Snapshot) {
+		superseding = max(superseding, committed)
+	}
+	return c.replicas[version].isRefusable && superseding > query.Snapshot
+}
+
+// recordCommitAges dates the commits that this worker has missed while it was down or disconnected.
+func (c *Core) recordCommitAges(ages []*pb.CommitAge, now time.Duration) {
+	for _, sample := range ages {
+		c.commitTimes.Insert(sample.Number, now-time.Duration(sample.AgeNanoseconds))
+		c.haveRefusalsChanged = true
+	}
+	c.commitTimes.Trim(now - c.settings.Retention() - c.settings.AttemptTimeout())
+}
+
+func listSamples(times *timeline.Timeline, now time.Duration) (samples []AppliedSample) {
+	for number, at := range times.All {
+		samples = append(samples, AppliedSample{number, now - at})
+	}
+	return samples
 }
 
 // TakeRefusals returns the value for the next Config, or nil if it has not changed since the last call.
@@ -42,9 +68,7 @@ func (c *Core) TakeRefusals(now time.Duration) *Refusals {
 		return refusals
 	}
 	slices.Sort(refusals.Versions)
-	for number, appliedAt := range c.appliedTimes.All {
-		refusals.Applied = append(refusals.Applied, AppliedSample{number, now - appliedAt})
-	}
+	refusals.Applied, refusals.Committed = listSamples(&c.appliedTimes, now), listSamples(&c.commitTimes, now)
 	return refusals
 }
 
@@ -62,6 +86,9 @@ func (c *Core) loadRefusals(refusals Refusals, takenAt time.Duration) {
 	}
 	for _, sample := range refusals.Applied {
 		c.appliedTimes.Record(sample.Number, takenAt-sample.Age)
+	}
+	for _, sample := range refusals.Committed {
+		c.commitTimes.Record(sample.Number, takenAt-sample.Age)
 	}
 }
 

@@ -25,6 +25,7 @@ type replica struct {
 	charge int64
 	// fingerprint identifies the SHA-256 of a complete copy.
 	fingerprint uint64
+	shadowed    shadowedCopy
 	state       pb.ReplicaState
 	file        fileState
 	replaced    bool
@@ -50,6 +51,7 @@ func (c *Core) setCharge(held *replica, charge int64) {
 // depends on it: deletions, the queue and the report. Every change of a replica
 // or a download ends here.
 func (c *Core) reconcile(version uint64, held replica) {
+	c.reconcileShadowedCopy(version, &held)
 	d := c.downloads[version]
 	assigned := held.state == stateAssigned
 	if assigned && c.diskError != "" && d.failure == nil {
@@ -136,10 +138,14 @@ func (c *Core) DeleteFinished(version uint64, now time.Duration) {
 // what is left of it. The result is false if the Core has no such copy of version.
 func (c *Core) CopyCorrupted(version uint64, now time.Duration) bool {
 	held := c.replicas[version]
-	if held.file != fileComplete && held.file != fileUnreadable {
+	switch {
+	case held.shadowed.file == fileComplete || held.shadowed.file == fileUnreadable:
+		c.abortReplacement(version, &held, fileDeleting)
+	case held.file == fileComplete || held.file == fileUnreadable:
+		c.beginDelete(version, &held, DeleteCorrupt)
+	default:
 		return false
 	}
-	c.beginDelete(version, &held, DeleteCorrupt)
 	c.reconcile(version, held)
 	c.finishEvent(now)
 	return true

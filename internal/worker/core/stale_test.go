@@ -61,3 +61,21 @@ func TestUnfinishedRestoreCausesNoRefusal(t *testing.T) {
 	h.sendHeartbeat(&pb.Heartbeat{Number: h.number})
 	assert.True(t, h.core.IsRefused(1, query, h.now))
 }
+
+func TestReplacementDuringDowntimeIsRefusedAtOnce(t *testing.T) {
+	h := newHarness(t, 1000, 1000)
+	h.addCopy(1, 10)
+	h.startWorker().setState(1, stateListed)
+	query := workerapi.NewStaleQuery(h.number, h.settings, 0)
+	full := h.commitEntry(&pb.AssignmentEntry{Version: 1, State: stateRetired, Replaced: true})
+	full.Full = true
+	isRefusedAfter := func(age time.Duration) bool {
+		full.CommitAges = []*pb.CommitAge{{Number: full.Number, AgeNanoseconds: int64(age)}}
+		h.sendAssignment(full)
+		return h.core.IsRefused(1, query, h.now)
+	}
+	assert.False(t, isRefusedAfter(query.Horizon-1))
+	assert.True(t, isRefusedAfter(query.Horizon))
+	assert.True(t, isRefusedAfter(0), "a lower age does not replace a higher one")
+	assert.Equal(t, []AppliedSample{{full.Number, query.Horizon}}, h.core.TakeRefusals(h.now).Committed)
+}

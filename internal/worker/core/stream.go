@@ -107,7 +107,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 // changeCluster follows a restore into the empty schedulers that this worker had joined.
 func (c *Core) changeCluster(clusterID string, now time.Duration) {
 	c.clusterID, c.highestNumber, c.sampledNumber, c.appliedTimes = clusterID, 0, 0, timeline.Timeline{}
-	c.hasCommittedSettings, c.revocations = false, revocationState{}
+	c.hasCommittedSettings, c.revocations, c.commitTimes = false, revocationState{}, timeline.Timeline{}
 	c.output.SaveCluster(clusterID, 0)
 	c.renewSession(now)
 }

@@ -84,8 +84,8 @@ func (s *Store) readResumeRecord(version uint64) resumeRecord {
 // OpenDownload starts or resumes the download of a version; Offset tells where.
 // Resuming rereads the bytes so far, which takes seconds for a large file.
 func (s *Store) OpenDownload(version uint64, order *pb.DownloadOrder) (*Partial, error) {
-	if s.HasCopy(version) {
-		return nil, fmt.Errorf("version %d: %w", version, ErrAlreadyHeld)
+	if err := s.checkWritable(version); err != nil {
+		return nil, err
 	}
 	p := &Partial{store: s, version: version, digest: newDigest(order), objectID: sha256.Sum256([]byte(strings.ToLower(order.Chunk.Sha256)))}
 	err := s.TrackOperation(p.openFile)

@@ -688,7 +688,9 @@ type Assignment struct {
 	// fields of its spec, so the worker registers again when it rises.
 	CommandVersion uint32 `protobuf:"varint,11,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
 	// A restore is in progress, so no gateway gets this number.
-	Restoring     bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Restoring bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// Samples of the commits within the retention. Set in the last page of a full assignment.
+	CommitAges    []*CommitAge `protobuf:"bytes,13,rep,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +809,66 @@ func (x *Assignment) GetRestoring() bool {
 	return false
 }
 
+func (x *Assignment) GetCommitAges() []*CommitAge {
+	if x != nil {
+		return x.CommitAges
+	}
+	return nil
+}
+
+// CommitAge says that number was committed at least age_nanoseconds ago.
+type CommitAge struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Number         uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	AgeNanoseconds int64                  `protobuf:"varint,2,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CommitAge) Reset() {
+	*x = CommitAge{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitAge) ProtoMessage() {}
+
+func (x *CommitAge) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitAge.ProtoReflect.Descriptor instead.
+func (*CommitAge) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CommitAge) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *CommitAge) GetAgeNanoseconds() int64 {
+	if x != nil {
+		return x.AgeNanoseconds
+	}
+	return 0
+}
+
 type AssignmentEntry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -823,7 +885,7 @@ type AssignmentEntry struct {
 
 func (x *AssignmentEntry) Reset() {
 	*x = AssignmentEntry{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +897,7 @@ func (x *AssignmentEntry) String() string {
 func (*AssignmentEntry) ProtoMessage() {}
 
 func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +910,7 @@ func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentEntry.ProtoReflect.Descriptor instead.
 func (*AssignmentEntry) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AssignmentEntry) GetVersion() uint64 {
@@ -913,7 +975,7 @@ type DownloadOrder struct {
 
 func (x *DownloadOrder) Reset() {
 	*x = DownloadOrder{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +987,7 @@ func (x *DownloadOrder) String() string {
 func (*DownloadOrder) ProtoMessage() {}
 
 func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1000,7 @@ func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadOrder.ProtoReflect.Descriptor instead.
 func (*DownloadOrder) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DownloadOrder) GetDataset() string {
@@ -1069,7 +1131,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1143,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1156,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WorkerReport) GetName() string {
@@ -1262,7 +1324,7 @@ type CopyRoot struct {
 
 func (x *CopyRoot) Reset() {
 	*x = CopyRoot{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1336,7 @@ func (x *CopyRoot) String() string {
 func (*CopyRoot) ProtoMessage() {}
 
 func (x *CopyRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1349,7 @@ func (x *CopyRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRoot.ProtoReflect.Descriptor instead.
 func (*CopyRoot) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CopyRoot) GetVersion() uint64 {
@@ -1324,7 +1386,7 @@ type WorkerFault struct {
 
 func (x *WorkerFault) Reset() {
 	*x = WorkerFault{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1398,7 @@ func (x *WorkerFault) String() string {
 func (*WorkerFault) ProtoMessage() {}
 
 func (x *WorkerFault) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1411,7 @@ func (x *WorkerFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerFault.ProtoReflect.Descriptor instead.
 func (*WorkerFault) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WorkerFault) GetWorker() uint32 {
@@ -1385,7 +1447,7 @@ type UnknownCopy struct {
 
 func (x *UnknownCopy) Reset() {
 	*x = UnknownCopy{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1459,7 @@ func (x *UnknownCopy) String() string {
 func (*UnknownCopy) ProtoMessage() {}
 
 func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1472,7 @@ func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownCopy.ProtoReflect.Descriptor instead.
 func (*UnknownCopy) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnknownCopy) GetVersion() uint64 {
@@ -1445,7 +1507,7 @@ type DownloadFailure struct {
 
 func (x *DownloadFailure) Reset() {
 	*x = DownloadFailure{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1519,7 @@ func (x *DownloadFailure) String() string {
 func (*DownloadFailure) ProtoMessage() {}
 
 func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1532,7 @@ func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadFailure.ProtoReflect.Descriptor instead.
 func (*DownloadFailure) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DownloadFailure) GetVersion() uint64 {
@@ -1511,7 +1573,7 @@ type DownloadProgress struct {
 
 func (x *DownloadProgress) Reset() {
 	*x = DownloadProgress{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1585,7 @@ func (x *DownloadProgress) String() string {
 func (*DownloadProgress) ProtoMessage() {}
 
 func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1598,7 @@ func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadProgress.ProtoReflect.Descriptor instead.
 func (*DownloadProgress) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DownloadProgress) GetVersion() uint64 {
@@ -1582,15 +1644,17 @@ func (x *DownloadProgress) GetWritten() int64 {
 }
 
 type GetChunkSourcesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Omits the URLs, so that the call does not depend on the origin or its credentials.
+	PeersOnly     bool `protobuf:"varint,2,opt,name=peers_only,json=peersOnly,proto3" json:"peers_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetChunkSourcesRequest) Reset() {
 	*x = GetChunkSourcesRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1666,7 @@ func (x *GetChunkSourcesRequest) String() string {
 func (*GetChunkSourcesRequest) ProtoMessage() {}
 
 func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1679,7 @@ func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetChunkSourcesRequest) GetVersion() uint64 {
@@ -1625,6 +1689,13 @@ func (x *GetChunkSourcesRequest) GetVersion() uint64 {
 	return 0
 }
 
+func (x *GetChunkSourcesRequest) GetPeersOnly() bool {
+	if x != nil {
+		return x.PeersOnly
+	}
+	return false
+}
+
 type GetChunkSourcesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An HTTP or HTTPS URL, presigned if the origin needs credentials.
@@ -1632,14 +1703,16 @@ type GetChunkSourcesResponse struct {
 	// Workers that hold a complete copy.
 	Peers []*RoutingWorker `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Like url, for the version's patch. Empty if it has none.
-	PatchUrl      string `protobuf:"bytes,3,opt,name=patch_url,json=patchUrl,proto3" json:"patch_url,omitempty"`
+	PatchUrl string `protobuf:"bytes,3,opt,name=patch_url,json=patchUrl,proto3" json:"patch_url,omitempty"`
+	// The replica floor of the version's dataset. Zero means unknown.
+	ReplicaFloor  uint32 `protobuf:"varint,4,opt,name=replica_floor,json=replicaFloor,proto3" json:"replica_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetChunkSourcesResponse) Reset() {
 	*x = GetChunkSourcesResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1724,7 @@ func (x *GetChunkSourcesResponse) String() string {
 func (*GetChunkSourcesResponse) ProtoMessage() {}
 
 func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1737,7 @@ func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetChunkSourcesResponse) GetUrl() string {
@@ -1688,6 +1761,13 @@ func (x *GetChunkSourcesResponse) GetPatchUrl() string {
 	return ""
 }
 
+func (x *GetChunkSourcesResponse) GetReplicaFloor() uint32 {
+	if x != nil {
+		return x.ReplicaFloor
+	}
+	return 0
+}
+
 type FindVersionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lower-case hexadecimal; at most nodeprotocol.MaxReportEntries.
@@ -1700,7 +1780,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1792,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1805,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -1753,7 +1833,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1845,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1858,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -1806,7 +1886,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1898,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1911,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -1861,7 +1941,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1953,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1966,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -1945,7 +2025,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2037,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2050,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -2081,7 +2161,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2173,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2186,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -2216,7 +2296,7 @@ type RevokedNames struct {
 
 func (x *RevokedNames) Reset() {
 	*x = RevokedNames{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2308,7 @@ func (x *RevokedNames) String() string {
 func (*RevokedNames) ProtoMessage() {}
 
 func (x *RevokedNames) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2321,7 @@ func (x *RevokedNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedNames.ProtoReflect.Descriptor instead.
 func (*RevokedNames) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokedNames) GetNames() []string {
@@ -2261,7 +2341,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2353,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2366,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2344,7 +2424,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2436,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2449,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2520,7 +2600,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2612,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2625,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2643,7 +2723,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2735,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2748,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -2751,7 +2831,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2843,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2856,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -2872,7 +2952,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2964,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2977,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -2958,7 +3038,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3050,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3063,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3056,7 +3136,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3148,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3161,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3137,7 +3217,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3229,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3242,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3187,7 +3267,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3279,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3292,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 type ProbeOriginRequest struct {
@@ -3225,7 +3305,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3317,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3330,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3268,7 +3348,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3360,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3373,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 type InspectWorkerRequest struct {
@@ -3308,7 +3388,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3400,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3413,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3365,7 +3445,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3457,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3470,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -3437,7 +3517,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"schedulers\x18\x05 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
 	"\x06update\"\x0e\n" +
-	"\fUnregistered\"\xbf\x03\n" +
+	"\fUnregistered\"\xfa\x03\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -3453,7 +3533,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rrevoked_nodes\x18\n" +
 	" \x03(\tR\frevokedNodes\x12'\n" +
 	"\x0fcommand_version\x18\v \x01(\rR\x0ecommandVersion\x12\x1c\n" +
-	"\trestoring\x18\f \x01(\bR\trestoring\"\xd3\x01\n" +
+	"\trestoring\x18\f \x01(\bR\trestoring\x129\n" +
+	"\vcommit_ages\x18\r \x03(\v2\x18.chunksched.v1.CommitAgeR\n" +
+	"commitAges\"L\n" +
+	"\tCommitAge\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12'\n" +
+	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\"\xd3\x01\n" +
 	"\x0fAssignmentEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12\x1a\n" +
@@ -3522,13 +3607,16 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x125\n" +
 	"\x06source\x18\x04 \x01(\x0e2\x1d.chunksched.v1.TransferSourceR\x06source\x12#\n" +
 	"\rtransfer_size\x18\x05 \x01(\x03R\ftransferSize\x12\x18\n" +
-	"\awritten\x18\x06 \x01(\x03R\awritten\"2\n" +
+	"\awritten\x18\x06 \x01(\x03R\awritten\"Q\n" +
 	"\x16GetChunkSourcesRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"|\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"peers_only\x18\x02 \x01(\bR\tpeersOnly\"\xa1\x01\n" +
 	"\x17GetChunkSourcesResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x122\n" +
 	"\x05peers\x18\x02 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\x05peers\x12\x1b\n" +
-	"\tpatch_url\x18\x03 \x01(\tR\bpatchUrl\"?\n" +
+	"\tpatch_url\x18\x03 \x01(\tR\bpatchUrl\x12#\n" +
+	"\rreplica_floor\x18\x04 \x01(\rR\freplicaFloor\"?\n" +
 	"\x13FindVersionsRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x03(\tR\x06sha256\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\"r\n" +
@@ -3707,7 +3795,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -3719,133 +3807,135 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*WorkerUpdate)(nil),            // 7: chunksched.v1.WorkerUpdate
 	(*Unregistered)(nil),            // 8: chunksched.v1.Unregistered
 	(*Assignment)(nil),              // 9: chunksched.v1.Assignment
-	(*AssignmentEntry)(nil),         // 10: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),           // 11: chunksched.v1.DownloadOrder
-	(*WorkerReport)(nil),            // 12: chunksched.v1.WorkerReport
-	(*CopyRoot)(nil),                // 13: chunksched.v1.CopyRoot
-	(*WorkerFault)(nil),             // 14: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),             // 15: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),         // 16: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),        // 17: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),  // 18: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil), // 19: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),     // 20: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),    // 21: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),            // 22: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),          // 23: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 24: chunksched.v1.GatewayUpdate
-	(*GatewayReport)(nil),           // 25: chunksched.v1.GatewayReport
-	(*RevokedNames)(nil),            // 26: chunksched.v1.RevokedNames
-	(*VersionReads)(nil),            // 27: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 28: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 29: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 30: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 31: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 32: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 33: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 34: chunksched.v1.LeaderTimers
-	(*BatchID)(nil),                 // 35: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 36: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 37: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 38: chunksched.v1.ProbeOriginResponse
-	(*InspectWorkerRequest)(nil),    // 39: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 40: chunksched.v1.InspectWorkerResponse
-	nil,                             // 41: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 42: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 43: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 44: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 45: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 46: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 47: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 48: chunksched.v1.WorkerSpec
-	(ChunkFormat)(0),                // 49: chunksched.v1.ChunkFormat
-	(TransferSource)(0),             // 50: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 51: google.protobuf.Duration
-	(*Dataset)(nil),                 // 52: chunksched.v1.Dataset
-	(Liveness)(0),                   // 53: chunksched.v1.Liveness
-	(ObjectState)(0),                // 54: chunksched.v1.ObjectState
+	(*CommitAge)(nil),               // 10: chunksched.v1.CommitAge
+	(*AssignmentEntry)(nil),         // 11: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),           // 12: chunksched.v1.DownloadOrder
+	(*WorkerReport)(nil),            // 13: chunksched.v1.WorkerReport
+	(*CopyRoot)(nil),                // 14: chunksched.v1.CopyRoot
+	(*WorkerFault)(nil),             // 15: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),             // 16: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),         // 17: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),        // 18: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),  // 19: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil), // 20: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),     // 21: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),    // 22: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),            // 23: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),          // 24: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),           // 25: chunksched.v1.GatewayUpdate
+	(*GatewayReport)(nil),           // 26: chunksched.v1.GatewayReport
+	(*RevokedNames)(nil),            // 27: chunksched.v1.RevokedNames
+	(*VersionReads)(nil),            // 28: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 29: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 30: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 31: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 32: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 33: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 34: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 35: chunksched.v1.LeaderTimers
+	(*BatchID)(nil),                 // 36: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 37: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 38: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 39: chunksched.v1.ProbeOriginResponse
+	(*InspectWorkerRequest)(nil),    // 40: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 41: chunksched.v1.InspectWorkerResponse
+	nil,                             // 42: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 43: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 44: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 45: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 46: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 47: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 48: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 49: chunksched.v1.WorkerSpec
+	(ChunkFormat)(0),                // 50: chunksched.v1.ChunkFormat
+	(TransferSource)(0),             // 51: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 52: google.protobuf.Duration
+	(*Dataset)(nil),                 // 53: chunksched.v1.Dataset
+	(Liveness)(0),                   // 54: chunksched.v1.Liveness
+	(ObjectState)(0),                // 55: chunksched.v1.ObjectState
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	43, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	44, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	12, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	13, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
 	9,  // 4: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
 	5,  // 5: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	10, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	44, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	43, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	45, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	11, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	46, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	47, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	30, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	19, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	48, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	15, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	16, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	17, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	13, // 21: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
-	14, // 22: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	26, // 23: chunksched.v1.WorkerReport.former_revocations:type_name -> chunksched.v1.RevokedNames
-	49, // 24: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 25: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 26: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	50, // 27: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	30, // 28: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	22, // 29: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	11, // 30: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 31: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	25, // 32: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	3,  // 33: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	28, // 34: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	5,  // 35: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	4,  // 36: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	27, // 37: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	51, // 38: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	14, // 39: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	14, // 40: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	26, // 41: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
-	14, // 42: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	43, // 43: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	52, // 44: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	30, // 45: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	31, // 46: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	29, // 47: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	49, // 48: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	53, // 49: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	49, // 50: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	35, // 51: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	12, // 52: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	25, // 53: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	33, // 54: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	54, // 55: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	49, // 56: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	41, // 57: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	42, // 58: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	46, // 59: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	22, // 60: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 61: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	23, // 62: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	18, // 63: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	20, // 64: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	32, // 65: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	37, // 66: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	39, // 67: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 68: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	24, // 69: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	19, // 70: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	21, // 71: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	36, // 72: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	38, // 73: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	40, // 74: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	68, // [68:75] is the sub-list for method output_type
-	61, // [61:68] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	11, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	45, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	44, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	10, // 11: chunksched.v1.Assignment.commit_ages:type_name -> chunksched.v1.CommitAge
+	46, // 12: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	12, // 13: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	47, // 14: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	48, // 15: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	31, // 16: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	20, // 17: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	49, // 18: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	16, // 19: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	17, // 20: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	18, // 21: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	14, // 22: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
+	15, // 23: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	27, // 24: chunksched.v1.WorkerReport.former_revocations:type_name -> chunksched.v1.RevokedNames
+	50, // 25: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 26: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 27: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	51, // 28: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	31, // 29: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	23, // 30: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	12, // 31: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 32: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	26, // 33: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	3,  // 34: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	29, // 35: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	5,  // 36: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	4,  // 37: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	28, // 38: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	52, // 39: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	15, // 40: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	15, // 41: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	27, // 42: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
+	15, // 43: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	44, // 44: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	53, // 45: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	31, // 46: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	32, // 47: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	30, // 48: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	50, // 49: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	54, // 50: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	50, // 51: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	36, // 52: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	13, // 53: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	26, // 54: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	34, // 55: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	55, // 56: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	50, // 57: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	42, // 58: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	43, // 59: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	47, // 60: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	23, // 61: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 62: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	24, // 63: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	19, // 64: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	21, // 65: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	33, // 66: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	38, // 67: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	40, // 68: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 69: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	25, // 70: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	20, // 71: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	22, // 72: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	37, // 73: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	39, // 74: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	41, // 75: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	69, // [69:76] is the sub-list for method output_type
+	62, // [62:69] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -3865,24 +3955,24 @@ func file_chunksched_v1_node_proto_init() {
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[21].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[22].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[22].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[23].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[26].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
