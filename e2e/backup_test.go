@@ -3,6 +3,7 @@ package e2e
 import (
 	"net/http"
 	"os"
+	"path"
 	"strings"
 	"testing"
 	"time"
@@ -46,6 +47,7 @@ func TestEmptySchedulersDoNotPassForTheLostCluster(t *testing.T) {
 	w.startNode(&gateway)
 	waitUntil(t, "status names the cause", func() bool { return strings.Contains(w.runCommand("status"), "restore a backup") })
 	assert.Contains(t, w.runFailingCommand("backup newest.backup"), "these schedulers have no chunks")
+	assert.Contains(t, w.runFailingCommand("node revoke gateway-1"), "these schedulers have no chunks")
 	time.Sleep(time.Second)
 	status, _ := fetchMonitoring(gateway, "/readyz")
 	assert.Equal(t, http.StatusServiceUnavailable, status)
@@ -107,4 +109,42 @@ func TestRestoreIsRefusedWhileASchedulerIsOutdated(t *testing.T) {
 	w.loseSchedulerDisks(dev)
 	w.runCommand("leader transfer scheduler-1")
 	assert.Contains(t, w.runFailingCommand("restore cluster.backup"), "upgrade all three schedulers")
+}
+
+func TestBackupKeepsAFileWithChangesThatARestoreDiscarded(t *testing.T) {
+	w := newWorkspace(t)
+	w.startWithRows(1, 1, "heartbeat_interval=1s")
+	w.runCommand("backup earlier.backup")
+	w.putRows(100, 1)
+	w.runCommand("backup periodic.backup")
+	for range 2 {
+		w.runCommand("restore earlier.backup")
+		require.Contains(t, w.runFailingCommand("backup periodic.backup"), "discarded in a restore")
+		w.runCommand("backup earlier.backup")
+	}
+	w.runCommand("backup periodic.backup --force")
+	w.runCommand("backup periodic.backup")
+}
+
+func TestRestoreAcceptsAnObjectThatWasRepairedAfterTheBackup(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, shortRetention)
+	objectPath := w.getPath("cluster/data/origin/objects/events", path.Base(w.listChunks()[0].URL))
+	content, err := os.ReadFile(objectPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(objectPath, make([]byte, len(content)), 0o600))
+	worker := dev.getNode("worker-1")
+	killNode(t, worker)
+	require.NoError(t, os.RemoveAll(worker.DataDirectory))
+	w.startNode(&worker)
+	waitUntil(t, "status warns", func() bool { return strings.Contains(w.runCommand("status"), "missing or wrong for 1 version") })
+	w.runCommand("backup cluster.backup")
+	assert.Contains(t, w.runFailingCommand("restore cluster.backup"), "the object has other contents")
+	require.NoError(t, os.WriteFile(objectPath, content, 0o600))
+	w.runCommand("restore cluster.backup")
+	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
+	waitUntil(t, "the chunk is served", func() bool {
+		rows, _, _ := w.tryCommand("query events")
+		return rows == string(content)
+	})
 }

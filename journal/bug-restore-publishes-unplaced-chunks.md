@@ -6,10 +6,10 @@
 
 **Cause.** The restore waited only for the inventories of the backup's workers, and ordered no download.
 
-**Fix.** It now downloads each chunk that has less than half of its floor, all first copies before any second. It ends when those have their floor, or one copy each and no further progress. At three replicas and 75% fill, the free space equals one copy of the whole catalog. On fuller disks, `resume deletions` lets it drop all but one copy of discarded versions. If the fleet cannot hold one copy of both catalogs, no order of steps serves both: the restore then waits for workers, or ends after `resume deletions`.
+**Fix.** It now downloads each chunk that has less than half of its floor, all first copies before any second. It ends when those have their floor. At three replicas and 75% fill, the free space equals one copy of the whole catalog. For fuller disks, see [the removal of early drops](bug-restore-drops-listed-copies.md).
 
 A long restore exposed another fault: the discarded copies' retention ran from their inventory, while gateways still read them. It now starts at the first snapshot.
 
 **Cost.** Changes and starting gateways wait for those downloads.
 
-**Tests.** `TestRestorePublishesOnlyPlacedChunks`, `TestRestoreAtThreeQuartersFillPlacesEveryChunkWithoutADeletion`, `TestRestoreOnFullDisksReclaimsOnlySurplusCopies`, `TestRetentionOfDiscardedCopiesStartsAtTheEndOfTheRestore`, `TestRestoreWithoutWorkersEndsOnlyByAnOperator`.
+**Tests.** `TestRestorePublishesOnlyPlacedChunks`, `TestRestoreAtThreeQuartersFillPlacesEveryChunkWithoutADeletion`, `TestRetentionOfDiscardedCopiesStartsAtTheEndOfTheRestore`, `TestRestoreWithoutWorkersEndsOnlyByAnOperator`.

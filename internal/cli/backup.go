@@ -13,7 +13,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/protocol/describe"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -26,7 +25,7 @@ func newBackupCommand() *cobra.Command {
 		Example: "  chunksched backup cluster.backup",
 		Args:    requireArguments("FILE"),
 	}
-	isForced := command.Flags().Bool("force", false, "replace a backup of another cluster, or a later one")
+	isForced := command.Flags().Bool("force", false, "replace a backup of another cluster, or one with changes that the cluster lacks")
 	return bindClientCommand(command, func(call invocation) error {
 		path, err := resolveBackupPath(call.arguments[0])
 		if err != nil {
@@ -83,7 +82,7 @@ func resolveBackupPath(path string) (string, error) {
 	return resolveBackupPath(directory + target)
 }
 
-// checkReplacement protects the backup at path from schedulers that have lost their disks.
+// checkReplacement protects the backup at path from schedulers that have lost their disks, or have restored an earlier backup.
 func checkReplacement(path, replacementPath string) error {
 	former, formerErr := readBackupHeader(path)
 	replacement, err := readBackupHeader(replacementPath)
@@ -93,8 +92,9 @@ func checkReplacement(path, replacementPath string) error {
 	case former.GetClusterId() != replacement.GetClusterId():
 		return fmt.Errorf("%s is a backup of cluster %q, and this is cluster %q: restore it if the schedulers have lost their disks, or use another file or --force",
 			path, former.GetClusterId(), replacement.GetClusterId())
-	case !nodeprotocol.HasReached(replacement.GetNumber(), former.GetNumber()) && !nodeprotocol.IsAbandoned(former.GetNumber(), replacement.GetNumber()):
-		return fmt.Errorf("%s is a backup of snapshot %d, and the cluster has the earlier snapshot %d: use another file or --force", path, former.GetNumber(), replacement.GetNumber())
+	case !state.ContainsCommit(replacement, former.GetNumber()):
+		return fmt.Errorf("%s is a backup of snapshot %d, which the cluster, at snapshot %d, has lost or discarded in a restore: use another file or --force",
+			path, former.GetNumber(), replacement.GetNumber())
 	}
 	return nil
 }
@@ -121,7 +121,7 @@ deletions stay paused until 'chunksched resume deletions'.`,
 		Example: "  chunksched restore cluster.backup",
 		Args:    requireArguments("FILE"),
 	}
-	isForced := command.Flags().Bool("force", false, "replace another cluster's datasets, and accept chunks whose objects cannot be found")
+	isForced := command.Flags().Bool("force", false, "replace another cluster's datasets, and accept chunks that cannot be downloaded")
 	return bindClientCommand(command, func(call invocation) error {
 		restoreBackup := call.client.Restore
 		if *isForced {

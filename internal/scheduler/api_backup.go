@@ -84,7 +84,7 @@ func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.Sche
 		return nil, err
 	}
 	header := bytes.NewBufferString(optionsPrefix)
-	if _, err := protodelim.MarshalTo(header, &pb.RestoreOptions{UnixMilliseconds: time.Now().UnixMilli(), MissingVersions: missingVersions}); err != nil {
+	if _, err := protodelim.MarshalTo(header, &pb.RestoreOptions{UnixMilliseconds: time.Now().UnixMilli(), MissingVersions: missingVersions, Force: upload.last.GetForce()}); err != nil {
 		return nil, err
 	}
 	if err := checkOrder(); err != nil {

@@ -77,6 +77,11 @@ func (s *server) authorizeCaller(next connect.ServerFunc) connect.ServerFunc {
 				return connect.Errorf(connect.CodeInvalidArgument, "invalid header %s %.200q", callerHeader, header)
 			}
 		}
+		if rule := apiRules[spec.Procedure]; caller.Role == pki.RoleAdmin && !rule.isReadOnly && !rule.isLocal {
+			if err := s.awaitRevocations(ctx, spec.Procedure == api.SchedulerServiceRevokeNodeProcedure); err != nil {
+				return err
+			}
+		}
 		switch {
 		case s.credentials.IsRevoked(caller.Name):
 			// The forwarding scheduler may not have applied the revocation yet.
@@ -85,9 +90,9 @@ func (s *server) authorizeCaller(next connect.ServerFunc) connect.ServerFunc {
 			return connect.Errorf(connect.CodePermissionDenied, "%s may not call %s", caller, spec.Procedure)
 		case spec.Schema == nil:
 			return connect.Errorf(connect.CodeUnimplemented, "unknown procedure %.200q", spec.Procedure)
-		case caller.Role == pki.RolePublisher && s.isRestoring():
+		case caller.Role == pki.RolePublisher && s.mayLackRevocations():
 			// The caller may have been revoked after the backup.
-			return connect.NewError(connect.CodeUnavailable, "a restore is in progress")
+			return connect.NewError(connect.CodeUnavailable, "a restore is in progress: `status` shows what it waits for")
 		}
 		return next(context.WithValue(ctx, callerKey{}, caller), spec, stream)
 	}

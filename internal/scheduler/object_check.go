@@ -135,6 +135,10 @@ func (s *server) readObject(check schedulercore.ObjectCheck, report *pb.ObjectRe
 		}
 		return len(data), s.backgroundReads.WaitN(ctx, len(data))
 	})
+	if check.Version == 0 {
+		// The core has not started this check, so it holds no slot.
+		return verifyContents(object, check, progress, report)
+	}
 	return verifyContents(object, check, io.MultiWriter(progress, s.newRateMonitor(check.Version, rateIntervalCycles*s.getSettings().Cycle)), report)
 }
 

@@ -2,18 +2,23 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/origin"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file refuses a restore that would lose data. It runs before the proposal: a refusal
@@ -81,11 +86,14 @@ func (s *server) checkRestoredObject(ctx context.Context, version *state.Version
 	if err := s.origins.CheckURL(version.URL); err != nil {
 		return true, err
 	}
-	if version.Object == state.ObjectWrong {
-		return true, fmt.Errorf("%s was missing or wrong at the time of the backup", version.URL)
-	}
+	// The size cannot show that an object was repaired after the backup.
+	check := schedulercore.ObjectCheck{ReadsContents: version.Object == state.ObjectWrong, IsPublished: true}
+	check.Spec, check.KeyField = version.ToSpec(), version.Dataset.KeyField
 	for attempt := 1; ; attempt++ {
-		err := s.checkObjectSize(version.ToSpec())
+		err := s.readObject(check, &pb.ObjectReport{})
+		if errors.Is(err, errOtherContents) || format.IsInvalid(err) {
+			return true, err
+		}
 		// Without the permission to list a bucket, S3 answers 403 for a missing object.
 		if kind := origin.GetKind(err); err == nil || kind == origin.KindObject || kind == origin.KindAccess {
 			return err != nil, err
@@ -96,8 +104,26 @@ func (s *server) checkRestoredObject(ctx context.Context, version *state.Version
 	}
 }
 
-func (s *server) isRestoring() bool {
+func (s *server) mayLackRevocations() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.machine.State().IsRestoring()
+	return s.machine.State().IsRestoring() || s.machine.State().AreRevocationsUnknown()
+}
+
+// awaitRevocations delays an administrator's call until the leader can tell whether the caller is revoked.
+// Schedulers that await a restore cannot, so they refuse a revocation, which would be permanent.
+func (s *server) awaitRevocations(ctx context.Context, isRevocation bool) error {
+	for {
+		mustDelay, err := readLocal(s, func(now time.Duration) (bool, error) {
+			return s.core.MustDelayCall(isRevocation, now), s.core.CheckNotAwaitingRestore(now)
+		})
+		switch {
+		case err != nil && isRevocation:
+			return connect.NewError(connect.CodeFailedPrecondition, err.Error())
+		case !mustDelay:
+			return nil
+		case !ctxtime.Sleep(ctx, leaderPollInterval):
+			return connect.NewError(connect.CodeUnavailable, "the nodes have not yet reported their revocations")
+		}
+	}
 }

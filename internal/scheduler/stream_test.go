@@ -144,10 +144,10 @@ func TestStreamProtocolErrors(t *testing.T) {
 	assertCode(t, connect.CodeUnavailable, drainStream(replaced.Receive), "another stream")
 	assertCode(t, connect.CodeDeadlineExceeded, drainStream(silent.Receive), "no Hello")
 
-	// This is last, because the empty cluster then starts no gateway.
+	// This uses another scheduler, which then ends the streams of its gateways.
 	foreign := newHello()
 	foreign.ClusterId = "other"
-	assertCode(t, connect.CodeFailedPrecondition, drainStream(c.openGatewayStream(m, "foreign", foreign).Receive), `"other"`)
+	assertCode(t, connect.CodeFailedPrecondition, drainStream(c.openGatewayStream(c.members[1], "foreign", foreign).Receive), `"other"`)
 
 	m.stop()
 	assertCode(t, connect.CodeUnavailable, drainStream(current.Receive), "shutting down")

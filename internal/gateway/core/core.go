@@ -210,6 +210,10 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome) error {
 	if version := welcome.GetProtocolVersion(); version < nodeprotocol.MinProtocolVersion {
 		return fmt.Errorf("scheduler has protocol version %d, expected at least %d", version, nodeprotocol.MinProtocolVersion)
 	}
+	if welcome.GetAwaitsRestore() && c.current.VersionCount() == 0 {
+		c.changeCluster(c.storedClusterID)
+		return fmt.Errorf("cluster %q has no chunks, and its schedulers await a restore", welcome.ClusterId)
+	}
 	if c.clusterID != "" && welcome.ClusterId != c.clusterID {
 		if c.current.VersionCount() > 0 {
 			return fmt.Errorf("scheduler belongs to cluster %q, expected %q", welcome.ClusterId, c.clusterID)

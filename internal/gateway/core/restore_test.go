@@ -37,3 +37,14 @@ func TestGatewayReportsItsRevocationsUntilAHeartbeat(t *testing.T) {
 	h.advanceTime(heartbeatInterval)
 	assert.Nil(t, h.getLastReport().GetFormerRevocations())
 }
+
+func TestGatewayDiscardsTheSnapshotOfAClusterThatAwaitsARestore(t *testing.T) {
+	initial, _ := advanceSnapshot(t, snapshot.Empty(), &pb.SnapshotDelta{})
+	h := newServingHarness(initial)
+	require.NotNil(t, h.View().Snapshot)
+	h.StreamOpened(0)
+	h.Receive(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{ProtocolVersion: 1, ClusterId: "cluster", AwaitsRestore: true}}}, 0)
+	assert.Nil(t, h.View().Snapshot)
+	h.connect("restored")
+	assert.Empty(t, h.hello.ClusterId)
+}

@@ -39,6 +39,8 @@ type changeTracker struct {
 	unresolved map[uint64]*trackedChange
 	// versions is indexed by the epoch of a version ID, and then by its low bits.
 	versions [][]submittedVersion
+	// firstIDs holds the ID at index 0 of each epoch, because a restore starts its IDs from the clock.
+	firstIDs []uint64
 	// unserved holds the resolved changes that a gateway does not serve yet, in
 	// commit order. The first servingCount gateways serve the first of them.
 	unserved     []*trackedChange
@@ -64,14 +66,10 @@ func (t *changeTracker) isResolved(change *scenario.Change) bool {
 
 // getVersion returns the zero value for an ID that no submission was given.
 func (t *changeTracker) getVersion(id uint64) submittedVersion {
-	if epoch, index := splitVersionID(id); epoch < len(t.versions) && index < len(t.versions[epoch]) {
-		return t.versions[epoch][index]
+	if epoch := int(nodeprotocol.GetEpoch(id)); epoch < len(t.versions) && id-t.firstIDs[epoch] < uint64(len(t.versions[epoch])) {
+		return t.versions[epoch][id-t.firstIDs[epoch]]
 	}
 	return submittedVersion{}
-}
-
-func splitVersionID(id uint64) (epoch, index int) {
-	return int(nodeprotocol.GetEpoch(id)), int(uint32(id))
 }
 
 func extendSlice[T any](items []T, length int) []T {
@@ -79,8 +77,12 @@ func extendSlice[T any](items []T, length int) []T {
 }
 
 func (t *changeTracker) addVersions(firstID uint64, chunks []scenario.Chunk) {
-	epoch, first := splitVersionID(firstID)
-	t.versions = extendSlice(t.versions, epoch+1)
+	epoch := int(nodeprotocol.GetEpoch(firstID))
+	t.versions, t.firstIDs = extendSlice(t.versions, epoch+1), extendSlice(t.firstIDs, epoch+1)
+	if len(t.versions[epoch]) == 0 && epoch > 0 {
+		t.firstIDs[epoch] = firstID
+	}
+	first := int(firstID - t.firstIDs[epoch])
 	t.versions[epoch] = extendSlice(t.versions[epoch], first+len(chunks))
 	for index, chunk := range chunks {
 		t.versions[epoch][first+index] = submittedVersion{size: chunk.Size, object: uint32(chunk.Object), content: uint32(chunk.Content)}

@@ -97,7 +97,6 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 	for _, changed := range commit.Assignments {
 		c.checkRecords(c.s.workersByName[changed.Worker.Name], changed.Assignment)
 	}
-	c.checkReclaimedCopies(commit)
 	c.checkListings(previous, delta)
 	c.checkVisibility(previous, delta)
 }

@@ -190,7 +190,7 @@ func (l *replicatedLog) restoreReplica(entryCount int) replica {
 	restored := l.decodeState(l.base)
 	for _, entry := range l.entries[:entryCount] {
 		if entry.backup != nil {
-			restored = l.decodeBackup(entry.backup, restored)
+			restored = l.decodeBackup(entry, restored)
 		} else {
 			restored.Apply(entry.term, entry.command)
 		}

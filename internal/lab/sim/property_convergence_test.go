@@ -95,11 +95,14 @@ func (c *testCluster) listRunningWorkers() []*workerHost {
 // findUnfinishedWork returns an errNoCapacity only if nothing else is unfinished.
 func (c *testCluster) findUnfinishedWork() error {
 	space := c.measureSpace()
-	if len(space) == 0 {
-		return fmt.Errorf("%w: no worker is running", errNoCapacity)
+	if c.log.leader != nil && c.getState().IsRestoring() && len(c.listRunningWorkers()) == 0 {
+		return fmt.Errorf("%w: the restore has no worker", errNoCapacity)
 	}
 	if c.log.leader == nil || c.getState().IsRestoring() || c.publisher.call != nil {
 		return errors.New("the schedulers accept no changes")
+	}
+	if len(space) == 0 {
+		return fmt.Errorf("%w: no worker is running", errNoCapacity)
 	}
 	var shortage error
 	for _, err := range slices.Concat(c.checkWorkers(), c.checkChunks(space), c.checkChanges(space)) {

@@ -123,5 +123,6 @@ func (c *testCluster) takeBackup() []byte {
 }
 
 func (c *testCluster) restoreBackup(backup []byte) {
-	c.log.propose(c.log.leader, &logEntry{backup: backup})
+	options := &pb.RestoreOptions{UnixMilliseconds: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(c.now).UnixMilli()}
+	c.log.propose(c.log.leader, &logEntry{backup: backup, restoreOptions: options})
 }

@@ -14,8 +14,8 @@ import (
 // This file models the restore of a backup under live nodes. A restore is a log
 // entry, and its Commit has no Command.
 
-func (l *replicatedLog) decodeBackup(backup []byte, current *state.State) *state.State {
-	restored, err := state.DecodeBackup(bytes.NewReader(backup), current)
+func (l *replicatedLog) decodeBackup(entry *logEntry, current *state.State) *state.State {
+	restored, err := state.DecodeBackupWithOptions(bytes.NewReader(entry.backup), current, entry.restoreOptions)
 	if err != nil {
 		l.s.abort(fmt.Errorf("decode a backup: %w", err))
 		return current
@@ -28,7 +28,7 @@ func (p *schedulerProcess) applyEntry(entry *logEntry) *schedulercore.Commit {
 	if entry.backup == nil {
 		return p.machine.Apply(entry.term, entry.command)
 	}
-	p.replica = newReplica(p.s.log.decodeBackup(entry.backup, p.state))
+	p.replica = newReplica(p.s.log.decodeBackup(entry, p.state))
 	p.scheduler.ReplaceMachine(p.machine, p.readClock())
 	return &schedulercore.Commit{Result: &state.Result{}, Snapshot: p.machine.Snapshot()}
 }
@@ -53,28 +53,6 @@ func (c *checker) observeRestore(restored replica) {
 		c.observeDelta(page)
 	}
 	c.rewindChanges()
-}
-
-// checkReclaimedCopies ends the retention of a copy that a restore drops for lack of space. That
-// needs resumed deletions, a chunk without a replica, and another copy of the discarded version.
-func (c *checker) checkReclaimedCopies(commit *schedulercore.Commit) {
-	if !c.newestState.IsRestoring() {
-		return
-	}
-	for _, operation := range commit.Command.GetCycle().GetOperations() {
-		if operation.Kind != state.OpDrop || slices.Contains(commit.Skipped, operation) {
-			continue
-		}
-		hasUnplacedChunk := false
-		for chunk := range c.newest.Versions() {
-			hasUnplacedChunk = hasUnplacedChunk || isVisible(chunk) && c.newestState.Version(chunk.Version).CountEligible(state.Listed) == 0
-		}
-		hasOtherCopy := slices.ContainsFunc(c.newestState.Version(operation.Version).Replicas, func(replica state.Replica) bool { return replica.State == state.Retired })
-		if !hasUnplacedChunk || !hasOtherCopy || c.newest.Version(operation.Version) != nil || c.s.settings.AreDeletionsPaused() {
-			c.addViolation("P1", "a restore dropped a copy of version %d that was not surplus, or without need", operation.Version)
-		}
-		delete(c.workersByID[operation.Worker].audit.retainedUntil, operation.Version)
-	}
 }
 
 // rewindChanges tracks again the changes that the backup does not show. The

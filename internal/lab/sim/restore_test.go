@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
@@ -50,25 +51,34 @@ func TestRestorePublishesOnlyPlacedChunks(t *testing.T) {
 func TestRestoreAtThreeQuartersFillPlacesEveryChunkWithoutADeletion(t *testing.T) {
 	c := startRestoreOfDroppedChunks(t, "10kB")
 	dropCount := c.countOperations(state.OpDrop)
+	require.NoError(t, c.runFor(5*time.Minute))
+	require.True(t, c.getState().IsRestoring(), "no operator has accepted less than the floor")
+	c.updateSettings(map[string]string{"pause_deletions": "false"})
 	assert.Positive(t, c.finishRestore(t))
 	assert.Zero(t, *dropCount)
 }
 
-func TestRestoreOnFullDisksReclaimsOnlySurplusCopies(t *testing.T) {
+func TestRestoreOnFullDisksWaitsForWorkers(t *testing.T) {
 	c := startRestoreOfDroppedChunks(t, "9kB")
 	require.NoError(t, c.runFor(5*time.Minute))
-	require.True(t, c.getState().IsRestoring(), "deletions are paused")
-	countDiscarded := func() (count int) {
-		for version := range c.getState().Versions() {
-			if version.Dataset == nil && version.CountEligible(state.Retired) > 0 {
-				count++
-			}
-		}
-		return count
-	}
-	expectedCount := countDiscarded()
+	require.True(t, c.getState().IsRestoring())
+	c.addSpareWorkers()
+	assert.GreaterOrEqual(t, c.finishRestore(t), 3)
+	require.NoError(t, c.finish())
+}
+
+func TestRestoreOnFullDisksDropsNothingForOneRetention(t *testing.T) {
+	c := startRestoreOfDroppedChunks(t, "9kB")
+	dropCount := c.countOperations(state.OpDrop)
 	c.updateSettings(map[string]string{"pause_deletions": "false"})
-	assert.Positive(t, c.finishRestore(t))
+	c.finishRestore(t)
 	require.NoError(t, c.runFor(retention-time.Second))
-	assert.Equal(t, expectedCount, countDiscarded(), "the retention starts at the end of the restore")
+	assert.Zero(t, *dropCount, "the retention starts at the end of the restore")
+}
+
+func TestRestoreOnFullDisksPublishesEveryFloor(t *testing.T) {
+	testenv.ExpectFailure(t, "a restored chunk is below its floor")
+	c := startRestoreOfDroppedChunks(t, "9kB")
+	c.updateSettings(map[string]string{"pause_deletions": "false"})
+	assert.Equal(t, 3, c.finishRestore(t), "a restored chunk is below its floor")
 }

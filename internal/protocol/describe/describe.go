@@ -87,7 +87,7 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 	if status.GetMassFailure() {
 		warnings = append(warnings, "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")
 	}
-	if status.GetRestoring() {
+	if status.GetRestoring() || status.GetRestoreWaitingReason() != "" {
 		warnings = append(warnings, "a restore is waiting for "+cmp.Or(status.GetRestoreWaitingReason(), "the workers' inventories"))
 	}
 	if status.GetGateways() == 0 {

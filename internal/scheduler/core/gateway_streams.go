@@ -39,8 +39,9 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	if err := c.CheckNotAwaitingRestore(now); err != nil && hello.GetClusterId() == "" {
 		return err
 	}
+	welcome.AwaitsRestore = c.getAwaitedClusterID(now) != ""
 	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
-	if c.namesOtherCluster(hello) {
+	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
 		return nil
 	}
 	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, featureLevel: hello.GetFeatureLevel()}

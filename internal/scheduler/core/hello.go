@@ -36,6 +36,12 @@ func (c *Core) acceptHello(name string, hello *pb.Hello, now time.Duration) (*pb
 	}
 	if canChangeCluster := hello.GetHasNoChunks() && c.wasRestored(); c.namesOtherCluster(hello) && !canChangeCluster {
 		c.foreignNode = foreignNode{name, truncateMessage(hello.GetClusterId()), now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()}
+		if err := c.CheckNotAwaitingRestore(now); err != nil {
+			// These gateways connected first. Their next Welcome makes them discard the empty snapshot.
+			for _, header := range c.gateways.listHeaders() {
+				c.closeStream(header.id, err)
+			}
+		}
 		return nil, state.Errorf(state.Conflict,
 			"node %q belongs to cluster %.100q, and this is cluster %q: restore that cluster's backup, or empty the node's data directory",
 			name, hello.GetClusterId(), clusterID)
@@ -51,10 +57,13 @@ func (c *Core) namesOtherCluster(hello *pb.Hello) bool {
 
 func (c *Core) wasRestored() bool { return nodeprotocol.GetEpoch(c.state.Number()) > 0 }
 
+func (c *Core) hasPublished() bool {
+	return c.machine.routing.VersionCount() > 0 || c.machine.routing.HistoryStart() > 0
+}
+
 // getAwaitedClusterID returns the cluster whose restore the nodes are waiting for, or "".
 func (c *Core) getAwaitedClusterID(now time.Duration) string {
-	hasPublished := c.machine.routing.VersionCount() > 0 || c.machine.routing.HistoryStart() > 0
-	if hasPublished || now >= c.foreignNode.expiresAt {
+	if c.hasPublished() || now >= c.foreignNode.expiresAt {
 		return ""
 	}
 	return c.foreignNode.clusterID

@@ -24,6 +24,8 @@ const (
 	maxEpochIncrease = 100
 	// minWitnessCount keeps one operator's workers from revoking a name or from expiring the cursors.
 	minWitnessCount = 2
+	// Nodes below restoreFeatureLevel ignore a restore in progress, and report no former revocations.
+	restoreFeatureLevel = 2
 )
 
 type restoreProgress struct {
@@ -37,6 +39,8 @@ type restoreProgress struct {
 	abandonedNumbers map[string]uint64
 	placement        restoredPlacement
 	revocations      revocationVotes
+	// areRevocationsRecovered means that further votes are not awaited before administrators' calls.
+	areRevocationsRecovered bool
 }
 
 func (l *leader) observeNumber(number uint64) {
@@ -113,6 +117,7 @@ func (l *leader) advanceRestore(step *planner.Step) {
 		l.restore.duration += min(step.Now-l.restore.measuredAt, l.settings.Cycle)
 	}
 	l.restore.measuredAt, step.HasInventories = step.Now, l.restore.duration >= l.getInventoryTimeout()
+	l.recoverRevocations(false)
 }
 
 func (l *leader) getInventoryTimeout() time.Duration {
@@ -130,9 +135,9 @@ func (l *leader) finishRestore(step *planner.Step) {
 	}
 	// Barriers replicate the timer, so the next leader does not wait again.
 	l.restore.duration = max(l.restore.duration, l.getInventoryTimeout())
-	hasRevoked := l.recoverRevocations()
+	witnessCount, hasRevoked := l.recoverRevocations(true)
 	if l.advancePlacement(step) && !hasRevoked {
-		step.Add(&pb.Operation{Kind: state.OpEndRestore})
+		step.Add(&pb.Operation{Kind: state.OpEndRestore, Amount: int64(l.countLackingWitnesses(witnessCount))})
 	}
 }
 
@@ -154,6 +159,9 @@ func (l *leader) areInventoriesListed(step *planner.Step) bool {
 
 // explainRestore returns what the restore is waiting for, or "" if there is none.
 func (l *leader) explainRestore() string {
+	if l.state.AreRevocationsUnknown() {
+		return "the revocations that followed its backup, which nodes of an earlier release do not report; repeat them, and run 'resume deletions' to admit publishers"
+	}
 	if !l.state.IsRestoring() {
 		return ""
 	}

@@ -8,12 +8,12 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file withholds the first snapshot after a restore until its chunks are placed. The
-// workers have dropped those that were corrected after the backup. Each chunk needs a
-// copy, unless its object is lost too, and gets its floor if the fleet can provide it.
+// workers have dropped those that were corrected after the backup. Each chunk needs its floor,
+// unless the operator accepts less. Nothing is dropped for their space: gateways still read the
+// discarded versions, and the restored state does not know which of their copies were listed.
 
 const (
 	// floorDelays is how long the floors may make no progress, in multiples of repair_delay.
@@ -30,19 +30,21 @@ type restoredPlacement struct {
 	missingCount int
 	// progressAt is when missingCount last fell, and downloadAt when a download was last in progress.
 	progressAt, downloadAt time.Duration
-	// lacksSpace means that the first copy of a chunk fits on no worker.
+	// lacksSpace means that an unplaced version fits on at most half of the workers.
 	lacksSpace bool
-	// isReclaiming lasts from a drop until each chunk has a copy or a download.
-	isReclaiming bool
 	// isLossConfirmed means that an operator has marked the last worker dead.
 	isLossConfirmed bool
 }
 
 func countListed(version *state.Version) int { return version.CountEligible(state.Listed) }
 
-// isUnrecoverable reports whether nothing has the version's bytes, so that its reads have to fail.
+// isUnrecoverable reports whether nothing has the version's bytes.
 func isUnrecoverable(version *state.Version) bool {
 	return version.Object == state.ObjectWrong && countListed(version) == 0
+}
+
+func (l *leader) isLossAccepted(version *state.Version) bool {
+	return l.state.IsRestoreForced() && isUnrecoverable(version)
 }
 
 // advancePlacement reports whether the restored snapshot may be published.
@@ -52,7 +54,7 @@ func (l *leader) advancePlacement(step *planner.Step) bool {
 		return true
 	}
 	p.unplaced = slices.DeleteFunc(p.unplaced, func(version *state.Version) bool {
-		return countListed(version) >= version.Floor() || isUnrecoverable(version)
+		return countListed(version) >= version.Floor() || l.isLossAccepted(version)
 	})
 	missingCount := countMissingReplicas(p.unplaced)
 	if missingCount < p.missingCount {
@@ -62,22 +64,37 @@ func (l *leader) advancePlacement(step *planner.Step) bool {
 		p.downloadAt = step.Now
 	}
 	isStalled := step.Now-p.downloadAt > idleHeartbeats*l.settings.HeartbeatInterval+2*l.settings.Cycle || step.Now-p.progressAt > floorDelays*l.settings.RepairDelay
-	isUnavailable := func(version *state.Version) bool { return countListed(version) == 0 }
-	if p.lacksSpace = false; slices.ContainsFunc(p.unplaced, isUnavailable) {
-		// If the fleet cannot hold both catalogs, only the end of the restore frees more space.
-		isExhausted := l.reclaimSpace(step)
-		return isExhausted && isStalled && !step.MassFailure
+	if missingCount == 0 {
+		// Other versions may have lost their copies meanwhile.
+		unplaced := l.listUnplacedVersions()
+		*p = restoredPlacement{unplaced: unplaced, missingCount: countMissingReplicas(unplaced), progressAt: step.Now, downloadAt: step.Now}
+		return len(unplaced) == 0
 	}
-	if missingCount > 0 && !isStalled {
+	freeBytes := l.computeMedianFreeBytes()
+	p.lacksSpace = slices.ContainsFunc(p.unplaced, func(version *state.Version) bool { return version.Size > freeBytes })
+	isForced := l.state.IsRestoreForced()
+	if !isStalled || l.settings.PauseDownloads || !isForced && l.settings.PauseDeletions {
 		return false
 	}
-	// Other versions may have lost their copies meanwhile.
-	unplaced := l.listUnplacedVersions()
-	if len(unplaced) == 0 || missingCount > 0 && !slices.ContainsFunc(unplaced, isUnavailable) {
-		return true
+	// Resumed deletions excuse a missing first copy only if the space is the cause.
+	return !slices.ContainsFunc(l.listUnplacedVersions(), func(version *state.Version) bool {
+		return countListed(version) == 0 && (step.MassFailure || !l.hasWorkers() || !isForced && (version.Size <= freeBytes || isUnrecoverable(version)))
+	})
+}
+
+// computeMedianFreeBytes ignores a minority with free space, which may be unable to download.
+func (l *leader) computeMedianFreeBytes() int64 {
+	var sizes []int64
+	for worker := range l.state.Workers() {
+		if worker.IsEligible() && !worker.Draining {
+			sizes = append(sizes, worker.Spec.GetCapacity()-worker.Usage.UsedBytes)
+		}
 	}
-	*p = restoredPlacement{unplaced: unplaced, missingCount: countMissingReplicas(unplaced), progressAt: step.Now, downloadAt: step.Now}
-	return false
+	if len(sizes) == 0 {
+		return -1
+	}
+	slices.Sort(sizes)
+	return sizes[(len(sizes)-1)/2]
 }
 
 func countMissingReplicas(versions []*state.Version) (count int) {
@@ -90,7 +107,7 @@ func countMissingReplicas(versions []*state.Version) (count int) {
 // listUnplacedVersions omits a version that has at least half of its floor: its other holders are only absent.
 func (l *leader) listUnplacedVersions() (versions []*state.Version) {
 	for version := range l.state.UnsettledVersions() {
-		if version.Phase == state.Visible && 2*countListed(version) < version.Floor() && !isUnrecoverable(version) {
+		if version.Phase == state.Visible && 2*countListed(version) < version.Floor() && !l.isLossAccepted(version) {
 			versions = append(versions, version)
 		}
 	}
@@ -104,47 +121,6 @@ func (l *leader) hasWorkers() bool {
 // observeMarkDead lets an operator end a restore that has no fleet, such as a test of a backup.
 func (l *leader) observeMarkDead() { l.restore.placement.isLossConfirmed = !l.hasWorkers() }
 
-// reclaimSpace drops surplus copies of discarded versions if the first copy of a chunk fits
-// on no worker. It takes them from the versions that have the most. isExhausted means that
-// the operator has resumed deletions, and that none is left.
-func (l *leader) reclaimSpace(step *planner.Step) (isExhausted bool) {
-	p := &l.restore.placement
-	var maxFreeBytes, neededBytes int64
-	hasWorker, isWaiting := false, false
-	for worker := range l.state.Workers() {
-		hasWorker = hasWorker || worker.IsEligible()
-		if worker.IsEligible() && !worker.Draining {
-			maxFreeBytes = max(maxFreeBytes, worker.Spec.GetCapacity()-worker.Usage.UsedBytes+worker.Usage.Bytes[state.Dropping])
-		}
-	}
-	for _, version := range p.unplaced {
-		if countListed(version)+version.CountEligible(state.Assigned)+version.CountEligible(state.Confirmed)+version.CountEligible(state.Retired) > 0 {
-			continue
-		}
-		if isWaiting = true; version.Size > maxFreeBytes {
-			neededBytes += version.Size
-		}
-	}
-	p.lacksSpace, p.isReclaiming = hasWorker && neededBytes > 0, p.isReclaiming && isWaiting
-	if !p.lacksSpace || l.settings.AreDeletionsPaused() {
-		return false
-	}
-	discarded := slices.DeleteFunc(slices.Collect(l.state.UnsettledVersions()), func(version *state.Version) bool { return version.Dataset != nil })
-	maxCopyCount := 0
-	for _, version := range discarded {
-		maxCopyCount = max(maxCopyCount, version.CountEligible(state.Retired))
-	}
-	for _, version := range discarded {
-		index := slices.IndexFunc(version.Replicas, func(replica state.Replica) bool { return l.state.CanDropDuringRestore(version, &replica) })
-		if index >= 0 && version.CountEligible(state.Retired) == maxCopyCount && neededBytes > 0 && !step.IsFull() {
-			worker := version.Replicas[index].Worker
-			step.Add(&pb.Operation{Kind: state.OpDrop, Version: version.ID, Worker: worker.ID, Incarnation: worker.Incarnation})
-			neededBytes, p.isReclaiming, p.downloadAt, p.progressAt = neededBytes-version.GetCopySize(&version.Replicas[index]), true, step.Now, step.Now
-		}
-	}
-	return maxCopyCount <= 1
-}
-
 // explainPlacement returns "" unless chunks are unplaced.
 func (l *leader) explainPlacement() string {
 	p := &l.restore.placement
@@ -156,9 +132,11 @@ func (l *leader) explainPlacement() string {
 		return reason + ", and has no worker; 'node mark-dead --all-suspect' ends it without any"
 	case l.settings.PauseDownloads:
 		return reason + ", which needs 'resume downloads'"
+	case slices.ContainsFunc(p.unplaced, isUnrecoverable):
+		return reason + ", and an object is missing or wrong; repair it at the origin, restore another backup, or repeat the restore with --force"
 	case p.lacksSpace:
-		return reason + ", and the workers are full; add workers, or run 'resume deletions': it drops surplus copies of the discarded versions, " +
-			"and then publishes, so reads of a chunk that still does not fit will fail"
+		return reason + ", and the workers are full; add workers, or run 'resume deletions': once downloads stall, " +
+			"that publishes chunks below their floor, and reads of a chunk without a copy will fail for one retention"
 	}
-	return reason + "; see 'chunk below-floor'"
+	return reason + "; see 'chunk below-floor'. Once downloads stall, 'resume deletions' accepts one copy of each, and 'restore --force' none"
 }

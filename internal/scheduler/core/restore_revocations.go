@@ -3,8 +3,10 @@ package core
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -46,8 +48,9 @@ func (l *leader) receiveRevocations(nodeName string, source witness, reported *p
 	l.restore.revocations[nodeName] = revocationVote{source, reported.GetNames()}
 }
 
-// recoverRevocations reports whether it has proposed a revocation.
-func (l *leader) recoverRevocations() (hasProposed bool) {
+// recoverRevocations returns the number of witnesses that have voted, and whether it has proposed a
+// revocation. Until hasInventories, an operator that has not voted counts against every name.
+func (l *leader) recoverRevocations(hasInventories bool) (voterCount int, hasProposed bool) {
 	witnesses, witnessesByName := map[witness]bool{}, map[string]map[witness]bool{}
 	for nodeName, vote := range l.restore.revocations {
 		if l.state.IsRevoked(nodeName) {
@@ -61,8 +64,19 @@ func (l *leader) recoverRevocations() (hasProposed bool) {
 			witnessesByName[name][vote.witness] = true
 		}
 	}
-	minCount := l.getMinWitnessCount()
+	voterCount = len(witnesses)
+	for worker := range l.state.Workers() {
+		if !hasInventories && worker.Liveness != state.Dead {
+			witnesses[witness{operator: worker.Operator}] = true
+		}
+	}
+	minCount, isUndecided := l.getMinWitnessCount(), 2*voterCount <= len(witnesses)
+	if !hasInventories {
+		// The backup may predate most operators.
+		minCount = minWitnessCount
+	}
 	for _, name := range slices.Sorted(maps.Keys(witnessesByName)) {
+		isUndecided = isUndecided || !l.state.IsRevoked(name)
 		count, witnessCount := len(witnessesByName[name]), len(witnesses)
 		if own, hasVoted := l.restore.revocations[name]; hasVoted && !witnessesByName[name][own.witness] {
 			// A node is not told of its own revocation.
@@ -73,5 +87,33 @@ func (l *leader) recoverRevocations() (hasProposed bool) {
 			hasProposed = true
 		}
 	}
-	return hasProposed
+	l.restore.areRevocationsRecovered = !hasProposed && (hasInventories || !isUndecided)
+	return voterCount, hasProposed
+}
+
+// countLackingWitnesses is zero unless nodes of an earlier release have left too few voters.
+func (l *leader) countLackingWitnesses(voterCount int) int {
+	hasOutdatedNode := slices.ContainsFunc(l.gateways.byName.Values(), func(gateway *gatewayTracker) bool {
+		return gateway.hasReported && gateway.featureLevel < restoreFeatureLevel
+	})
+	for worker := range l.state.Workers() {
+		hasOutdatedNode = hasOutdatedNode || worker.Session != 0 && worker.Spec.GetFeatureLevel() < restoreFeatureLevel
+	}
+	if !hasOutdatedNode {
+		return 0
+	}
+	return max(l.getMinWitnessCount()-voterCount, 0)
+}
+
+// MustDelayCall reports whether running nodes may yet show that an administrator was revoked. Of an
+// empty cluster's calls, only a revocation outlasts a restore. The timeouts let an operator act without a fleet.
+func (c *Core) MustDelayCall(isRevocation bool, now time.Duration) bool {
+	l := c.leader
+	switch {
+	case l == nil:
+		return false
+	case c.state.IsRestoring():
+		return !l.restore.areRevocationsRecovered && now < l.startedAt+2*l.settings.SilenceTimeout()
+	}
+	return isRevocation && now < l.startedAt+l.settings.SilenceTimeout() && !c.hasPublished() && !l.hasWorkers() && c.getAwaitedClusterID(now) == ""
 }

@@ -28,6 +28,9 @@ type workerStream struct {
 	isSynchronized bool
 	// isUnregistered means that the session has been told so.
 	isUnregistered bool
+	featureLevel   uint32
+	// omitsReplaced means that the assignments since the last full one pass through clearReplacedFlags.
+	omitsReplaced bool
 }
 
 // OpenWorkerStream accepts the stream of an authenticated worker, or returns a *state.Error.
@@ -37,7 +40,7 @@ func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.He
 		return err
 	}
 	if !c.namesOtherCluster(hello) {
-		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator}, c.output)
+		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator, featureLevel: hello.GetFeatureLevel()}, c.output)
 	}
 	c.output.SendToWorker(id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}})
 	return nil
@@ -111,6 +114,7 @@ func (c *Core) synchronizeWorker(stream *workerStream, now time.Duration) {
 	switch {
 	case worker != nil && worker.Session == stream.session && (stream.incarnation == 0 || stream.incarnation == worker.Incarnation):
 		stream.isSynchronized, stream.incarnation = true, worker.Incarnation
+		stream.omitsReplaced = stream.featureLevel < restoreFeatureLevel && c.isFormerSnapshotValid()
 		for _, page := range c.state.BuildFullAssignment(worker) {
 			if !page.GetMorePages() {
 				page.CommitAges = c.listCommitAges(now)
@@ -135,6 +139,9 @@ func (c *Core) listCommitAges(now time.Duration) []*pb.CommitAge {
 
 func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
 	message.Restoring = c.state.IsRestoring()
+	if stream.omitsReplaced {
+		message = clearReplacedFlags(message, c.state.WorkerByName(stream.name))
+	}
 	c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Assignment{Assignment: message}})
 }
 
@@ -175,7 +182,7 @@ func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier, now time.Duration) {
 	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.state.IsRestoring()}
 	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
 	for _, stream := range c.workers.all {
-		if !stream.isSynchronized {
+		if !stream.isSynchronized || stream.omitsReplaced && !c.isFormerSnapshotValid() {
 			c.synchronizeWorker(stream, now)
 		}
 		if stream.isSynchronized {

@@ -247,7 +247,7 @@ func (p *Planner) Plan(step *Step) {
 // serveRestoredChunks orders only the downloads for which the end of a restore waits.
 func (p *Planner) serveRestoredChunks() {
 	p.serveQueue(unavailable)
-	if p.step.FirstCopiesOnly || len(p.queues[unavailable].demands) > 0 {
+	if len(p.queues[unavailable].demands) > 0 {
 		// The discarded versions keep their space, so further copies may not fit.
 		return
 	}

@@ -18,9 +18,7 @@ type Step struct {
 	MassFailure bool
 	// HasInventories lets a restore download the chunks that the workers lack.
 	HasInventories bool
-	// FirstCopiesOnly reserves the space that a restore has reclaimed for chunks without a copy.
-	FirstCopiesOnly bool
-	Operations      []*pb.Operation
+	Operations     []*pb.Operation
 }
 
 // Add appends an operation.

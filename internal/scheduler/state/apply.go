@@ -155,7 +155,7 @@ func (s *State) applyUpdateSettings(values *pb.Settings) error {
 		// Gateways may route by the former values for one more former retention.
 		s.heldRetention, s.heldSince = s.Retention(), s.transaction.number
 	}
-	s.settings = updated
+	s.settings, s.areRevocationsUnknown = updated, s.areRevocationsUnknown && updated.PauseDeletions
 	s.touchSettings()
 	return nil
 }

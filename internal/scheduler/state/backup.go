@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -74,11 +75,12 @@ func (s *State) raiseEpoch(reported uint64) bool {
 	return true
 }
 
-func (s *State) endRestore() {
+func (s *State) endRestore(lacksWitnesses bool) {
 	s.restoring = false
 	if !s.HasVersion3() {
 		return
 	}
+	s.areRevocationsUnknown = lacksWitnesses && s.settings.PauseDeletions
 	// Gateways get no earlier number of this epoch.
 	s.historyStart = s.transaction.number
 	for _, version := range s.replaced.Values() {
@@ -94,9 +96,20 @@ func (s *State) IsFormerHistoryRetained(expiredNumber uint64) bool {
 	return s.restoring || s.HasVersion3() && nodeprotocol.GetEpoch(s.number) > 0 && s.historyStart > expiredNumber
 }
 
-// CanDropDuringRestore reports whether a copy of a discarded version may yield its space to the
-// restored chunks. Gateways still read that version, so another copy must remain.
-func (s *State) CanDropDuringRestore(version *Version, replica *Replica) bool {
-	return s.restoring && s.HasVersion3() && !s.settings.AreDeletionsPaused() && version.Dataset == nil &&
-		replica.State == Retired && replica.Worker.IsEligible() && version.CountEligible(Retired) > 1
+// IsRestoreForced reports whether the operator accepts restored chunks that cannot be placed.
+func (s *State) IsRestoreForced() bool { return s.isRestoreForced }
+
+// AreRevocationsUnknown reports whether the last restore could not recover the revocations that followed
+// its backup. The operator repeats them, and confirms that by resuming deletions.
+func (s *State) AreRevocationsUnknown() bool { return s.areRevocationsUnknown }
+
+func (s *State) recordEpochChange(firstNumber uint64) {
+	s.epochChanges = append(slices.Clip(s.epochChanges), &pb.EpochChange{PreviousNumber: s.number, FirstNumber: firstNumber})
+}
+
+// ContainsCommit reports whether the history of a backup passed through a number of the same cluster.
+func ContainsCommit(header *pb.CheckpointHeader, number uint64) bool {
+	return number <= header.GetNumber() && !slices.ContainsFunc(header.GetEpochChanges(), func(change *pb.EpochChange) bool {
+		return change.GetPreviousNumber() < number && number < change.GetFirstNumber()
+	})
 }

@@ -90,7 +90,7 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 	case kind == OpRaiseEpoch:
 		return s.raiseEpoch(operation.GetApplied())
 	case kind == OpEndRestore && s.restoring:
-		s.endRestore()
+		s.endRestore(operation.GetAmount() > 0)
 	case kind == OpRequireProofs && !s.proofsRequired:
 		s.proofsRequired = true
 	default:
@@ -102,6 +102,9 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 // enterEpoch restarts the ID counters in epoch and returns its first number.
 func (s *State) enterEpoch(epoch, counter uint64) uint64 {
 	first := epoch<<epochShift + counter
+	if s.HasVersion3() {
+		s.recordEpochChange(first)
+	}
 	s.lastVersion, s.lastChange, s.historyStart = first, first, first
 	return first
 }

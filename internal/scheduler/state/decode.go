@@ -46,12 +46,13 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 	if options != nil {
 		counter = nodeprotocol.ComputeRestoredCounter(options.GetUnixMilliseconds(), s.number, current.number)
 	}
-	s.number = s.enterEpoch(epoch, counter)
 	s.restoring, s.settings.PauseDeletions = true, true
 	s.watermark, s.gateways, s.silentGateways, s.commitTimes = 0, nil, nil, nil
 	// Both are one-way, and nodes may have seen the current values, unless those are another cluster's.
 	isOtherCluster, backupVersion := current.HasVersion3() && current.clusterID != s.clusterID, s.commandVersion
 	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired && !isOtherCluster
+	s.number = s.enterEpoch(epoch, counter)
+	s.isRestoreForced, s.areRevocationsUnknown = options.GetForce(), false
 	s.usesSecondReleaseRules, s.lostNumber = current.usesSecondReleaseRules, 0
 	s.staged.Clear()
 	s.inheritCalls(current)
@@ -193,6 +194,7 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.heldRetention, s.heldSince = time.Duration(header.GetHeldRetentionNanoseconds()), header.GetHeldSince()
 	s.historyStart, s.restoring, s.lostNumber = header.GetHistoryStart(), header.GetRestoring(), header.GetLostNumber()
 	s.revoked, s.gateways, s.silentGateways = header.GetRevokedNodes(), header.GetGateways(), header.GetSilentGateways()
+	s.isRestoreForced, s.areRevocationsUnknown, s.epochChanges = header.GetRestoreForced(), header.GetRevocationsUnknown(), header.GetEpochChanges()
 	s.drainedWorkers = header.GetDrainedWorkers()
 	s.proofsRequired, s.elapsed, s.commitTimes = header.GetProofsRequired(), time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
 	s.lastAmbiguousChange = header.GetLastAmbiguousChange()

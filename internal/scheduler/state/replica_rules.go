@@ -30,7 +30,7 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 		next = Listed
 	case kind == OpRetire && (current == Confirmed || (current == Listed && s.canUnlist(version, worker))):
 		next = Retired
-	case kind == OpDrop && namesIncarnation && (s.CanDrop(version, replica, expiredNumber) || s.CanDropDuringRestore(version, replica)):
+	case kind == OpDrop && namesIncarnation && s.CanDrop(version, replica, expiredNumber):
 		next = Dropping
 	case kind == OpForget && worker.Liveness == Dead && current != Listed:
 		// The worker deletes nothing for lack of an entry. If it returns, it

@@ -35,6 +35,10 @@ type State struct {
 	term      uint64
 	watermark uint64
 	restoring bool
+
+	isRestoreForced, areRevocationsUnknown bool
+	epochChanges                           []*pb.EpochChange
+
 	// lostNumber is described in lost_commits.go.
 	lostNumber uint64
 
