@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"runtime/debug"
 	"sync"
 	"time"
+
+	bolterrors "go.etcd.io/bbolt/errors"
 )
 
 // diskOperation is a file operation that has not succeeded yet.
@@ -57,7 +60,8 @@ func (m *diskMonitor) runOperation(name string, attempt func() error) error {
 	defer m.endOperation(operation)
 	for {
 		err := convertPanic(attempt)
-		if err == nil || !m.isRetrying {
+		// A peer's request can still be in progress at Close.
+		if err == nil || !m.isRetrying || errors.Is(err, bolterrors.ErrDatabaseNotOpen) {
 			return err
 		}
 		m.mutex.Lock()

@@ -105,3 +105,15 @@ func TestDamagedCheckpointNamesTheRecoveryStep(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteAfterCloseIsNotRepeated(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, _, _ := c.startAll()
+		c.stop(leader.name)
+		result := make(chan error, 1)
+		go func() { result <- leader.store.saveJSON(keyHistoryID, "other") }()
+		time.Sleep(settleTime)
+		require.Len(t, result, 1)
+		require.Error(t, <-result)
+	})
+}
