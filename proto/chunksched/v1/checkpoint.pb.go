@@ -688,6 +688,7 @@ type WorkerRecord struct {
 	SuspectNanoseconds             int64                  `protobuf:"varint,7,opt,name=suspect_nanoseconds,json=suspectNanoseconds,proto3" json:"suspect_nanoseconds,omitempty"`
 	QuarantineCount                uint32                 `protobuf:"varint,8,opt,name=quarantine_count,json=quarantineCount,proto3" json:"quarantine_count,omitempty"`
 	QuarantineChangedAtNanoseconds int64                  `protobuf:"varint,9,opt,name=quarantine_changed_at_nanoseconds,json=quarantineChangedAtNanoseconds,proto3" json:"quarantine_changed_at_nanoseconds,omitempty"`
+	DrainStartedAtNanoseconds      int64                  `protobuf:"varint,20,opt,name=drain_started_at_nanoseconds,json=drainStartedAtNanoseconds,proto3" json:"drain_started_at_nanoseconds,omitempty"`
 	unknownFields                  protoimpl.UnknownFields
 	sizeCache                      protoimpl.SizeCache
 }
@@ -781,6 +782,13 @@ func (x *WorkerRecord) GetQuarantineCount() uint32 {
 func (x *WorkerRecord) GetQuarantineChangedAtNanoseconds() int64 {
 	if x != nil {
 		return x.QuarantineChangedAtNanoseconds
+	}
+	return 0
+}
+
+func (x *WorkerRecord) GetDrainStartedAtNanoseconds() int64 {
+	if x != nil {
+		return x.DrainStartedAtNanoseconds
 	}
 	return 0
 }
@@ -1784,7 +1792,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
-	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\"\xa5\x03\n" +
+	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\"\xec\x03\n" +
 	"\fWorkerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12?\n" +
 	"\fregistration\x18\x02 \x01(\v2\x1b.chunksched.v1.RegistrationR\fregistration\x12 \n" +
@@ -1794,7 +1802,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\rsuspect_since\x18\x06 \x01(\x04R\fsuspectSince\x12/\n" +
 	"\x13suspect_nanoseconds\x18\a \x01(\x03R\x12suspectNanoseconds\x12)\n" +
 	"\x10quarantine_count\x18\b \x01(\rR\x0fquarantineCount\x12I\n" +
-	"!quarantine_changed_at_nanoseconds\x18\t \x01(\x03R\x1equarantineChangedAtNanoseconds\"\xd2\x04\n" +
+	"!quarantine_changed_at_nanoseconds\x18\t \x01(\x03R\x1equarantineChangedAtNanoseconds\x12E\n" +
+	"\x1cdrain_started_at_nanoseconds\x18\x14 \x01(\x03B\x04\x88\xb5\x18\x03R\x19drainStartedAtNanoseconds\"\xd2\x04\n" +
 	"\rVersionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12\x14\n" +

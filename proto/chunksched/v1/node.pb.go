@@ -2153,6 +2153,8 @@ type GatewayReport struct {
 	// Workers whose engine output differed from that of two other operators. A nondeterministic
 	// query causes this too, so status only names them.
 	OutvotedWorkers []*WorkerFault `protobuf:"bytes,15,rep,name=outvoted_workers,json=outvotedWorkers,proto3" json:"outvoted_workers,omitempty"`
+	// Replaced versions of which a read has tried every replica, repeated for one attempt timeout.
+	UnservedVersions []uint64 `protobuf:"varint,16,rep,packed,name=unserved_versions,json=unservedVersions,proto3" json:"unserved_versions,omitempty"`
 	// As in Hello.
 	AppliedChecksum uint64 `protobuf:"fixed64,20,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -2276,6 +2278,13 @@ func (x *GatewayReport) GetFormerRevocations() *RevokedNames {
 func (x *GatewayReport) GetOutvotedWorkers() []*WorkerFault {
 	if x != nil {
 		return x.OutvotedWorkers
+	}
+	return nil
+}
+
+func (x *GatewayReport) GetUnservedVersions() []uint64 {
+	if x != nil {
+		return x.UnservedVersions
 	}
 	return nil
 }
@@ -3637,7 +3646,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xb0\x05\n" +
+	"\x06update\"\xdd\x05\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3653,7 +3662,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\rR\ffeatureLevel\x12E\n" +
 	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\x12J\n" +
 	"\x12former_revocations\x18\f \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\x12E\n" +
-	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\x12)\n" +
+	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\x12+\n" +
+	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12)\n" +
 	"\x10applied_checksum\x18\x14 \x01(\x06R\x0fappliedChecksum\"$\n" +
 	"\fRevokedNames\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
