@@ -36,6 +36,8 @@ type download struct {
 	written int64
 
 	queued, verifying bool
+	// isOrderedDuringPause means that it transfers nothing while pause_downloads is set.
+	isOrderedDuringPause bool
 	// restarting means that the received bytes are discarded once no action is in flight.
 	restarting bool
 	// untrusted means that some bytes come from a peer or an earlier process, so a
@@ -151,6 +153,7 @@ func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
 	// A new number means that the entry has left ASSIGNED in between.
 	isNewOrder := previous == nil || previous.Number != order.Number
 	if isNewOrder {
+		d.isOrderedDuringPause = c.settings.PauseDownloads
 		d.failure, d.hasFailedVerification, d.objectError, d.failedMethods = nil, false, "", [methodCount]bool{}
 	}
 	if isNewOrder || previous.GetSource().GetId() != order.Source.GetId() {

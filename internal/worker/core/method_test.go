@@ -105,3 +105,21 @@ func TestFailedBuildOfWithdrawnPatchDoesNotBlameObject(t *testing.T) {
 	assert.Empty(t, h.report.Failures)
 	assert.Equal(t, []uint64{2}, h.report.Complete)
 }
+
+func TestFailedLinkDownloadsNothingWhileDownloadsArePaused(t *testing.T) {
+	h := startHolder(t, 1<<40)
+	setPaused := func(isPaused bool) {
+		h.settings.PauseDownloads = isPaused
+		h.setCycle(h.settings.Cycle)
+	}
+	h.getVerifyFault = func(request VerifyRequest) Fault { return map[Method]Fault{VerifyLink: FaultObject}[request.Method] }
+	h.assignVersion(3, baseSize, reasonChange)
+	setPaused(true)
+	h.assignOrder(2, newOrder(1, baseSize, reasonChange))
+	h.advanceTime(time.Minute)
+	assert.Equal(t, []uint64{3}, h.report.Complete, "only the order from before the pause")
+	assert.EqualValues(t, baseSize, h.countRequestedBytes(sourceOrigin))
+	setPaused(false)
+	h.advanceTime(time.Minute)
+	assert.ElementsMatch(t, []uint64{2, 3}, h.report.Complete)
+}

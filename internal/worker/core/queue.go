@@ -99,6 +99,8 @@ func (c *Core) prepareDownload(d *download, now time.Duration) bool {
 	case !hasCapacity:
 	case d.isTransferComplete():
 		c.beginVerify(d)
+	case d.isOrderedDuringPause && c.settings.PauseDownloads:
+		d.lastError, d.retries.retryAt = "downloads are paused, and the worker has no valid local copy", now+c.settings.Cycle
 	case c.needsStartJitter(d):
 		d.retries.retryAt = now + 1 + time.Duration(c.random.Int64N(int64(c.settings.Cycle)))
 	default:
