@@ -99,11 +99,12 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		return
 	}
 	r.exhausted = true
-	// No repair will come for a replaced version.
+	// A restart is faster than the repair of a replaced version.
 	if r.isReplaced() && r.output.TryRestart() {
 		r.failRead(ErrRestart)
 		return
 	}
+	r.selector.recordUnservedVersion(r.request.Chunk.Version, now)
 	isWaiting := r.hasCandidate(candidatePending)
 	hasTimedOut := now-r.failingSince >= r.selector.Snapshot().Settings().AttemptTimeout()
 	// backoffTime already includes the wait for a scheduled round.

@@ -70,6 +70,7 @@ func (c *Core) sendReport(now time.Duration) {
 		UnreachableWorkers: unreachable,
 		WorkerFaults:       faults,
 		Site:               c.selector.site,
+		UnservedVersions:   c.selector.listUnservedVersions(now),
 	}
 	report.UnansweredReads, report.OutvotedWorkers = c.selector.takeReportedReads()
 	if !c.hasHeartbeat && c.freshness.started {

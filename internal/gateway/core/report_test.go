@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestSuccessfulProbeIsReportedBeforeTheNextHeartbeat(t *testing.T) {
@@ -28,5 +29,25 @@ func TestSuccessfulProbeIsReportedBeforeTheNextHeartbeat(t *testing.T) {
 		h.advanceTime(heartbeatInterval / 10)
 		assert.Equal(t, sequence+1, h.getLastReport().Sequence)
 		assert.Empty(t, h.getLastReport().UnreachableWorkers)
+	}
+}
+
+func TestUnservedReplacedVersionIsReportedUntilTheAttemptTimeout(t *testing.T) {
+	for replacedAt, expected := range map[uint64][]uint64{0: nil, 2: {1}} {
+		fleet, _ := advanceSnapshot(t, buildFleet(t, 3, 1), &pb.SnapshotDelta{Chunks: []*pb.RoutingChunk{
+			{Version: 1, Dataset: "events", End: 1, VisibleFrom: 1, ReplacedAt: replacedAt, Replicas: []uint32{1, 2, 3}},
+		}})
+		h := newServingHarness(fleet)
+		startRead(h.Selector(), fleet, 0, 0).advanceTo(2 * heartbeatInterval)
+		runHeartbeats := func(count int) []uint64 {
+			for range count {
+				h.acknowledge(h.getLastReport().Sequence, fleet.Number())
+				h.advanceTime(heartbeatInterval)
+			}
+			return h.getLastReport().UnservedVersions
+		}
+		assert.Equal(t, expected, runHeartbeats(3))
+		assert.Equal(t, expected, runHeartbeats(10))
+		assert.Empty(t, runHeartbeats(6))
 	}
 }

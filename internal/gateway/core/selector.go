@@ -73,11 +73,13 @@ type Selector struct {
 	controlProbeAt time.Duration
 	// These have at most one entry for each worker, and are emptied by each report.
 	unansweredReads, outvotedReads []*pb.WorkerFault
+	// unservedAt holds, by replaced version, when a read last had no replica left to try.
+	unservedAt map[uint64]time.Duration
 }
 
 // NewSelector returns a selector without observations. site may be empty.
 func NewSelector(newest *snapshot.Snapshot, site string) *Selector {
-	s := &Selector{site: site, workers: map[uint32]workerHealth{}}
+	s := &Selector{site: site, workers: map[uint32]workerHealth{}, unservedAt: map[uint64]time.Duration{}}
 	s.newest.Store(newest)
 	return s
 }

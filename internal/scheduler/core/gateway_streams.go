@@ -58,7 +58,8 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	if stream == nil {
 		return
 	}
-	longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers()), len(report.GetWorkerFaults()), len(report.GetUnansweredReads()), len(report.GetOutvotedWorkers()))
+	longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers()), len(report.GetWorkerFaults()), len(report.GetUnansweredReads()), len(report.GetOutvotedWorkers()),
+		len(report.GetUnservedVersions()))
 	if longest > maxListEntries {
 		c.closeStream(id, state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, maxListEntries))
 		return
