@@ -8,6 +8,8 @@
 
 **Fix.** From command version 3, a replaced version without an alive holder gets one copy, which is retired on completion. It has the priority of a repair, or the highest if gateways read it. The URL is now read after 7 s.
 
+Later, [only a version that is read](bug-unread-replaced-copies-fill-disks.md) kept this repair.
+
 **Cost.** One download for each such version, which stays on disk for a retention. It needs the origin's object.
 
 **Tests.** `TestReplacedVersionWithoutAResponsiveHolderGetsOneCopy`, `TestMassFailureRepairsAReplacedVersionOnlyIfItIsRead`, `TestRepairOfAReplacedVersionEndsWithItsNeed`.

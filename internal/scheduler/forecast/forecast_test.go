@@ -261,3 +261,21 @@ func TestNewSiteGetsEveryChunkFromPeers(t *testing.T) {
 	assert.Zero(t, result.OriginBytes)
 	assert.Less(t, result.BytesToMove, int64(170*chunkSize), "120 copies for the new site, and about 22 for chunks at only one of the others")
 }
+
+func TestForecastWithinTheRetentionOfALargeVersion(t *testing.T) {
+	const replacedSize, visibleSize = 10 * chunkSize, 100
+	for isBeingCopied, expectedBytes := range map[bool]int64{false: 3 * visibleSize, true: 3*visibleSize + replacedSize} {
+		fixture := statetest.New(t, nil)
+		workers := fixture.AddWorkers(7, 2*replacedSize)
+		replaced := fixture.AddVisible(0, 10, replacedSize, workers[:3]...)
+		fixture.AddVisible(0, 10, visibleSize, workers[:3]...)
+		if isBeingCopied {
+			operation := fixture.NewOperation(state.OpAssign, replaced, workers[6])
+			operation.Reason = pb.Reason_REASON_UNAVAILABLE
+			fixture.RunCycle(operation)
+		}
+		operators := []string{workers[0].Operator, workers[1].Operator, workers[2].Operator}
+		result := runForecast(t, fixture, forecast.Request{RemovedOperators: operators, IsAbrupt: true})
+		assert.Equal(t, expectedBytes, result.BytesToMove)
+	}
+}

@@ -97,11 +97,14 @@ func (s *simulation) getIdleTimeout() time.Duration {
 	return convertSeconds(3*fillSeconds+8*s.state.Retention().Seconds()+10*values.RepairDelay.Seconds()+100*values.Cycle.Seconds(), maxDuration/2)
 }
 
-// getTargetBytes returns the size of all replicas that the live versions should have.
+// getTargetBytes returns the size of all replicas that the live versions should have,
+// and of one for each replaced version that is being copied.
 func getTargetBytes(current *state.State) (size int64) {
 	for version := range current.Versions() {
 		if version.IsLive() {
 			size += version.Size * int64(version.Floor()+int(version.ExtraReplicas))
+		} else if version.CountEligible(state.Assigned) > 0 {
+			size += version.Size
 		}
 	}
 	return size

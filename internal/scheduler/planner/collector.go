@@ -105,6 +105,8 @@ func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 	switch {
 	case worker.Liveness == state.Dead && isRetained(version, replica):
 		operation.Kind = state.OpForget
+	case isNeededRoute(version, replica, step.ExpiredNumber):
+		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
 		operation.Kind = state.OpDrop
 	case version.Phase == state.Visible && worker.IsEligible() && version.CountEligible(state.Listed) < version.Floor():

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -49,8 +50,8 @@ type demandQueue struct {
 type demand struct {
 	task    *task
 	dataset *state.Dataset
-	// needsTransfer means that serveLinks has found no worker with its bytes.
-	needsTransfer bool
+	// linkCheckAt is when serveLinks, having found no worker with its bytes, searches again.
+	linkCheckAt time.Duration
 	// readRate is the version's reported reads per second when it was queued.
 	readRate float64
 	// batch orders demands by age, with spares last, and rank orders those of one batch.

@@ -21,6 +21,8 @@ type request struct {
 	requiredOperator      string
 	failedOn              []*state.Worker
 	isHot, acceptsFailing bool
+	// acceptsDraining lets a draining holder build the replica locally.
+	acceptsDraining bool
 	// isExtra means that the floor is met without this replica.
 	// isSpare means that it is a spare; see spares.go.
 	isExtra, isSpare bool
@@ -121,11 +123,27 @@ func (p *Planner) relaxPlacement(r *request) bool {
 }
 
 // canAwaitOperator reports whether a drain waits for a worker of another operator that is
-// silent, lagging or starting, or has yet to drop retired copies.
+// silent, lagging or starting, or has yet to drop retired copies. A lagging worker never becomes
+// lost, so it counts only for the first repair_delay.
 func (p *Planner) canAwaitOperator(r *request) bool {
-	return r.age < stalledRepairDelays*p.settings.RepairDelay.Seconds() && p.containsNode(p.fleet.members, func(candidate *node) bool {
+	age, repairDelay := p.getDrainAge(r), p.settings.RepairDelay.Seconds()
+	return age < stalledRepairDelays*repairDelay && p.containsNode(p.fleet.members, func(candidate *node) bool {
+		if candidate.isLagging && age >= repairDelay {
+			return false
+		}
 		return r.allowsAfterDrops(candidate) && !candidate.isLost() && !candidate.health.hasDiskFault() && !slices.Contains(r.failedOn, candidate.worker)
 	})
+}
+
+// getDrainAge extends request.age to the committed start of the drain, which survives a change of the leader.
+func (p *Planner) getDrainAge(r *request) float64 {
+	age := r.age
+	for _, replica := range r.version.Replicas {
+		if replica.State == state.Listed && replica.Worker.Draining {
+			age = max(age, (p.state.Elapsed() - replica.Worker.DrainStartedAt).Seconds())
+		}
+	}
+	return age
 }
 
 // allowsAfterDrops reports whether the candidate could take the replica once its retired copies are dropped.
@@ -203,10 +221,10 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 	return cheapest
 }
 
-// canBuildLocally accepts a lagging holder, whose delay is part of its cost. It refuses a
-// draining one, because each new copy would prolong the drain by a retention.
+// canBuildLocally accepts a lagging holder, whose delay is part of its cost. Without
+// acceptsDraining it refuses a draining one, because each new copy would prolong the drain by a retention.
 func (p *Planner) canBuildLocally(r *request, holder *node) bool {
 	worker := holder.worker
 	isWorking := worker.IsEligible() && holder.isHeard && !p.fleet.overdue[worker] && !holder.health.hasDiskFault()
-	return isWorking && !worker.Draining && hasCurrentFeatures(worker) && r.allows(holder)
+	return isWorking && (!worker.Draining || r.acceptsDraining) && hasCurrentFeatures(worker) && r.allows(holder)
 }

@@ -240,3 +240,7 @@ func listWorkers(version *state.Version, replicaState pb.ReplicaState) []*state.
 	}
 	return workers
 }
+
+func (h *harness) commitElapsedTime(interval time.Duration) {
+	h.MustRun(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{ElapsedNanoseconds: int64(interval), ElapsedSince: h.Number()}}})
+}

@@ -37,6 +37,10 @@ type hotspots struct {
 	loaded      []*node
 	rates       map[uint64]float64
 	evaluatedAt time.Duration
+	// unservedAt holds when a gateway last reported each version as unserved.
+	unservedAt map[uint64]time.Duration
+	// readReplacedIDs holds the replaced versions of rates and unservedAt, as of evaluatedAt.
+	readReplacedIDs map[uint64]bool
 }
 
 type readSample struct {
@@ -86,7 +90,9 @@ func (h *hotspots) trackSuccessor(added, removed *state.Version) {
 	successor.predecessors = append(successor.predecessors, predecessor)
 }
 
-func newHotspots() hotspots { return hotspots{rates: map[uint64]float64{}} }
+func newHotspots() hotspots {
+	return hotspots{rates: map[uint64]float64{}, unservedAt: map[uint64]time.Duration{}, readReplacedIDs: map[uint64]bool{}}
+}
 
 func (h *hotspots) track(version *state.Version, now time.Duration) {
 	if version.ExtraReplicas == 0 {
@@ -97,8 +103,9 @@ func (h *hotspots) track(version *state.Version, now time.Duration) {
 	}
 }
 
-// ObserveReads takes a gateway's report of its most read versions.
+// ObserveReads takes a gateway's report of its most read and its unserved versions.
 func (p *Planner) ObserveReads(report *pb.GatewayReport, now time.Duration) {
+	p.observeUnservedVersions(report.GetUnservedVersions(), now)
 	window, reads := report.GetHotWindow().AsDuration(), report.GetHotVersions()
 	if window <= 0 {
 		return

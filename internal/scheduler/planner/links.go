@@ -21,27 +21,38 @@ func (p *Planner) serveLinks() {
 		queue := &p.queues[reason]
 		for index := 0; index < len(queue.demands) && p.canContinue(); index++ {
 			entry := &queue.demands[index]
-			if entry.needsTransfer || entry.task.queuedAs != reason {
+			if p.now < entry.linkCheckAt || entry.task.queuedAs != reason {
 				continue
 			}
-			entry.needsTransfer = !p.canLink(entry.task.version)
-			if !entry.needsTransfer && p.serveDemand(entry.task, reason, 0) == demandEnded {
+			if !p.canLink(entry.task.version) {
+				entry.linkCheckAt = p.now + p.settings.HeartbeatInterval
+			} else if p.serveDemand(entry.task, reason, 0) == demandEnded {
 				entry.task.queuedAs = noReason
 			}
 		}
 	}
 }
 
-// placeLink is placeReplica for a pause of downloads.
+// placeLink is placeReplica for a pause of downloads. It uses a draining holder if the floor
+// needs it, because no other worker can get the bytes.
 func (p *Planner) placeLink(task *task, c *replicaSummary, r *request) demandOutcome {
 	r.acceptsFailing = len(task.failedOn) == 0
-	for _, source := range p.state.FindLocalSources(task.version) {
-		if holder := p.fleet.getNode(source.Worker); isLink(source) && p.canBuildLocally(r, holder) {
-			quoted := p.fleet.model.quoteLocalBuild(r.reason, holder, task.version.Size, 0)
-			p.assign(task, r.reason, &quoted, nil)
-			c.incoming = append(c.incoming, source.Worker)
-			return demandContinues
+	sources := p.state.FindLocalSources(task.version)
+	for _, acceptsDraining := range []bool{false, !r.isExtra} {
+		r.acceptsDraining = acceptsDraining
+		for _, source := range sources {
+			if holder := p.fleet.getNode(source.Worker); isLink(source) && p.canBuildLocally(r, holder) {
+				quoted := p.fleet.model.quoteLocalBuild(r.reason, holder, task.version.Size, 0)
+				p.assign(task, r.reason, &quoted, nil)
+				c.incoming = append(c.incoming, source.Worker)
+				return demandContinues
+			}
 		}
 	}
 	return demandBlocked
+}
+
+// dependsOnLinks reports whether only links can give a pending version its replicas.
+func (p *Planner) dependsOnLinks(version *state.Version) bool {
+	return p.settings.PauseDownloads && version.Phase == state.Pending && p.canLink(version)
 }

@@ -3,6 +3,7 @@ package planner_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -246,4 +247,26 @@ func assertNoReplacementDuringStall(t *testing.T, cycleCount int) {
 	}
 	h.runUntilVisible(5, change)
 	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_CHANGE: 6}, h.assignedCount)
+}
+
+func TestDrainWaitsOneRepairDelayForALaggingOperator(t *testing.T) {
+	for name, changesLeader := range map[string]bool{"one leader": false, "a new leader in each cycle": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			workers := h.AddWorkers(4, 10*chunkSize)
+			sibling := h.Connect(h.Register("sibling", workers[1].Operator, 10*chunkSize))
+			version := h.addChunks(1, workers)[0]
+			h.lagging[workers[3]] = true
+			h.commitElapsedTime(time.Hour)
+			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+			cycleCount := h.runUntil(20, func() bool {
+				if changesLeader {
+					h.changeLeader()
+				}
+				h.commitElapsedTime(time.Second)
+				return version.FindReplica(sibling) != nil
+			})
+			assert.GreaterOrEqual(t, cycleCount, 10)
+		})
+	}
 }

@@ -45,7 +45,7 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 		case state.Assigned:
 			entry := p.findDownload(version, worker)
 			switch {
-			case entry == nil || isAbandoned(entry):
+			case entry == nil || p.isAbandoned(entry):
 			case p.isStraggling(entry):
 				c.stragglers = append(c.stragglers, worker)
 			default:
@@ -57,9 +57,9 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 }
 
 // isAbandoned reports whether the download is cancelled without waiting for a replacement.
-func isAbandoned(entry *download) bool {
+func (p *Planner) isAbandoned(entry *download) bool {
 	worker := entry.destination.worker
-	return entry.destination.isLost() || entry.hasFailed || (worker.Draining && !isUrgent(entry.reason))
+	return entry.destination.isLost() || entry.hasFailed || (worker.Draining && !isUrgent(entry.reason) && !p.dependsOnLinks(entry.version))
 }
 
 func (p *Planner) isStraggling(entry *download) bool {

@@ -1,14 +1,18 @@
 package planner
 
 import (
+	"iter"
+	"maps"
 	"slices"
+	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // Gateways read a replaced version until its retention ends. It has no floor, and gets
-// one new copy whenever none of its holders is alive.
+// one new copy whenever it is read while none of its holders is alive.
 
 // isRetained reports whether a dead worker keeps the record until the Collector finds its
 // retention ended: it is a route, or the end of a drain waits for it. Gateways can still
@@ -22,30 +26,57 @@ func (p *Planner) isRepairable(version *state.Version) bool {
 	return version.Phase == state.Replaced && version.Object != state.ObjectWrong && p.state.HasVersion3()
 }
 
-// getReplacedDeficit lets only a version that gateways read compete with the last copies of visible ones.
+// getReplacedDeficit leaves an unread version without a copy, because that copy would
+// occupy, for a retention, disk space that a visible version may need.
 func (p *Planner) getReplacedDeficit(version *state.Version, copyCount int) pb.Reason {
+	// A download, which an earlier leader may have ordered, outlasts the reads that caused it.
+	isAssigned := slices.ContainsFunc(version.Replicas, func(replica state.Replica) bool { return replica.State == state.Assigned })
 	switch {
-	case copyCount > 0:
+	case copyCount > 0 || !isAssigned && !p.hotspots.readReplacedIDs[version.ID]:
 		return noReason
 	case p.state.IsRestoring():
 		// No step of a restore serves this queue: the visible versions need the disk space first.
 		return bulkChange
-	case p.hotspots.rates[version.ID] > 0:
-		return unavailable
 	}
-	return repair
+	return unavailable
 }
 
-// reviewReadReplacedVersions follows an update of the read rates.
-func (p *Planner) reviewReadReplacedVersions() {
-	var versionIDs []uint64
-	for id := range p.hotspots.rates {
-		if version := p.state.Version(id); version != nil && version.Phase == state.Replaced && p.tasks[version] != nil {
-			versionIDs = append(versionIDs, id)
+// observeUnservedVersions takes the replaced versions whose reads have tried every replica.
+func (p *Planner) observeUnservedVersions(versionIDs []uint64, now time.Duration) {
+	for _, id := range versionIDs[:min(len(versionIDs), nodeprotocol.MaxReportEntries)] {
+		if version := p.state.Version(id); version != nil && version.Phase == state.Replaced {
+			p.hotspots.unservedAt[id] = now
 		}
 	}
-	slices.Sort(versionIDs)
-	for _, id := range versionIDs {
-		p.markDirty(p.tasks[p.state.Version(id)])
+}
+
+// reviewReadReplacedVersions follows an update of the read rates, which are the only
+// evidence from gateways of earlier releases.
+func (p *Planner) reviewReadReplacedVersions() {
+	h := &p.hotspots
+	maps.DeleteFunc(h.unservedAt, func(_ uint64, reportedAt time.Duration) bool {
+		return p.now-reportedAt > 2*p.settings.SilenceTimeout()
+	})
+	clear(h.readReplacedIDs)
+	for _, versionIDs := range []iter.Seq[uint64]{maps.Keys(h.rates), maps.Keys(h.unservedAt)} {
+		for id := range versionIDs {
+			if version := p.state.Version(id); version != nil && version.Phase == state.Replaced {
+				h.readReplacedIDs[id] = true
+			}
+		}
 	}
+	for _, id := range slices.Sorted(maps.Keys(h.readReplacedIDs)) {
+		if version := p.state.Version(id); version.CountEligible(state.Retired) == 0 {
+			p.markDirty(p.getTask(version))
+		}
+	}
+}
+
+// isNeededRoute reports whether the copy, although its own retention has ended, serves a replaced
+// version that has no eligible holder with a running retention.
+func isNeededRoute(version *state.Version, replica *state.Replica, expiredNumber uint64) bool {
+	isServing := func(other state.Replica) bool {
+		return other.State == state.Retired && other.Since > expiredNumber && other.Worker.IsEligible()
+	}
+	return version.Phase == state.Replaced && version.ReplacedAt > expiredNumber && replica.Worker.IsEligible() && !slices.ContainsFunc(version.Replicas, isServing)
 }

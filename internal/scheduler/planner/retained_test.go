@@ -50,6 +50,7 @@ func TestDrainOfADeadWorkerEndsAfterTheRetention(t *testing.T) {
 func TestReplacedVersionWithoutAResponsiveHolderGetsOneCopy(t *testing.T) {
 	h, replaced, holders := newReplacedVersion(t)
 	h.setLivenesses(holders[:2], state.Suspect)
+	h.planner.ObserveReads(&pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{replaced.ID}}, h.now)
 	h.runCycles(3)
 	require.Empty(t, h.assignedCount)
 	h.SetLiveness(holders[2], state.Suspect)
@@ -57,7 +58,7 @@ func TestReplacedVersionWithoutAResponsiveHolderGetsOneCopy(t *testing.T) {
 	h.changeLeader()
 	h.runCycles(12)
 	assert.Equal(t, 1, replaced.CountEligible(state.Retired))
-	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_REPAIR: 1}, h.assignedCount)
+	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_UNAVAILABLE: 1}, h.assignedCount)
 	h.setLivenesses(holders, state.Alive)
 	h.runCycles(60)
 	assert.Nil(t, h.Version(replaced.ID))
@@ -82,6 +83,7 @@ func TestRepairOfAReplacedVersionEndsWithItsNeed(t *testing.T) {
 				h.runCycles(34)
 			}
 			h.setLivenesses(holders, state.Suspect)
+			h.reportReads(&pb.VersionReads{Version: replaced.ID, ReadCount: 1})
 			h.runCycles(2)
 			require.Equal(t, 1, replaced.CountEligible(state.Assigned))
 			if isReturning {
@@ -90,4 +92,29 @@ func TestRepairOfAReplacedVersionEndsWithItsNeed(t *testing.T) {
 			h.runUntil(8, func() bool { return len(replaced.Replicas) == len(holders) })
 		})
 	}
+}
+
+func TestUnreadReplacedVersionLeavesTheSpaceToVisibleOnes(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(7, chunkSize)
+	h.AddVisible(0, 10, chunkSize, workers[:3]...)
+	visible := h.AddVisible(0, 10, chunkSize, workers[3:6]...)
+	h.setLivenesses(workers[:3], state.Suspect)
+	h.runCycles(13)
+	h.setLivenesses(workers[:3], state.Alive)
+	h.setLivenesses(workers[3:6], state.Suspect)
+	h.runUntil(15, func() bool { return visible.CountEligible(state.Listed) == 1 })
+}
+
+func TestOlderRetiredCopiesStayWhileNoOtherHolderIsAlive(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(8, 10*chunkSize)
+	replaced := h.AddVisible(0, 10, chunkSize, workers[:3]...)
+	h.RunCycle(h.NewOperation(state.OpRecordUnknown, replaced, workers[6]), h.NewOperation(state.OpRecordUnknown, replaced, workers[7]))
+	h.runCycles(30)
+	h.AddVisible(0, 10, chunkSize, workers[3:6]...)
+	h.setLivenesses(workers[:3], state.Suspect)
+	h.runCycles(35)
+	assert.Equal(t, 2, replaced.CountEligible(state.Retired))
+	h.runUntil(30, func() bool { return replaced.CountEligible(state.Retired) == 0 })
 }

@@ -91,7 +91,7 @@ func (p *Planner) releaseUselessRecords(task *task) {
 				p.emit(task, state.OpForget, worker, noReason)
 			}
 		} else if replicaState == state.Assigned {
-			if entry := p.findDownload(version, worker); entry != nil && isAbandoned(entry) {
+			if entry := p.findDownload(version, worker); entry != nil && p.isAbandoned(entry) {
 				p.emit(task, state.OpCancel, worker, noReason)
 			}
 		}

@@ -76,7 +76,8 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 			Id: worker.ID, Incarnation: worker.Incarnation, Status: worker.ToStatus(), LastRemoval: worker.LastRemoval,
 			SuspectSince: worker.suspectSince, SuspectNanoseconds: int64(worker.SuspectDuration),
 			QuarantineCount: worker.QuarantineCount, QuarantineChangedAtNanoseconds: int64(worker.QuarantineChangedAt),
-			Registration: &pb.Registration{Name: worker.Name, Operator: worker.Operator, Session: worker.Session, Spec: worker.Spec},
+			DrainStartedAtNanoseconds: int64(worker.DrainStartedAt),
+			Registration:              &pb.Registration{Name: worker.Name, Operator: worker.Operator, Session: worker.Session, Spec: worker.Spec},
 		})
 	}
 	for change := range s.PendingChanges() {

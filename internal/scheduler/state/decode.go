@@ -228,6 +228,7 @@ func (s *State) loadWorker(record *pb.WorkerRecord) error {
 		Draining: status.GetDraining(), DrainIsVoluntary: status.GetDrainIsVoluntary(), ProbeError: status.GetProbeError(),
 		QuarantineReason: status.GetQuarantineReason(), suspectSince: record.GetSuspectSince(), SuspectDuration: time.Duration(record.GetSuspectNanoseconds()),
 		QuarantineCount: record.GetQuarantineCount(), QuarantineChangedAt: time.Duration(record.GetQuarantineChangedAtNanoseconds()),
+		DrainStartedAt: time.Duration(record.GetDrainStartedAtNanoseconds()),
 	}
 	if worker.Liveness == Suspect {
 		s.suspects[worker] = true

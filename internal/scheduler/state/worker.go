@@ -47,6 +47,10 @@ type Worker struct {
 	DrainIsVoluntary                bool
 	QuarantineReason                string
 
+	// DrainStartedAt is the elapsed time at which the last drain began. It is zero if that
+	// was before command version 3, or before this record was created.
+	DrainStartedAt time.Duration
+
 	// QuarantineCount and the elapsed time QuarantineChangedAt determine the backoff of a release.
 	QuarantineCount     uint32
 	QuarantineChangedAt time.Duration
@@ -174,6 +178,9 @@ func (s *State) setLiveness(worker *Worker, liveness pb.Liveness) bool {
 func (s *State) setDraining(worker *Worker, draining, isVoluntary bool) {
 	if worker.Draining != draining || worker.DrainIsVoluntary != isVoluntary {
 		s.touchStatus(worker)
+		if s.HasVersion3() && draining && !worker.Draining {
+			worker.DrainStartedAt = s.elapsed
+		}
 		worker.Draining, worker.DrainIsVoluntary = draining, isVoluntary
 	}
 }

@@ -1,0 +1,59 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestPausedRevertLinksOnADrainingHolder(t *testing.T) {
+	for _, reason := range []pb.Reason{pb.Reason_REASON_CHANGE, pb.Reason_REASON_BULK_CHANGE} {
+		t.Run(reason.String(), func(t *testing.T) {
+			h := newHarness(t)
+			holders := h.AddWorkers(3, 100*chunkSize)
+			original := h.addChunks(1, holders)[0]
+			correction := h.Put(h.NewChunk(0, 10, chunkSize))
+			h.runUntilVisible(15, correction)
+			h.SetSetting("pause_downloads", "true")
+			h.AddWorkers(1, 100*chunkSize)
+			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holders[0]))
+			// The link outlasts a review, which must not cancel it.
+			h.bytesPerCycle[holders[0]] = chunkSize / 3
+			clear(h.assignedCount)
+			if reason == pb.Reason_REASON_CHANGE {
+				h.revertChange(correction)
+			} else {
+				status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{original.ToSpec()}, Force: true, Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
+				require.NoError(t, err)
+				h.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: h.PendingChange(status.GetId()).Adds[0].ID, ObjectState: state.ObjectPresent})
+			}
+			h.runUntil(10, func() bool { return h.PendingChangeCount() == 0 })
+			assert.Equal(t, map[pb.Reason]int{reason: 3}, h.assignedCount)
+			h.SetSetting("pause_downloads", "false")
+			h.runUntil(80, func() bool { return len(holders[0].Versions) == 0 })
+		})
+	}
+}
+
+func TestPausedRevertLinksCopiesThatAreReportedLater(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(3, 100*chunkSize)
+	original := h.addChunks(1, workers)[0]
+	correction := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runUntilVisible(15, correction)
+	h.SetSetting("pause_downloads", "true")
+	for _, worker := range workers {
+		h.RunCycle(h.NewOperation(state.OpRecordAbsent, original, worker))
+	}
+	revert := h.revertChange(correction)
+	h.runCycles(3)
+	require.True(t, revert.Started)
+	for _, worker := range workers {
+		h.RunCycle(h.NewOperation(state.OpRecordUnknown, original, worker))
+	}
+	h.runUntilVisible(10, revert)
+}
