@@ -13,6 +13,9 @@ import (
 // This file recovers the revocations that followed the backup, which workers and gateways
 // remember. A revocation is permanent, so a name needs the majority of the witnesses.
 
+// maxEmptyClusterDelay keeps the first revocation of a new cluster within a client's timeout.
+const maxEmptyClusterDelay = 10 * time.Second
+
 // witness is a gateway, or all workers of one operator.
 type witness struct{ gateway, operator string }
 
@@ -113,7 +116,7 @@ func (c *Core) MustDelayCall(isRevocation bool, now time.Duration) bool {
 	case l == nil:
 		return false
 	case c.state.IsRestoring():
-		return !l.restore.areRevocationsRecovered && now < l.startedAt+2*l.settings.SilenceTimeout()
+		return l.hasWorkers() && !l.restore.areRevocationsRecovered && now < l.startedAt+2*l.settings.SilenceTimeout()
 	}
-	return isRevocation && now < l.startedAt+l.settings.SilenceTimeout() && !c.hasPublished() && !l.hasWorkers() && c.getAwaitedClusterID(now) == ""
+	return isRevocation && now < l.startedAt+min(l.settings.SilenceTimeout(), maxEmptyClusterDelay) && !c.hasPublished() && !l.hasWorkers() && c.getAwaitedClusterID(now) == ""
 }
