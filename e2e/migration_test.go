@@ -115,11 +115,19 @@ func (m migration) writeInputs(w workspace, originURL string) (heldBytes int) {
 func runMigration(w workspace, m migration) {
 	t := w.t
 	var heldRequestCount, otherRequestCount, checkCount atomic.Int64
+	var hashCount atomic.Int64
+	checksByKey := make([]struct{ sizeCount, hashCount atomic.Int64 }, m.objectCount)
 	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		key, err := strconv.Atoi(strings.TrimSuffix(request.URL.Path[1:], ".jsonl"))
 		assert.NoError(t, err)
 		switch {
 		case strings.Contains(request.UserAgent(), "scheduler"):
+			if request.Header.Get("Range") == "bytes=0-0" {
+				checksByKey[key].sizeCount.Add(1)
+			} else {
+				checksByKey[key].hashCount.Add(1)
+				hashCount.Add(1)
+			}
 			checkCount.Add(1)
 		case key < m.heldCount:
 			heldRequestCount.Add(1)
@@ -196,6 +204,12 @@ func runMigration(w workspace, m migration) {
 	assert.Equal(t, m.replicaCount*len(buildRows(m.heldCount, m.objectCount, 0)), sumWorkerMetric("worker_downloaded_bytes_total"))
 	assert.Equal(t, heldBytes, sumWorkerMetric("worker_adopted_bytes_total"))
 	assert.Equal(t, m.replicaCount*len(rows), sumWorkerMetric("worker_used_bytes"), "no copy is deleted")
+	waitForCount(t, "checks of hashes", m.objectCount, func() int { return int(hashCount.Load()) })
+	for key := range m.objectCount {
+		require.EqualValues(t, 1, checksByKey[key].hashCount.Load(), "checks of the hash of object %d", key)
+		// A check of the hash that supplies a pending version's root also covers the size.
+		require.LessOrEqual(t, checksByKey[key].sizeCount.Load(), int64(1), "checks of the size of object %d", key)
+	}
 	for key := range m.heldCount {
 		for _, path := range m.listPaths(w, key) {
 			content, err := os.ReadFile(path)

@@ -270,6 +270,12 @@ func (c *Core) ObjectChecked(report *pb.ObjectReport, now time.Duration) {
 	c.runningChecks.counts[c.runningChecks.byVersion[report.GetVersion()]]--
 	delete(c.runningChecks.byVersion, report.GetVersion())
 	report.Error = truncateMessage(report.GetError())
+	if l := c.leader; l != nil {
+		if task := l.objects.tasks[l.state.Version(report.GetVersion())]; task != nil {
+			// A task that is queued again must not start before the report has arrived.
+			l.objects.markDirty(task)
+		}
+	}
 	c.forwarder.objects = append(c.forwarder.objects, report)
 	c.accountReport(report, true, now)
 }

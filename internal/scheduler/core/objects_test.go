@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -164,4 +165,24 @@ func TestStatusWarnsOfAChangeWhoseObjectIsUnreadable(t *testing.T) {
 	assert.Regexp(t, "change .* stays pending.*status 404", h.getStatus().GetOriginProblem())
 	h.answerChecksFor(10*time.Second, state.ObjectVerified, "")
 	assert.Empty(t, h.getStatus().GetOriginProblem())
+}
+
+func TestFinishedCheckIsNotRepeatedBeforeItsReportArrives(t *testing.T) {
+	const slotCount = 8
+	h := newHarness(t, 2)
+	h.submitChunk(2, testPatch)
+	for key := int64(1); key < slotCount; key++ {
+		chunk := &pb.ChunkSpec{Start: key, End: key + 1, Url: fmt.Sprint("http://origin.test/other-", key), Size: 10, Sha256: fmt.Sprintf("%064x", key), Patch: testPatch}
+		h.apply(state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+	}
+	h.runFor(time.Second)
+	require.Len(t, h.checks, slotCount)
+	// The confirmations queue the version again, while its check runs.
+	h.completeChunk(trueRoot, trueRoot)
+	h.runFor(2 * time.Second)
+	h.core.ObjectChecked(&pb.ObjectReport{Version: 1, State: state.ObjectVerified, Root: trueRoot, Format: jsonLines}, h.now)
+	h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 99, Sequence: 1}}, h.now)
+	h.runFor(time.Second)
+	assert.Equal(t, state.Visible, h.getVersion().Phase)
+	assert.Len(t, h.checks, slotCount)
 }
