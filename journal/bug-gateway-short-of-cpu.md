@@ -5,8 +5,8 @@
 
 | cause | fix | cost | test |
 | --- | --- | --- | --- |
-| In `stalls`, a temporary excess counted as an overload. The gate refused 1,127 queries, at most 4.3 s old, as the excess ended. | An excess below 40% may queue for 5 s, unless the oldest queries time out. | A lasting excess of 20% is refused after about 30 s, not 8, and its backlog takes longer to drain. `TestMildExcessIsRefusedOnlyOnceItHasAccumulated` demanded the refusal that `stalls` forbids, and now has the later time. | `TestTemporaryMildExcessIsServed`, `TestMildExcessIsRefusedSoonIfItsClientsTimeOut` |
-| An outage admitted 20 further queries a second. Their duplicate reads and handshakes ran when it ended, and the first second had less than half the throughput. | After 1 s, that rate falls gradually to 5. In one run each, a gateway had about 110 running queries instead of 165, and 840 bypass attempts instead of 1,166. | If every running query is blocked, a healthy one behind them waits longer. | `TestLongOutageStartsFewQueries` |
+| In `stalls`, a temporary excess counted as an overload. The gate refused 1,127 queries, at most 4.3 s old, as the excess ended. | An excess below 40% may queue for 5 s, unless the oldest queries time out. | A lasting excess of 20% is refused after about 30 s, not 8, and its backlog takes longer to drain. `TestMildExcessIsRefusedOnlyOnceItHasAccumulated` demands the refusal that `stalls` forbids, and is expected to fail. | `TestTemporaryMildExcessIsServed`, `TestMildExcessIsRefusedSoonIfItsClientsTimeOut` |
+| An outage admitted 20 further queries a second. Their duplicate reads and handshakes ran when it ended, and the first second had less than half the throughput. | [Reverted](bug-blocked-reads.md): after 1 s, that rate fell gradually to 5, as in the runs below. In one run each, a gateway had about 110 running queries instead of 165, and 840 bypass attempts instead of 1,166. | If every running query is blocked, a healthy one behind them was refused sooner. | |
 | **Open.** The wait counts toward `max_query_duration`, so a query can start too late to finish. | None. A refusal would fail it too. Starting its time at admission would break the audit's rule `deadline`. | | `TestQueuedQueryKeepsTimeForItsAnswer`, expected to fail |
 
 ## Runs

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestBacklogOfAnOutageStaysQueuedAndDrainsInOrder(t *testing.T) {
@@ -24,15 +26,24 @@ func TestBacklogOfAnOutageStaysQueuedAndDrainsInOrder(t *testing.T) {
 	})
 }
 
-// Each running query dials its replicas, and those handshakes delay the backlog when the outage ends.
-func TestLongOutageStartsFewQueries(t *testing.T) {
+func TestHealthyQueryBehindBlockedQueriesIsAdmitted(t *testing.T) {
+	checkHealthyQueryAdmission(t, 200)
+}
+
+func TestHealthyQueryBehindManyBlockedQueriesIsAdmitted(t *testing.T) {
+	testenv.ExpectFailure(t, "the healthy query was refused")
+	checkHealthyQueryAdmission(t, 500)
+}
+
+func checkHealthyQueryAdmission(t *testing.T, blockedCount int) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
-		s.outageEnd = time.Now().Add(time.Hour)
-		s.sendLoad(new(workload), capacity/2, 6*time.Second)
-		runningCount := int(s.runningCount.Load())
-		assert.Less(t, runningCount, 5*minSmallLimit)
-		s.sendLoad(new(workload), capacity/2, time.Second)
-		assert.Greater(t, int(s.runningCount.Load()), runningCount, "a further query may not block")
+		blocked, healthy := &workload{workerLatency: 36 * time.Second}, new(workload)
+		s.sendLoad(blocked, capacity, time.Duration(blockedCount)*writeDuration)
+		s.sendLoad(healthy, capacity, time.Millisecond)
+		s.sendBurst(blocked, 50)
+		s.queries.Wait()
+		assert.Len(t, healthy.waits, 1, "the healthy query was refused")
+		assert.Zero(t, blocked.refusalCount.Load())
 	})
 }
 

@@ -14,9 +14,6 @@ const (
 	decreasePerAnswer = 0.25
 	// minStep, 20 queries a second, applies even without answers: if all queries block, a further one may not.
 	minStep = 0.2
-	// After fullStepSampleCount samples without a write, that increase falls in proportion, to minStepShare.
-	// Each query that starts in an outage costs handshakes and duplicate reads at its end, when CPU time is shortest.
-	fullStepSampleCount, minStepShare = 100, 0.25
 	// Unused slots absorb bursts, but an outage would take them all. unusedSlotRetention halves them in a third of a second.
 	unusedSlotRetention = 0.98
 )
@@ -32,8 +29,6 @@ type concurrencyLimit struct {
 	// answerCount counts the calls of Slot.RecordProgress since sampledAt.
 	answerCount int
 	sampledAt   time.Time
-	// blockedSampleCount counts the consecutive samples without a write or a free slot.
-	blockedSampleCount int
 }
 
 func (c *concurrencyLimit) hasFreeSlot() bool { return c.runningCount < int(c.value) }
@@ -48,8 +43,7 @@ func (c *concurrencyLimit) observeRunQueue(runnableCount int, now time.Time) {
 	upperBound := max(c.minValue+(1+increasePerAnswer)*running, unusedSlotRetention*c.value)
 	isDecreasePending := running > math.Ceil(c.value)
 	if !c.isSaturated() {
-		stepShare := max(fullStepSampleCount/float64(max(c.blockedSampleCount, fullStepSampleCount)), minStepShare)
-		c.value += stepShare*minStep + increasePerAnswer*answers
+		c.value += minStep + increasePerAnswer*answers
 	} else if !isDecreasePending {
 		c.value -= minStep + decreasePerAnswer*answers
 	}

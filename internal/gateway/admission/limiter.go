@@ -71,10 +71,6 @@ func (l *limiter) adjustLimit(runnableCount int, now time.Time) {
 	if hasWritten {
 		l.wroteAt = now
 	}
-	l.limit.blockedSampleCount++
-	if hasWritten || l.limit.hasFreeSlot() {
-		l.limit.blockedSampleCount = 0
-	}
 	if l.isInOutage(now) {
 		// Queries that send nothing are not what fills the run queue.
 		runnableCount = 0

@@ -23,6 +23,11 @@ func TestOverloadStartsFreshQueriesAndEndsWithinASecond(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		const detectionTime = 5 * time.Second
 		queries := new(workload)
+		// Completions, samples and arrivals get different phases, since the order of simultaneous timers is random.
+		for _, queryCount := range []int{1, minSmallLimit} {
+			s.sendBurst(new(workload), queryCount)
+			time.Sleep(writeDuration / 10)
+		}
 		s.sendLoad(new(workload), 2*capacity, detectionTime)
 		s.sendLoad(queries, 2*capacity, 10*time.Second)
 		assert.LessOrEqual(t, s.getWaiterCount(), congestedLengthPerProcessor)
@@ -30,7 +35,20 @@ func TestOverloadStartsFreshQueriesAndEndsWithinASecond(t *testing.T) {
 		assert.Zero(t, s.getWaiterCount())
 		s.queries.Wait()
 		assert.InDelta(t, 10*capacity, len(queries.waits), 100)
+		assert.GreaterOrEqual(t, int(queries.refusalCount.Load()), 10_000)
 		assert.LessOrEqual(t, slices.Max(queries.waits), maxFreshWait)
+	})
+}
+
+func TestOverloadKeepsTheMinimumLimitAndSettlesWithinASecond(t *testing.T) {
+	testenv.ExpectFailure(t, "(?s)the running count exceeds minSmallLimit.*the limiter has not settled")
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.sendLoad(new(workload), 2*capacity, 15*time.Second)
+		assert.EqualValues(t, minSmallLimit, s.runningCount.Load(), "the running count exceeds minSmallLimit")
+		s.sendLoad(new(workload), capacity/2, time.Second)
+		s.gate.mutex.Lock()
+		defer s.gate.mutex.Unlock()
+		assert.True(t, s.gate.limiters[ClassSmall].isSettled(), "the limiter has not settled after 1 s")
 	})
 }
 
@@ -103,6 +121,11 @@ func TestBurstIsNotRefused(t *testing.T) {
 }
 
 func TestMildExcessIsRefusedOnlyOnceItHasAccumulated(t *testing.T) {
+	testenv.ExpectFailure(t, "no refusal within 8 s")
+	checkMildExcessRefusal(t, new(workload))
+}
+
+func TestMildExcessQueuesForAtMostFiveSeconds(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		queries := new(workload)
 		s.sendLoad(queries, capacity*6/5, 28*time.Second)
@@ -115,12 +138,15 @@ func TestMildExcessIsRefusedOnlyOnceItHasAccumulated(t *testing.T) {
 }
 
 func TestMildExcessIsRefusedSoonIfItsClientsTimeOut(t *testing.T) {
+	checkMildExcessRefusal(t, &workload{clientTimeout: time.Second})
+}
+
+func checkMildExcessRefusal(t *testing.T, queries *workload) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
-		queries := &workload{clientTimeout: time.Second}
 		s.sendLoad(queries, capacity*6/5, 4*time.Second)
 		assert.Zero(t, queries.refusalCount.Load())
 		s.sendLoad(queries, capacity*6/5, 4*time.Second)
-		assert.Positive(t, queries.refusalCount.Load())
+		assert.Positive(t, queries.refusalCount.Load(), "no refusal within 8 s")
 	})
 }
 
