@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,4 +47,51 @@ func TestExpiryIsFinalOnlyIfEverySchedulerReportsIt(t *testing.T) {
 			assert.Equal(t, &RefusalError{Code: connect.CodeUnauthenticated, Message: "expired"}, err)
 		}
 	}
+}
+
+func TestCredentialRefusalAfterAnUnknownOutcomeIsNotARefusalError(t *testing.T) {
+	for code, message := range map[connect.Code]string{
+		connect.CodeUnauthenticated: "expired", connect.CodePermissionDenied: "admin guest " + pki.ErrRevoked.Error(),
+	} {
+		client, attemptCount := newTestClient(t, Config{Schedulers: []string{"s1"}}), 0
+		err := client.retryScheduler(t.Context(), func([]string, int, time.Duration) error {
+			attemptCount++
+			if attemptCount == 1 {
+				return connect.NewError(connect.CodeInternal, "stream reset")
+			}
+			return connect.NewError(code, message)
+		})
+		assert.ErrorIs(t, err, ErrUnavailable)
+		assert.NotErrorAs(t, err, new(*RefusalError))
+		assert.ErrorContains(t, err, message)
+	}
+}
+
+func TestExpiryIsReportedWhileASchedulerIsUnavailable(t *testing.T) {
+	client := newTestClient(t, Config{Schedulers: []string{"s1", "s2"}, RetryTimeout: time.Nanosecond})
+	client.lastAttemptAnswered.Store(true)
+	client.schedulerIndex.Store(0)
+	err := client.retryScheduler(t.Context(), func(_ []string, index int, _ time.Duration) error {
+		if index == 0 {
+			return connect.NewError(connect.CodeUnauthenticated, "expired")
+		}
+		return connect.NewError(connect.CodeUnavailable, "connection refused")
+	})
+	assert.ErrorContains(t, err, "expired")
+}
+
+func TestClientRenewsDuringATransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := pkitest.New(t)
+		cluster.Authority.CertificateLifetime = 10 * time.Minute
+		client := newTestClient(t, Config{Schedulers: []string{"scheduler"}})
+		// This role renews without a network.
+		client.config.credentials = cluster.Issue(pki.RoleScheduler, "s1")
+		firstExpiry := client.config.credentials.ExpiresAt()
+		assert.NoError(t, client.retryOrigin(t.Context(), "https://origin", func(_ context.Context, _ func()) error {
+			time.Sleep(time.Hour)
+			return nil
+		}))
+		assert.Greater(t, client.config.credentials.ExpiresAt().Sub(firstExpiry), 55*time.Minute)
+	})
 }

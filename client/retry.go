@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +23,8 @@ import (
 const (
 	initialBackoff = 20 * time.Millisecond
 	maxBackoff     = 250 * time.Millisecond
+	// renewalCheckInterval is the period of StartRenewal.
+	renewalCheckInterval = time.Second
 	// requestBytesPerTimeout is the size of a log entry. A scheduler commits a larger request
 	// one entry at a time, and each commit may take as long as a small call. At
 	// DefaultAttemptTimeout, the first attempt thus also allows for a link of 0.7 Mbit/s.
@@ -30,7 +34,8 @@ const (
 	requestBytesPerProbeTimeout = 4 << 20
 )
 
-// ErrUnavailable means that every attempt failed for a transient reason. A change
+// ErrUnavailable means that every attempt failed for a transient reason, or that
+// the credentials were refused after such an attempt. A change
 // may have been committed all the same: submit it again with the same idempotency key.
 var ErrUnavailable = errors.New("cluster unavailable")
 
@@ -123,12 +128,18 @@ func (c *Client) retryScheduler(ctx context.Context, attempt func(addresses []st
 	var firstIndex atomic.Int64
 	firstIndex.Store(c.schedulerIndex.Load())
 	needsSelection := !c.lastAttemptAnswered.Load()
-	return c.retry(ctx, addresses, &firstIndex, func(index int, timeout time.Duration) (err error) {
+	var hasUnknownOutcome bool
+	var credentialsError error
+	err := c.retry(ctx, addresses, &firstIndex, func(index int, timeout time.Duration) (err error) {
 		if needsSelection && len(addresses) > 1 {
 			index, err = c.selectScheduler(ctx, addresses, index, timeout)
 		}
 		if err == nil {
 			err = classifyError(attempt(addresses, index, timeout))
+			hasUnknownOutcome = hasUnknownOutcome || errors.As(err, new(transientError))
+		}
+		if isCredentialsRefusal(err) {
+			credentialsError = err
 		}
 		if hasRefusalCode(err, connect.CodeUnauthenticated) {
 			// An expiry depends on that scheduler's clock.
@@ -146,6 +157,36 @@ func (c *Client) retryScheduler(ctx context.Context, attempt func(addresses []st
 		c.schedulerIndex.Store(int64(max(0, slices.Index(c.schedulers.GetAll(), addresses[index]))))
 		return err
 	})
+	switch {
+	case hasUnknownOutcome && isCredentialsRefusal(err):
+		// This refusal precedes the lookup of the call ID, so the result must not wrap a RefusalError.
+		return fmt.Errorf("%w: an earlier attempt may have been committed: %s", cmp.Or(ctx.Err(), ErrUnavailable), credentialsError.Error())
+	case credentialsError != nil && errors.Is(err, ErrUnavailable) && !errors.Is(err, credentialsError):
+		return fmt.Errorf("%w; another attempt was refused: %s", err, credentialsError.Error())
+	}
+	return err
+}
+
+// isCredentialsRefusal reports whether err refuses the certificate, as after its expiry or revocation.
+func isCredentialsRefusal(err error) bool {
+	return hasRefusalCode(err, connect.CodeUnauthenticated) ||
+		hasRefusalCode(err, connect.CodePermissionDenied) && strings.HasSuffix(err.Error(), pki.ErrRevoked.Error())
+}
+
+// StartRenewal renews the certificate whenever that is due, until stop is called. Calls and
+// transfers do so themselves; a program needs it only to use Config.SchedulerTLS directly.
+func (c *Client) StartRenewal(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		for ctxtime.Sleep(ctx, renewalCheckInterval) {
+			c.renewCertificate(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		renewal.Wait()
+	}
 }
 
 // renewCertificate ignores a failure: the certificate is still valid, and a later

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
@@ -63,4 +64,34 @@ func TestDevReopensWithARevokedGateway(t *testing.T) {
 	dev.stop(t, syscall.SIGINT)
 	w.startDev()
 	assert.Equal(t, buildRows(0, 100, 0), w.runCommand("query events --from 0 --to 100"))
+}
+
+func TestWorkerRefusesANodeWithASchedulersName(t *testing.T) {
+	testenv.ExpectFailure(t, "the worker accepted the handshake")
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "3", "--gateways", "1")
+	w.runCommand("dataset create events")
+	w.putRows(100, 0)
+	authority, err := pki.LoadAuthority(w.getPath("cluster", "pki"))
+	require.NoError(t, err)
+	getStatus := func(name string) int {
+		gateway, err := authority.Issue(pki.Identity{Role: pki.RoleGateway, Name: name})
+		require.NoError(t, err)
+		status, _ := sendRequest(t, gateway, dev.getNode("worker-1"), http.MethodGet, "/metrics", "")
+		return status
+	}
+	require.NotZero(t, getStatus("gateway-2"))
+	assert.Zero(t, getStatus("scheduler-2"), "the worker accepted the handshake")
+}
+
+func TestDashboardRenewsItsCertificate(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDev("--workers", "0", "--gateways", "0")
+	w.runCommand("token create --role admin --name guest --ttl 30s --output guest")
+	firstExpiry := loadCredentials(t, w.getPath("guest")).ExpiresAt()
+	proxy := w.startProcess(binaryPath, "dashboard", "--config", "guest/client.yaml")
+	waitUntil(t, "dashboard renews its certificate", func() bool {
+		proxy.requireRunning(t)
+		return loadCredentials(t, w.getPath("guest")).ExpiresAt().After(firstExpiry)
+	})
 }

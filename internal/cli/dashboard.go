@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/scheduler/dashboard"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
@@ -31,6 +32,13 @@ command ends. From another machine, forward the port with SSH.`,
 		if err != nil {
 			return err
 		}
+		// The proxy shares the certificate of config, and not that of call.client.
+		renewalClient, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		defer renewalClient.Close()
+		defer renewalClient.StartRenewal(call.Context())()
 		proxy, err := dashboard.NewProxy(config.Schedulers, config.SchedulerTLS)
 		if err != nil {
 			return err

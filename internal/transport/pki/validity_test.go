@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -198,4 +199,29 @@ func TestClientCredentialsEndWithTheirLifetime(t *testing.T) {
 			assert.Regexp(t, "expired at .* token create", response.Body.String())
 		})
 	}
+}
+
+func TestClientWithASlowClockRenewsBeforeItsExpiry(t *testing.T) {
+	testenv.ExpectFailure(t, "no renewal is due")
+	synctest.Test(t, func(t *testing.T) {
+		authority := newTestAuthority(t, time.Hour)
+		admin := issueCredentials(t, authority, adminIdentity)
+		admin.installShiftedCertificate(t, authority, time.Hour)
+		time.Sleep(59 * time.Minute)
+		assert.True(t, admin.IsRenewalDue(), "no renewal is due 1 minute before the expiry")
+	})
+}
+
+func TestUploadOfARenewedClientOutlastsItsFirstCertificate(t *testing.T) {
+	testenv.ExpectFailure(t, "the upload was aborted")
+	synctest.Test(t, func(t *testing.T) {
+		authority := newTestAuthority(t, time.Hour)
+		server := issueCredentials(t, authority, schedulerIdentity)
+		serveRequest(server, issueCredentials(t, authority, adminIdentity), func(_ http.ResponseWriter, upload *http.Request) {
+			time.Sleep(40 * time.Minute)
+			serveRequest(server, issueCredentials(t, authority, adminIdentity), func(http.ResponseWriter, *http.Request) {})
+			time.Sleep(40 * time.Minute)
+			assert.NoError(t, upload.Context().Err(), "the upload was aborted")
+		})
+	})
 }
