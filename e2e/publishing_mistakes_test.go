@@ -121,17 +121,29 @@ func TestRefusedPutHasNoEffectOnLaterCommands(t *testing.T) {
 
 func TestOpaqueChunkWaitsForTheFormatOfTheFirstChunk(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startDev("--workers", "3", "--gateways", "1")
+	dev := w.startDev("--workers", "3", "--gateways", "1", "--capacity", "1MB")
 	w.runCommand("dataset create events")
 	// The first chunk stays pending, because it cannot fit.
-	rows := buildRows(0, 100, 0)
-	record := strings.Replace(w.storeObject(dev, "first", 0, 100, rows), fmt.Sprintf(",%d,", len(rows)), ",1000000000000,", 1)
-	w.writeFile("first.csv", manifestHeader+record)
+	rows := buildRows(1000, 100_000, 0)
+	require.Greater(t, len(rows), 1<<20)
+	w.writeFile("first.csv", manifestHeader+w.storeObject(dev, "first", 1000, 100_000, rows))
 	w.runCommand("chunk import events first.csv")
 	w.writeFile("page", "<html>404</html>")
-	assert.Contains(t, w.runFailingCommand("chunk put events page --range 100:200 --wait --timeout 5s"), "stays submitted")
+	assert.Contains(t, w.runFailingCommand("chunk put events page --range 100:200 --wait --timeout 30s"), `has the format opaque, and dataset "events" has jsonl`)
 	w.putChunk(200, 300, 0)
-	assert.Contains(t, w.runFailingCommand("change status 2 --wait"), `has the format opaque, and dataset "events" has jsonl`)
+}
+
+func TestFirstChunkWithAnExcessiveSizeBlocksNoOpaqueChunk(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "3", "--gateways", "1", "--capacity", "1MB")
+	record := w.storeObject(dev, "first", 0, 100, strings.Repeat("\x00", 2_000_000))
+	w.writeFile("second", "\x00second")
+	for dataset, size := range map[string]string{"exact": ",2000000,", "mistaken": ",1000000000000,"} {
+		w.runCommand("dataset create %s", dataset)
+		w.writeFile("first.csv", manifestHeader+strings.Replace(record, ",2000000,", size, 1))
+		w.runCommand("chunk import %s first.csv", dataset)
+		w.runCommand("chunk put %s second --range 100:200 --wait --timeout 30s", dataset)
+	}
 }
 
 func TestInvalidParquetIsNotPublished(t *testing.T) {

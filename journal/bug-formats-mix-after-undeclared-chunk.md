@@ -4,5 +4,5 @@
 - **Symptom:** an HTML page, put while a first chunk without an extension was pending, became visible, and rows queries failed.
 - **Cause:** the format of the dataset was the first to be detected, not that of the first chunk.
 - **Fix:** the leader postpones an opaque result until the first chunk has its format, or has left the head.
-- **Cost:** opaque chunks without a stated format wait behind an undetected first chunk. If that cannot fit, they wait until it is cancelled or the format is set.
+- **Cost:** opaque chunks without a stated format wait behind an undetected first chunk.
 - **Tests:** `TestOpaqueChunkWaitsForTheFormatOfTheFirstChunk`.

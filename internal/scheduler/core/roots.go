@@ -186,8 +186,14 @@ func (l *leader) reviewTally(step *planner.Step, tally *rootTally) {
 
 // addRoot returns false if the call has to be repeated in a later cycle.
 func (l *leader) addRoot(step *planner.Step, version *state.Version, root proof.Root, format pb.ChunkFormat) bool {
-	if format == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE && l.state.FindUndetectedFirstVersion(version) != nil {
-		return false
+	if format == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE {
+		if first := l.state.FindUndetectedFirstVersion(version); first != nil {
+			// No worker reads first if it cannot fit. A request in every cycle would keep its task dirty, and its check from starting.
+			if !l.objects.getTask(first).isRootRequested {
+				l.requestRoot(first)
+			}
+			return false
+		}
 	}
 	step.Add(&pb.Operation{Kind: state.OpSetRoot, Version: version.ID, Root: root[:], Format: format})
 	tally := l.roots.tallies[version]

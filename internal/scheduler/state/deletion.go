@@ -31,7 +31,7 @@ func (s *State) recordDeletion(change *Change, run tombstone) {
 		return
 	}
 	entry := deletion{dataset: change.Dataset, submitVersion: s.lastVersion}
-	if earlier, isRepeated := s.findEarlierReplacement(change); isRepeated && s.findNewerRemoval(change, earlier.version) == nil {
+	if earlier, isRepeated := s.findEarlierReplacement(change); isRepeated && s.findNewerRemoval(change, earlier) == nil {
 		mayInherit := s.HasVersion3() && !change.isConditional && s.PendingChange(earlier.change) != nil
 		if s.isInEffect(change.Dataset, earlier.change) && !mayInherit {
 			return

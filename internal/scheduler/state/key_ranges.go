@@ -127,11 +127,21 @@ func (r *rangeIndex) removeRange(keys keyRange, changeID uint64) {
 
 // findChanges returns the changes above afterID that overlap keys, newest first.
 func (r *rangeIndex) findChanges(keys keyRange, afterID uint64) []uint64 {
-	var changeIDs []uint64
+	changeIDs, _ := r.scanEntries(keys, afterID, math.MaxInt)
+	slices.SortFunc(changeIDs, func(a, b uint64) int { return cmp.Compare(b, a) })
+	return slices.Compact(changeIDs)
+}
+
+// scanEntries visits at most maxVisitCount entries, and returns the unsorted changes above afterID that overlap keys.
+func (r *rangeIndex) scanEntries(keys keyRange, afterID uint64, maxVisitCount int) (changeIDs []uint64, visitCount int) {
 	pivot, hasPivot := rangeEntry{}, r.entries != nil
 	for hasPivot {
 		hasPivot = false
 		r.entries.Ascend(pivot, func(entry rangeEntry) bool {
+			if visitCount == maxVisitCount {
+				return false
+			}
+			visitCount++
 			maxLength := uint64(1)<<entry.lengthBits - 1
 			switch {
 			case entry.keys.start < keys.start && uint64(keys.start-entry.keys.start) > maxLength:
@@ -148,6 +158,5 @@ func (r *rangeIndex) findChanges(keys keyRange, afterID uint64) []uint64 {
 			return false
 		})
 	}
-	slices.SortFunc(changeIDs, func(a, b uint64) int { return cmp.Compare(b, a) })
-	return slices.Compact(changeIDs)
+	return changeIDs, visitCount
 }

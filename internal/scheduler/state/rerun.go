@@ -29,7 +29,8 @@ type tombstone struct {
 	change uint64
 	// version is that of the contents, or the last one issued at the request.
 	version uint64
-	// sequence orders the beginnings of uploads (upload_order.go), or is the first change of a request (runs.go).
+	// sequence orders the beginnings of uploads (upload_order.go), or is the ID of the change of the
+	// first run (runs.go). For a first run without a change, it is the next ID.
 	sequence uint64
 }
 
@@ -147,9 +148,12 @@ func (s *State) addTombstone(dataset *Dataset, entry tombstone) {
 	if found && s.isInEffect(dataset, earlier.change) {
 		return
 	}
+	if s.HasVersion3() {
+		entry.sequence = cmp.Or(entry.change, s.lastChange+1)
+	}
 	if found && s.HasVersion3() {
 		// A change is later if it followed the first run.
-		entry.version = min(entry.version, earlier.version)
+		entry.version, entry.sequence = min(entry.version, earlier.version), earlier.sequence
 	}
 	s.history.tombstones.Set(entry)
 }
@@ -217,7 +221,7 @@ func (s *State) explainLaterChange(version *Version, entry tombstone) string {
 			version.Start, version.End, entry.version, entry.change)
 	}
 	for newer := range version.Dataset.iterateHead(version.Start, version.End) {
-		if s.wasRequestedAfter(newer, entry.version) {
+		if s.wasRequestedAfter(newer, entry) {
 			return fmt.Sprintf("chunk %d:%d is outdated: it was submitted before, as version %d, and version %d is newer",
 				version.Start, version.End, entry.version, newer.ID)
 		}
@@ -295,7 +299,7 @@ func (s *State) findEarlierReplacement(change *Change) (tombstone, bool) {
 // refuseRepeatedReplacement refuses a repeated request that would remove a chunk submitted after its first run.
 func (s *State) refuseRepeatedReplacement(change *Change) error {
 	earlier, found := s.findEarlierReplacement(change)
-	newer := s.findNewerRemoval(change, earlier.version)
+	newer := s.findNewerRemoval(change, earlier)
 	if !found || newer == nil {
 		return nil
 	}
@@ -309,11 +313,11 @@ func (s *State) refuseRepeatedReplacement(change *Change) error {
 		"Nothing was changed; to remove it deliberately, set force (--force)", firstRun, newer.Start, newer.End, newer.ID)
 }
 
-// findNewerRemoval returns a removed version with an ID above versionID, or nil. From command
+// findNewerRemoval returns a removed version that was requested after earlier, or nil. From command
 // version 3 on, it leaves a change of only the URL or format to explainOutdated.
-func (s *State) findNewerRemoval(change *Change, versionID uint64) *Version {
+func (s *State) findNewerRemoval(change *Change, earlier tombstone) *Version {
 	for _, version := range change.Removes {
-		if !s.wasRequestedAfter(version, versionID) {
+		if !s.wasRequestedAfter(version, earlier) {
 			continue
 		}
 		index, found := slices.BinarySearchFunc(change.Adds, version, compareStarts)

@@ -51,18 +51,19 @@ func (s *State) recordRun(change *Change) tombstone {
 	return entry
 }
 
-// wasRequestedAfter reports whether version is newer than versionID. That of a rebuild has the age of its request's first run.
-func (s *State) wasRequestedAfter(version *Version, versionID uint64) bool {
-	if version.ID > versionID && version.Dataset.deletedBy != 0 {
+// wasRequestedAfter reports whether version is newer than the first run that earlier records. If that
+// run preceded the dataset's deletion, a version of a rebuild has the age of its own request's first run.
+func (s *State) wasRequestedAfter(version *Version, earlier tombstone) bool {
+	if version.ID > earlier.version && version.Dataset.deletedBy != 0 && earlier.sequence <= version.Dataset.deletedBy {
 		if entry, found := s.history.tombstones.Get(tombstone{key: version.getRebuildKey()}); found {
-			return entry.version > versionID
+			return entry.version > earlier.version
 		}
 	}
-	return version.ID > versionID
+	return version.ID > earlier.version
 }
 
-// mayCorrectRebuiltChunk reports whether version followed a current chunk of its range before the
-// dataset's deletion. If another request has added that chunk again, either may be the intended one.
+// mayCorrectRebuiltChunk reports whether version followed a current chunk of its range, or a deletion of its keys,
+// before the dataset's deletion. If another request has repeated that change, either may be the intended one.
 func (s *State) mayCorrectRebuiltChunk(version *Version) bool {
 	dataset := version.Dataset
 	entry, found := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
@@ -74,5 +75,8 @@ func (s *State) mayCorrectRebuiltChunk(version *Version) bool {
 			return true
 		}
 	}
-	return false
+	return s.findLaterDeletion(version, entry.version) != 0 && slices.ContainsFunc(dataset.deletedRanges.findChanges(version.getKeys(), 0), func(changeID uint64) bool {
+		former, _ := s.history.deletions.Get(changeID)
+		return former.submitVersion < entry.version
+	})
 }

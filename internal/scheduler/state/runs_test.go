@@ -49,3 +49,47 @@ func TestFormerCorrectionIsRefusedAfterANewRequestForTheChunkThatItReplaced(t *t
 	f.publishRequest(newImport(correction))
 	assert.EqualValues(t, 1, f.publishRequest(newImport(original)).GetSkippedCount())
 }
+
+func TestRerunOfANewJobKeepsARebuiltChunk(t *testing.T) {
+	for _, firstRun := range []string{"aborted put", "failed upload", "failed upload of a replacement", "empty deletion"} {
+		t.Run(firstRun, func(t *testing.T) {
+			f := newRerunFixture(t)
+			former := f.NewChunk(0, 10, 1)
+			f.requireAddition(f.beginUpload(former))
+			f.recreateDataset(0)
+			job := newAddition(f.NewChunk(0, 10, 1))
+			switch firstRun {
+			case "aborted put":
+				f.failChange(f.submitPending(job))
+			case "failed upload":
+				f.beginUpload(job.Add[0])
+			case "failed upload of a replacement":
+				job = newReplacement(0, 20, f.NewChunk(10, 20, 1))
+				f.beginUpload(job.Add[0], job.Replace...)
+			case "empty deletion":
+				job = newReplacement(0, 10)
+				f.requireRefusal(job, "has no chunk in range")
+			}
+			f.requireAddition(f.beginUpload(former))
+			f.reloadCheckpoint()
+			f.requireRefusal(job, "--force")
+		})
+	}
+}
+
+func TestFormerCorrectionIsRefusedAfterARepeatedForcedDeletion(t *testing.T) {
+	f := newRerunFixture(t)
+	base, deletion, correction := newImport(f.NewChunk(0, 10, 1)), newReplacement(0, 10), newImport(f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1))
+	deletion.Force = true
+	for _, job := range []*pb.ChangeRequest{base, deletion, correction} {
+		f.publishRequest(job)
+	}
+	f.recreateDataset(0)
+	f.publishRequest(base)
+	f.publishRequest(deletion)
+	f.reloadCheckpoint()
+	f.requireRefusal(correction, "--force")
+	assert.EqualValues(t, 1, f.publishRequest(base).GetSkippedCount())
+	correction.Force = true
+	assert.EqualValues(t, 2, f.publishRequest(correction).GetAddedCount())
+}

@@ -10,7 +10,7 @@ import (
 // neither, because a range of a few bytes can cover a whole dataset.
 
 const (
-	// maxBatchWork is the number of chunks and pending changes after whose visit a batch ends.
+	// maxBatchWork is the number of chunks, pending changes and deleted ranges after whose visit a batch ends.
 	maxBatchWork = 1 << 14
 	// maxSharedDependencies and maxSharingDependents are the limits of checkDependencyLimit.
 	maxSharedDependencies = 16
@@ -53,6 +53,10 @@ func (s *State) estimateWork(request *pb.ChangeRequest) (work int) {
 	}
 	for _, chunk := range request.GetAdd() {
 		countRange(chunk.GetStart(), chunk.GetEnd())
+		if work < maxBatchWork {
+			_, visitCount := dataset.deletedRanges.scanEntries(keyRange{chunk.GetStart(), chunk.GetEnd()}, 0, maxBatchWork)
+			work += visitCount
+		}
 	}
 	return work
 }

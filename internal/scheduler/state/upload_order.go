@@ -24,7 +24,7 @@ func (s *State) recordUploadBeginning(target *pb.UploadTarget) {
 		return
 	}
 	if len(target.GetReplace()) > 0 {
-		replacement := tombstone{key: getReplacementKey(version.Dataset, []*Version{version}, target.GetReplace()), version: s.lastVersion}
+		replacement := tombstone{key: getReplacementKey(version.Dataset, []*Version{version}, target.GetReplace()), version: s.lastVersion, sequence: s.lastChange + 1}
 		if _, found := s.history.tombstones.Get(replacement); !found {
 			s.history.tombstones.Set(replacement)
 		}
@@ -54,9 +54,9 @@ func (s *State) explainChangeSinceUpload(version *Version) string {
 	if !found {
 		return ""
 	}
-	dataset := version.Dataset
+	dataset, firstRun := version.Dataset, tombstone{version: beginning.version, sequence: beginning.change + 1}
 	for newer := range dataset.iterateHead(version.Start, version.End) {
-		if s.wasRequestedAfter(newer, beginning.version) && !s.isFromEarlierUpload(newer, beginning) {
+		if s.wasRequestedAfter(newer, firstRun) && !s.isFromEarlierUpload(newer, beginning) {
 			return fmt.Sprintf("chunk %d:%d is outdated: version %d was submitted after its first upload began", version.Start, version.End, newer.ID)
 		}
 	}
