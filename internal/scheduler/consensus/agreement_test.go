@@ -122,3 +122,13 @@ func TestFollowersThatDifferFromAnIdleOlderLeaderStopServing(t *testing.T) {
 		assert.False(t, followers[0].IsReady(), "a follower with another state serves")
 	})
 }
+
+func TestContradictionDoesNotStopAFollowerThatItsLeaderConfirms(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, follower, _ := c.startAll()
+		c.processes[follower].machine.contradictsLeader.Store(true)
+		c.commit(leader, "first")
+		time.Sleep(settleTime)
+		assert.True(t, c.processes[follower].IsReady())
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -82,4 +83,11 @@ func TestLateGatewayRevealsALostCommitByItsChecksum(t *testing.T) {
 		assert.Equal(t, checksumOffset != 0, h.getStatus().GetLostCommits() != "")
 		assert.Equal(t, checksumOffset != 0, len(h.gatewayUpdates) == 1, "the gateway must get only its Welcome")
 	}
+}
+
+func TestNoVersionIDIsReusedWhileTheOnlyWitnessIsAbsent(t *testing.T) {
+	testenv.ExpectFailure(t, "the leader accepts changes")
+	h, _ := restartWithStartingGateway(t)
+	h.runFor(time.Minute)
+	assert.True(t, h.core.AwaitsGateways(), "the leader accepts changes")
 }
