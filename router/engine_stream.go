@@ -13,12 +13,19 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 )
 
-// backupWindowSize is the part of an answer for which a primary and a backup compete, and all that is buffered.
+// backupWindowSize is the part of an answer for which a primary and a backup compete.
 const backupWindowSize = 256 << 10
 
 // maxUnreadTime is how long an answer may wait for its first Read. The rest of
 // workerapi.MinPreemptedStall is for the caller to drain the socket buffers.
 const maxUnreadTime = workerapi.MinPreemptedStall / 4
+
+// The limits of bufferRemainder. maxAnswerMemory is for all queries of a Router.
+const (
+	maxBufferedAnswerSize = 16 << 20
+	maxAnswerMemory       = 128 << 20
+	bufferingTimeout      = workerapi.MinPreemptedStall / 2
+)
 
 // engineStream reads an engine's answer. A silent or trickling engine may be computing, and another may
 // be unable to repeat its bytes, so it is not abandoned. A backup reads the same answer from
@@ -36,6 +43,8 @@ type engineStream struct {
 	unread []byte
 	// openedAt is zero after the first Read, and for a backup.
 	openedAt time.Time
+	// reservedBytes is the stream's share of Router.answerMemory.
+	reservedBytes int64
 }
 
 // backupWindow is the race for backupWindowSize bytes from position on.
@@ -72,11 +81,15 @@ func (s *engineStream) closeStream() {
 	s.closeWindow()
 	s.primary.closeStream()
 	s.cancelPrimary()
+	if s.reservedBytes > 0 {
+		s.primary.query.router.answerMemory.Release(s.reservedBytes)
+		s.reservedBytes = 0
+	}
 }
 
 // reopenLongAnswer precedes the first byte of an answer that has waited unread. Its worker may have aborted
 // it behind the bytes in the socket buffers, which no engine need repeat. The answer is kept only if it ends
-// within backupWindowSize, or arrives so slowly that it cannot have filled those buffers.
+// within the limits of bufferRemainder, or arrives so slowly that it cannot have filled those buffers.
 func (s *engineStream) reopenLongAnswer() {
 	start, startedAt := s.primary.clonePosition(), time.Now()
 	data := make([]byte, backupWindowSize)
@@ -87,7 +100,11 @@ func (s *engineStream) reopenLongAnswer() {
 		count, err = s.Read(data[size:])
 		size += count
 	}
-	mayBeAborted := err == nil && size == len(data) || size > 0 && errors.Is(err, ErrEngineFailed)
+	mayBeAborted := size > 0 && errors.Is(err, ErrEngineFailed)
+	if err == nil && size == len(data) {
+		data = s.bufferRemainder(data)
+		size, mayBeAborted = len(data), data == nil
+	}
 	if !mayBeAborted {
 		// The primary repeats err.
 		s.unread = append(data[:size], s.unread...)
@@ -100,6 +117,33 @@ func (s *engineStream) reopenLongAnswer() {
 		return
 	}
 	*s = *reopened
+}
+
+// bufferRemainder appends the rest of the answer to data. It returns nil if the answer breaks or
+// exceeds a limit, after which the stream must be closed.
+func (s *engineStream) bufferRemainder(data []byte) []byte {
+	deadline := time.Now().Add(bufferingTimeout)
+	defer time.AfterFunc(bufferingTimeout, s.cancelPrimary).Stop()
+	s.primary.isResumeDisabled = true
+	for time.Now().Before(deadline) {
+		size := len(data)
+		if size == cap(data) {
+			if size >= maxBufferedAnswerSize || !s.primary.query.router.answerMemory.TryAcquire(int64(size)) {
+				return nil
+			}
+			s.reservedBytes += int64(size)
+			data = append(make([]byte, 0, 2*size), data...)
+		}
+		byteCount, err := s.Read(data[size:cap(data)])
+		data = data[:size+byteCount]
+		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a broken connection.
+			return data
+		}
+		if err != nil {
+			return nil
+		}
+	}
+	return nil
 }
 
 func (s *engineStream) Read(buffer []byte) (int, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
@@ -149,4 +150,32 @@ func TestLongEngineAnswerIsRequestedAgainAfterWaitingUnread(t *testing.T) {
 		assert.Equal(t, expectedRequestCount, requestCount.Load())
 		assert.True(t, bytes.Equal(bytes.Repeat([]byte{byte(expectedRequestCount)}, size), answer))
 	}
+}
+
+// requireOneEngineCall reads an intact answer of size bytes after it has waited unread.
+func requireOneEngineCall(t *testing.T, size int) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "10s", "repair_delay": "10m"}, router.Config{})
+	expected := bytes.Repeat([]byte("0123456789"), size/10)
+	var requestCount atomic.Int64
+	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
+		requestCount.Add(1)
+		return fakecluster.Fault{Alter: func([]byte) []byte { return expected }}
+	})
+	query, chunk := r.pinNewest()
+	reader, err := query.OpenEngine(t.Context(), chunk, 0, 1, router.EngineRequest{SkipAgreement: true})
+	time.Sleep(workerapi.MinPreemptedStall / 2)
+	answer, err := readAll(reader, err)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, answer))
+	require.True(t, r.IsAnswerMemoryFree())
+	require.EqualValues(t, 1, requestCount.Load(), "the answer was computed again")
+}
+
+func TestIntactEngineAnswerIsKeptAfterWaitingUnread(t *testing.T) {
+	requireOneEngineCall(t, 600_000)
+}
+
+func TestEngineAnswerAboveTheBufferLimitIsComputedOnce(t *testing.T) {
+	testenv.ExpectFailure(t, "the answer was computed again")
+	requireOneEngineCall(t, 17<<20)
 }

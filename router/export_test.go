@@ -12,3 +12,12 @@ func (r *Router) AddWallClockOffset(offset *atomic.Int64) {
 	readWallTime := r.suspension.readWallTime
 	r.suspension.readWallTime = func() time.Duration { return readWallTime() + time.Duration(offset.Load()) }
 }
+
+// IsAnswerMemoryFree reports whether every buffered engine answer has released its memory.
+func (r *Router) IsAnswerMemoryFree() bool {
+	if !r.answerMemory.TryAcquire(maxAnswerMemory) {
+		return false
+	}
+	r.answerMemory.Release(maxAnswerMemory)
+	return true
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -203,4 +204,13 @@ func TestOldWorkerIsReadOnlyAfterAllUpgradedOnesHaveFailed(t *testing.T) {
 
 	r.setWorkerFaults(fakecluster.Fault{}, fakecluster.Fault{Status: 503}, fakecluster.Fault{Status: 404})
 	r.requireCorrectAnswer(true)
+}
+
+func TestOldWorkerAddsCapacityToOverloadedUpgradedOnes(t *testing.T) {
+	testenv.ExpectFailure(t, "the read fails beside an idle holder")
+	r := startRouterOf(t, fakecluster.NewUpgrading(t, nil), router.Config{})
+	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.FeatureLevel = min(worker.Id-1, 1) })
+	r.setWorkerFaults(fakecluster.Fault{}, fakecluster.Fault{Status: 429}, fakecluster.Fault{Status: 429})
+	_, err := r.readAnswer(true)
+	require.NoError(t, err, "the read fails beside an idle holder")
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
@@ -76,6 +77,8 @@ type Router struct {
 	pool       *workerclient.Pool
 	metrics    *metrics
 	reads      readCounter
+	// answerMemory counts the bytes that engineStream.bufferRemainder has allocated.
+	answerMemory *semaphore.Weighted
 	// invalidProofLog limits the log messages that a worker can cause.
 	invalidProofLog rate.Sometimes
 	// published is the only state that a query reads from the control stream.
@@ -106,6 +109,7 @@ func New(config Config) (*Router, error) {
 		return nil, fmt.Errorf("invalid limit of %d idle connections: expected a positive number", config.MaxIdleConnections)
 	}
 	r := &Router{config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(), invalidProofLog: rate.Sometimes{Interval: time.Second}}
+	r.answerMemory = semaphore.NewWeighted(maxAnswerMemory)
 	r.suspension = newSuspensionDetector(r.startedAt)
 	var err error
 	if r.storedClusterID, err = loadClusterID(config.DataDirectory); err != nil {

@@ -45,6 +45,8 @@ type replicaStream struct {
 	engineDigest *maphash.Hash
 	// silentWorkers are not asked while this stream is a backup for theirs (see engineStream).
 	silentWorkers []string
+	// isResumeDisabled makes a broken transfer end the stream.
+	isResumeDisabled bool
 	// err is returned by every further Read.
 	err error
 }
@@ -108,6 +110,9 @@ func (s *replicaStream) Read(buffer []byte) (int, error) {
 		case byteCount > 0 || err == nil:
 			// The transfer repeats its error at the next Read.
 			return byteCount, nil
+		case s.isResumeDisabled:
+			s.err = err
+			return 0, err
 		}
 		s.resumeAnswer(err)
 	}

@@ -69,7 +69,12 @@ func (w *worker) discardReplaceableCopies(unreadable []chunkstore.Verdict) {
 	ctx, cancel := context.WithTimeout(w.ctx, timeout)
 	defer cancel()
 	for _, verdict := range unreadable {
-		if w.store.CheckInodes(verdict.Version) != nil || !w.fetcher.isReplaceable(ctx, verdict.Copy) {
+		var isBlockingRepair bool
+		w.runEvent(func(time.Duration) {
+			status := w.core.GetStatus()
+			isBlockingRepair = verdict.Size > status.Spec.Capacity-status.UsedBytes && !errors.Is(verdict.Err, fs.ErrNotExist)
+		})
+		if w.store.CheckInodes(verdict.Version) != nil || !w.fetcher.isReplaceable(ctx, verdict.Copy, isBlockingRepair) {
 			continue
 		}
 		w.runEvent(func(now time.Duration) {
@@ -84,10 +89,15 @@ func (w *worker) discardReplaceableCopies(unreadable []chunkstore.Verdict) {
 
 // isReplaceable reports whether the version has left the catalog, or has its floor on other workers.
 // The origin does not count, because only a download shows that its object is intact.
-func (f *fetcher) isReplaceable(ctx context.Context, held chunkstore.Copy) bool {
+// With isBlockingRepair, no download fits beside held, and this worker may be needed for the floor's last replica.
+func (f *fetcher) isReplaceable(ctx context.Context, held chunkstore.Copy, isBlockingRepair bool) bool {
 	holders, err := f.schedulers.GetChunkPeers(ctx, held.Version)
 	if err != nil {
 		return connect.CodeOf(err) == connect.CodeNotFound
 	}
-	return holders.ReplicaFloor > 0 && len(f.listPeers(holders)) >= int(holders.ReplicaFloor)
+	requiredCount := int(holders.ReplicaFloor)
+	if isBlockingRepair {
+		requiredCount--
+	}
+	return requiredCount > 0 && len(f.listPeers(holders)) >= requiredCount
 }

@@ -166,3 +166,26 @@ func TestWorkerReconcilesAfterOfferingEveryFileDuringTheHashing(t *testing.T) {
 	w.setState(2, stateListed)
 	w.startProcess().waitUntilAbsent(2)
 }
+
+func TestUnreadableCopyIsRepairedWithoutSpaceForTwoFiles(t *testing.T) {
+	f := newFixture(t)
+	f.scheduler.commitChange(func() {
+		f.scheduler.settings.GraceWindow, f.scheduler.settings.MaxQueryDuration, f.scheduler.replicaFloor = time.Second, time.Second, 3
+	})
+	w, data := f.createWorker("alpha"), f.addObject(1, 1000)
+	w.config.Capacity = 1500
+	w.startProcess().placeReplica(1)
+	f.createWorker("beta").startProcess().placeReplica(1)
+	obstructFile(t, w.getPath("chunks", 1))
+	w.waitUntilAbsent(1)
+	w.setState(1, stateAssigned)
+	isDeleted := func() bool { _, err := os.Readlink(w.getPath("chunks", 1)); return err != nil }
+	require.Never(t, isDeleted, 2*reviewInterval, 10*time.Millisecond, "only one other worker holds the version")
+	f.createWorker("gamma").startProcess().placeReplica(1)
+	w.waitUntil(isDeleted)
+	// A scheduler cancels a download that has failed for lack of space, and assigns it again.
+	w.setState(1, stateCancelling)
+	w.waitUntilAbsent(1)
+	w.placeReplica(1)
+	w.requireServes(1, data)
+}

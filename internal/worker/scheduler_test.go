@@ -46,6 +46,8 @@ type scriptedScheduler struct {
 	presignedURL string
 	sourcesError error
 	replicaFloor uint32
+	// isRegistrationBlocked withholds assignments, but not heartbeats.
+	isRegistrationBlocked bool
 }
 
 type workerRecord struct {
@@ -133,6 +135,8 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 	case report == nil:
 		welcome := &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: s.clusterID, Settings: s.settings.ToProto()}
 		return []*pb.WorkerUpdate{{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}}}
+	case s.isRegistrationBlocked:
+		return []*pb.WorkerUpdate{{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{Number: s.number}}}}
 	case report.Session != record.session:
 		s.number++
 		record.session, record.incarnation, record.spec = report.Session, s.number, cmp.Or(report.Spec, record.spec)

@@ -41,18 +41,24 @@ func getCaller(request *http.Request) pki.Identity {
 }
 
 func (w *worker) isRefused(version uint64, query workerapi.StaleQuery) bool {
-	w.waitForFirstHeartbeat()
+	w.waitForFirstAssignment()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.core.IsRefused(version, query, time.Since(w.startedAt))
 }
 
-// waitForFirstHeartbeat delays a stale query just after the start, because the assignment that
-// precedes the heartbeat names the versions that were replaced while the worker was down.
-func (w *worker) waitForFirstHeartbeat() {
-	const timeout, pollInterval = time.Second, 10 * time.Millisecond
-	for w.lastHeartbeatAt.Load() == 0 && time.Since(w.startedAt) < timeout {
-		time.Sleep(pollInterval)
+// waitForFirstAssignment delays a stale query after the start, because that assignment names the
+// versions that were replaced while the worker was down. Reads must continue without schedulers,
+// so the wait ends once all have failed, and before the gateway's attempt times out.
+func (w *worker) waitForFirstAssignment() {
+	const minTimeout, pollInterval = time.Second, 10 * time.Millisecond
+	for !w.hasReceivedAssignment.Load() {
+		uptime := time.Since(w.startedAt)
+		isIsolated := w.stream.Err() != nil && w.stream.HaveAllSchedulersFailed()
+		hasTimedOut := uptime >= minTimeout && (isIsolated || uptime >= w.settings.Load().AttemptTimeout()/2)
+		if hasTimedOut || !ctxtime.Sleep(w.ctx, pollInterval) {
+			return
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package worker
 import (
 	"bytes"
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -62,4 +64,32 @@ func TestStateFilesWithoutAChecksumOpen(t *testing.T) {
 	status := w.startProcess().waitForStatus(func(status *Status) bool { return status.InContact })
 	assert.Equal(t, Limits{Capacity: 5e6, DownloadBudget: 3e6}, status.Limits)
 	w.requireServes(1, data)
+}
+
+// restartAfterCorrection replaces version 1 while the worker is stopped, and restarts the worker
+// after applying fault to the scheduler. It returns a stale gateway's request for that version.
+func restartAfterCorrection(t *testing.T, fault func(*scriptedScheduler)) (*testWorker, *http.Request) {
+	w, _ := startWithReplica(t)
+	w.stop()
+	w.scheduler.setEntry(w.name, &pb.AssignmentEntry{Version: 1, State: pb.ReplicaState_REPLICA_STATE_RETIRED, Replaced: true})
+	w.scheduler.commitChange(func() { fault(w.scheduler) })
+	request := w.startProcess().newRequest(1)
+	request.Header.Set(workerapi.RefuseReplacedHeader, workerapi.StaleQuery{}.String())
+	return w, request
+}
+
+func TestStaleQueryWaitsForTheFirstAssignment(t *testing.T) {
+	w, request := restartAfterCorrection(t, func(s *scriptedScheduler) {
+		s.isRegistrationBlocked, s.settings.HeartbeatInterval = true, 2*time.Second
+	})
+	time.AfterFunc(1500*time.Millisecond, func() { w.scheduler.commitChange(func() { w.scheduler.isRegistrationBlocked = false }) })
+	status, _ := sendRequest(w.gateway, request)
+	assert.Equal(t, workerapi.StatusReplaced, status)
+}
+
+func TestIsolatedWorkerRefusesAVersionReplacedDuringItsDowntime(t *testing.T) {
+	testenv.ExpectFailure(t, "the worker serves the replaced version")
+	w, request := restartAfterCorrection(t, func(s *scriptedScheduler) { s.unavailable = true })
+	status, _ := sendRequest(w.gateway, request)
+	assert.NotEqual(t, http.StatusOK, status, "the worker serves the replaced version")
 }

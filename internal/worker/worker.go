@@ -49,6 +49,8 @@ type worker struct {
 	lastHeartbeatAt atomic.Int64
 	revokedNodes    atomic.Pointer[[]string]
 	refusals        atomic.Pointer[storedRefusals]
+	// hasReceivedAssignment stays true across sessions.
+	hasReceivedAssignment atomic.Bool
 	// saveRequests wakes saveStateChanges.
 	saveRequests chan struct{}
 	// sourcesCheckedAt belongs to inspectCopies.
@@ -244,6 +246,7 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 		w.recordRefusals(w.core.TakeRefusals(now))
 		if update.GetHeartbeat() == nil {
 			w.settings.Store(new(w.core.GetSettings()))
+			w.hasReceivedAssignment.CompareAndSwap(false, w.core.GetStatus().Incarnation != 0)
 			revoked, hasRevoked = w.core.GetRevokedNodes()
 		} else if !w.reconnecting && !update.GetHeartbeat().GetRestoring() {
 			// Gateways get no heartbeats during a restore, and must not conclude that they are isolated.

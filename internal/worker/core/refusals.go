@@ -33,7 +33,10 @@ func (c *Core) IsRefused(version uint64, query workerapi.StaleQuery, now time.Du
 	if committed := c.commitTimes.GetNumberAt(now - query.Horizon); nodeprotocol.GetEpoch(committed) == nodeprotocol.GetEpoch(query.Snapshot) {
 		superseding = max(superseding, committed)
 	}
-	return c.replicas[version].isRefusable && superseding > query.Snapshot
+	held := c.replicas[version]
+	// A worker that was dead learns which of its copies are replaced only once they have entries again.
+	isUnrecorded := held.file == fileComplete && held.state == stateNone && c.session.incarnation != 0 && !c.isRestoring
+	return (held.isRefusable || isUnrecorded) && superseding > query.Snapshot
 }
 
 // recordCommitAges dates the commits that this worker has missed while it was down or disconnected.

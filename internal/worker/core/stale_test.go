@@ -79,3 +79,15 @@ func TestReplacementDuringDowntimeIsRefusedAtOnce(t *testing.T) {
 	assert.True(t, isRefusedAfter(0), "a lower age does not replace a higher one")
 	assert.Equal(t, []AppliedSample{{full.Number, query.Horizon}}, h.core.TakeRefusals(h.now).Committed)
 }
+
+func TestCopyWithoutAnEntryIsRefusedOutsideTheGraceWindow(t *testing.T) {
+	h := newHarness(t, 1000, 1000)
+	h.addCopy(1, 10)
+	h.startWorker()
+	query := workerapi.NewStaleQuery(h.number-1, h.settings, 0)
+	assert.False(t, h.core.IsRefused(1, query, h.now), "the snapshot is within the grace window")
+	h.advanceTime(2 * query.Horizon)
+	assert.True(t, h.core.IsRefused(1, query, h.now))
+	h.setState(1, stateRetired)
+	assert.False(t, h.core.IsRefused(1, query, h.now), "the entry says that the version is not replaced")
+}

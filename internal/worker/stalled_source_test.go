@@ -1,0 +1,50 @@
+package worker
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+)
+
+func TestRangeAfterAStallOfOneSourceWaitsOneCycle(t *testing.T) {
+	testenv.ExpectFailure(t, "a range shares its cycle with the bytes of a stalled one")
+	f := newFixture(t)
+	const cycle, stallCount = time.Second, 4
+	f.scheduler.commitChange(func() { f.scheduler.settings.Cycle, f.scheduler.settings.HeartbeatInterval = cycle, cycle })
+	// The healthy origin delivers this object throughout the test.
+	f.addObject(2, 8<<20)
+
+	type connectedAtKey struct{}
+	requestDelays := make(chan time.Duration, 100)
+	stalled := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		connectedAt, _ := request.Context().Value(connectedAtKey{}).(time.Time)
+		requestDelays <- time.Since(connectedAt)
+		<-request.Context().Done()
+	}))
+	stalled.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, connectedAtKey{}, time.Now())
+	}
+	stalled.Start()
+	t.Cleanup(stalled.Close)
+	f.originURL = stalled.URL
+	f.addObject(1, 1000)
+
+	w := f.createWorker("alpha")
+	w.config.DownloadBudget = 100 << 10
+	w.setState(1, stateAssigned)
+	w.setState(2, stateAssigned)
+	w.startProcess()
+	for index := range 1 + stallCount {
+		w.waitUntil(func() bool { return len(requestDelays) > 0 })
+		if delay := <-requestDelays; index > 0 {
+			require.Greater(t, delay, cycle/2, "a range shares its cycle with the bytes of a stalled one")
+		}
+	}
+}
