@@ -146,7 +146,8 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 func (c *Core) Committed(commit *Commit, now time.Duration) {
 	if commit.Delta != nil {
 		c.commitTimes.Record(c.state.Number(), now)
-		c.commitTimes.Trim(now - c.state.Retention())
+		// Workers need the ages up to the horizon of a workerapi.StaleQuery.
+		c.commitTimes.Trim(now - c.state.Retention() - c.state.Settings().AttemptTimeout())
 		if commit.SettingsChanged {
 			c.closeStreams(c.checkRevocation)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -145,4 +146,33 @@ func TestFullAssignmentDatesCommitsFromBeforeARestart(t *testing.T) {
 	}
 	assert.Greater(t, age, 50*time.Second)
 	assert.LessOrEqual(t, age, time.Minute)
+}
+
+func checkCommitAgesCoverTheHorizon(t *testing.T, isRestarted bool) {
+	h := newHarness(t, 1)
+	horizon := h.machine.State().Retention() + h.machine.State().Settings().AttemptTimeout()
+	for elapsed := time.Duration(0); elapsed < horizon+time.Minute; elapsed += time.Second {
+		h.commitNumber()
+		h.runFor(time.Second)
+	}
+	if isRestarted {
+		h.restartFromCheckpoint()
+	} else {
+		h.openWorkerStream(0)
+	}
+	h.sendReports()
+	var age time.Duration
+	for _, sample := range h.workers[0].lastAssignment.GetCommitAges() {
+		age = max(age, time.Duration(sample.GetAgeNanoseconds()))
+	}
+	assert.GreaterOrEqual(t, age, horizon, "the ages end before a stale query's horizon")
+}
+
+func TestCommitAgesCoverTheHorizonOfAStaleQuery(t *testing.T) {
+	checkCommitAgesCoverTheHorizon(t, false)
+}
+
+func TestCommitAgesCoverTheHorizonAfterARestart(t *testing.T) {
+	testenv.ExpectFailure(t, "the ages end before a stale query's horizon")
+	checkCommitAgesCoverTheHorizon(t, true)
 }
