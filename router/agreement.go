@@ -20,7 +20,7 @@ const (
 	agreementQuorum = 2
 	// agreementBlockSize is the unit of comparison, and all that is buffered of each answer.
 	agreementBlockSize = 32 << 10
-	// skipAgreementAdvice ends every ErrNoAgreement.
+	// skipAgreementAdvice ends the error about an unconfirmed answer.
 	skipAgreementAdvice = "to accept one worker's unverified answer, set require_agreement=false, or SkipAgreement in package router"
 )
 
@@ -170,7 +170,7 @@ func (s *agreementStream) hasTimedOut(unmatched []vote, elapsed time.Duration) b
 		hasVoted := slices.ContainsFunc(unmatched, func(other vote) bool { return other.operator == worker.Operator })
 		return !hasVoted && worker.Liveness == pb.Liveness_LIVENESS_ALIVE && slices.Contains(s.votingOperators, worker.Operator)
 	}
-	return len(unmatched)+len(s.failures) > 0 && elapsed >= settings.AttemptTimeout() && !slices.ContainsFunc(s.rankReplicas(), isComputing)
+	return len(unmatched)+len(s.failures) >= agreementQuorum && elapsed >= settings.AttemptTimeout() && !slices.ContainsFunc(s.rankReplicas(), isComputing)
 }
 
 // rankReplicas includes the repairs since the pinned snapshot.
@@ -216,12 +216,15 @@ func (s *agreementStream) newError(unmatched []vote) error {
 		failureDetails = append(failureDetails, err.Error())
 	}
 	cause := chooseCause(s.failures)
-	isTransient := errors.Is(cause, ErrOverloaded) || errors.Is(cause, ErrReplaced)
+	isTransient := errors.Is(cause, ErrOverloaded) || errors.Is(cause, ErrReplaced) || errors.Is(cause, ErrUnavailable)
+	if len(s.dissenters) > 0 {
+		failureDetails = append(failureDetails, skipAgreementAdvice)
+	}
 	if len(s.dissenters) == 0 || len(s.dissenters) == 1 && isTransient {
 		return fmt.Errorf("%w: %s", cause, strings.ReplaceAll(strings.Join(failureDetails, "; "), cause.Error()+": ", ""))
 	}
 	return fmt.Errorf("%w: version %d: no other operator confirms the answers of the workers %s; %s",
-		ErrNoAgreement, s.chunk.Version, strings.Join(s.dissenters, ", "), strings.Join(append(failureDetails, skipAgreementAdvice), "; "))
+		ErrNoAgreement, s.chunk.Version, strings.Join(s.dissenters, ", "), strings.Join(failureDetails, "; "))
 }
 
 // startVoter returns false if every operator has been asked.

@@ -80,3 +80,22 @@ func TestEngineOutcomesAreNeverReportedAsFaults(t *testing.T) {
 		time.Sleep(pollInterval)
 	}
 }
+
+func TestOneAnswerBesideUnavailableReplicasIsNoDisagreement(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "500ms"}, router.Config{})
+	absence := fakecluster.Fault{Status: http.StatusNotFound}
+	r.setWorkerFaults(absence, absence)
+	_, err := r.runEngine(true)
+	require.ErrorIs(t, err, router.ErrUnavailable)
+	require.ErrorContains(t, err, "require_agreement=false")
+}
+
+func TestAgreementWaitsForSuspectWorkersThatResume(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "200ms"}, router.Config{})
+	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.Liveness = pb.Liveness_LIVENESS_SUSPECT })
+	// The pause exceeds the attempt timeout of 3 s.
+	pause := fakecluster.Fault{Delay: 4500 * time.Millisecond}
+	r.setWorkerFaults(pause, pause)
+	_, err := r.runEngine(true)
+	require.NoError(t, err)
+}
