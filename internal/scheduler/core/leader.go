@@ -81,6 +81,9 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
 	l.restore = restoreProgress{
 		duration: time.Duration(core.timers.GetRestoreMilliseconds()) * time.Millisecond, measuredAt: now, firstEpoch: nodeprotocol.GetEpoch(current.Number()),
+		placement: restoredPlacement{
+			missingCount: int(core.timers.GetRestoreMissingReplicas()), progressAt: resumeTimer(core.timers.GetRestoreStallMilliseconds(), now),
+		},
 	}
 	l.workers.initialize(core, now)
 	l.gateways.initialize(core, now)

@@ -103,6 +103,35 @@ func TestRestoreWithOutdatedWorkersAwaitsTheOperatorsRevocations(t *testing.T) {
 	}
 }
 
+func TestResumeDuringARestoreConfirmsNoRevocations(t *testing.T) {
+	h := startClockRestore(t, 3)
+	for _, worker := range h.workers {
+		worker.findings.Spec = &pb.WorkerSpec{FeatureLevel: 1}
+	}
+	h.resumeDeletions()
+	h.runFor(time.Minute)
+	h.restartFromCheckpoint()
+	require.False(t, h.machine.State().IsRestoring())
+	h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{"pause_downloads": "true"}}}})
+	require.True(t, h.machine.State().AreRevocationsUnknown())
+	assert.Contains(t, h.getStatus().GetRestoreWaitingReason(), "the revocations")
+	h.resumeDeletions()
+	assert.False(t, h.machine.State().AreRevocationsUnknown())
+}
+
+func TestLeaderChangesDoNotPostponeAStalledRestore(t *testing.T) {
+	h := startRestoreOfDroppedChunk(t, true)
+	repairDelay := h.machine.State().Settings().RepairDelay
+	for index := range 7 {
+		h.runFor(repairDelay)
+		if index < 5 {
+			require.True(t, h.machine.State().IsRestoring(), "the restore ended before five times repair_delay")
+		}
+		h.core.BecomeLeader(1, h.now)
+	}
+	assert.False(t, h.machine.State().IsRestoring())
+}
+
 func TestOutdatedWorkerIsToldOfNoReplacementDuringARestore(t *testing.T) {
 	h := startClockRestore(t, 1) // Its Hello has no feature level.
 	worker := h.workers[0]

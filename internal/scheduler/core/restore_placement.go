@@ -53,6 +53,11 @@ func (l *leader) advancePlacement(step *planner.Step) bool {
 	if p.isLossConfirmed = p.isLossConfirmed && !l.hasWorkers(); p.isLossConfirmed {
 		return true
 	}
+	if len(p.unplaced) == 0 && p.missingCount > 0 {
+		// A new leader inherits only missingCount and progressAt.
+		p.unplaced, p.downloadAt = l.listUnplacedVersions(), step.Now
+		p.missingCount = max(p.missingCount, countMissingReplicas(p.unplaced))
+	}
 	p.unplaced = slices.DeleteFunc(p.unplaced, func(version *state.Version) bool {
 		return countListed(version) >= version.Floor() || l.isLossAccepted(version)
 	})

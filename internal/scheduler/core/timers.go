@@ -135,6 +135,9 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 	if l.isInGrace(now) {
 		timers.GraceMilliseconds = (now - l.grace.startedAt).Milliseconds()
 	}
+	if placement := &l.restore.placement; placement.missingCount > 0 && l.state.HasVersion3() {
+		timers.RestoreMissingReplicas, timers.RestoreStallMilliseconds = int64(placement.missingCount), (now - placement.progressAt).Milliseconds()
+	}
 	isSilent := func(heardAt time.Duration) bool {
 		return heardAt < now && heardAt <= max(l.startedAt, now-l.settings.OverdueTimeout())
 	}

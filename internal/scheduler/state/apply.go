@@ -148,14 +148,17 @@ func (s *State) applyUpdateSettings(values *pb.Settings) error {
 	if err != nil {
 		return Errorf(Invalid, "%v", err)
 	}
-	if updated == s.settings {
+	// Deletions may have been resumed during the restore, so the confirmation need not change the setting.
+	_, setsPauseDeletions := values.GetValues()["pause_deletions"]
+	confirmsRevocations := s.areRevocationsUnknown && setsPauseDeletions && !updated.PauseDeletions
+	if updated == s.settings && !confirmsRevocations {
 		return nil
 	}
 	if updated.Retention() < s.settings.Retention() {
 		// Gateways may route by the former values for one more former retention.
 		s.heldRetention, s.heldSince = s.Retention(), s.transaction.number
 	}
-	s.settings, s.areRevocationsUnknown = updated, s.areRevocationsUnknown && updated.PauseDeletions
+	s.settings, s.areRevocationsUnknown = updated, s.areRevocationsUnknown && !confirmsRevocations
 	s.touchSettings()
 	return nil
 }

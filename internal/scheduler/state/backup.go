@@ -80,7 +80,7 @@ func (s *State) endRestore(lacksWitnesses bool) {
 	if !s.HasVersion3() {
 		return
 	}
-	s.areRevocationsUnknown = lacksWitnesses && s.settings.PauseDeletions
+	s.areRevocationsUnknown = lacksWitnesses
 	// Gateways get no earlier number of this epoch.
 	s.historyStart = s.transaction.number
 	for _, version := range s.replaced.Values() {
@@ -100,7 +100,7 @@ func (s *State) IsFormerHistoryRetained(expiredNumber uint64) bool {
 func (s *State) IsRestoreForced() bool { return s.isRestoreForced }
 
 // AreRevocationsUnknown reports whether the last restore could not recover the revocations that followed
-// its backup. The operator repeats them, and confirms that by resuming deletions.
+// its backup. The operator repeats them, and confirms that by resuming deletions after the restore has ended.
 func (s *State) AreRevocationsUnknown() bool { return s.areRevocationsUnknown }
 
 func (s *State) recordEpochChange(firstNumber uint64) {

@@ -3139,8 +3139,11 @@ type LeaderTimers struct {
 	Overloaded bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// The time that the current restore has waited for inventories.
 	RestoreMilliseconds int64 `protobuf:"varint,6,opt,name=restore_milliseconds,json=restoreMilliseconds,proto3" json:"restore_milliseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The number of replicas that the current restore waits for, and the time since it last decreased.
+	RestoreMissingReplicas   int64 `protobuf:"varint,7,opt,name=restore_missing_replicas,json=restoreMissingReplicas,proto3" json:"restore_missing_replicas,omitempty"`
+	RestoreStallMilliseconds int64 `protobuf:"varint,8,opt,name=restore_stall_milliseconds,json=restoreStallMilliseconds,proto3" json:"restore_stall_milliseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *LeaderTimers) Reset() {
@@ -3211,6 +3214,20 @@ func (x *LeaderTimers) GetOverloaded() bool {
 func (x *LeaderTimers) GetRestoreMilliseconds() int64 {
 	if x != nil {
 		return x.RestoreMilliseconds
+	}
+	return 0
+}
+
+func (x *LeaderTimers) GetRestoreMissingReplicas() int64 {
+	if x != nil {
+		return x.RestoreMissingReplicas
+	}
+	return 0
+}
+
+func (x *LeaderTimers) GetRestoreStallMilliseconds() int64 {
+	if x != nil {
+		return x.RestoreStallMilliseconds
 	}
 	return 0
 }
@@ -3745,7 +3762,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12%\n" +
 	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\x12)\n" +
 	"\x10format_validated\x18\n" +
-	" \x01(\bR\x0fformatValidated\"\xdb\x04\n" +
+	" \x01(\bR\x0fformatValidated\"\xdf\x05\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -3754,7 +3771,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
 	"overloaded\x121\n" +
-	"\x14restore_milliseconds\x18\x06 \x01(\x03R\x13restoreMilliseconds\x1aL\n" +
+	"\x14restore_milliseconds\x18\x06 \x01(\x03R\x13restoreMilliseconds\x12>\n" +
+	"\x18restore_missing_replicas\x18\a \x01(\x03B\x04\x88\xb5\x18\x03R\x16restoreMissingReplicas\x12B\n" +
+	"\x1arestore_stall_milliseconds\x18\b \x01(\x03B\x04\x88\xb5\x18\x03R\x18restoreStallMilliseconds\x1aL\n" +
 	"\x1eWorkerSilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
