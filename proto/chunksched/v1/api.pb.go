@@ -25,7 +25,9 @@ type CreateDatasetRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Dataset *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	// See SchedulerService. Required if a dataset of this name has been deleted.
-	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// Optional; see GetSettingsResponse.last_call.
+	PreviousCall  uint64 `protobuf:"fixed64,3,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *CreateDatasetRequest) GetCallId() string {
 		return x.CallId
 	}
 	return ""
+}
+
+func (x *CreateDatasetRequest) GetPreviousCall() uint64 {
+	if x != nil {
+		return x.PreviousCall
+	}
+	return 0
 }
 
 type CreateDatasetResponse struct {
@@ -381,8 +390,12 @@ type DeleteDatasetRequest struct {
 	// It must equal DatasetInfo.previous_deletion, so that a late call cannot delete
 	// a later dataset of this name.
 	PreviousDeletion uint64 `protobuf:"varint,3,opt,name=previous_deletion,json=previousDeletion,proto3" json:"previous_deletion,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Optional; see GetSettingsResponse.last_call.
+	PreviousCall uint64 `protobuf:"fixed64,4,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
+	// Optional: GetSettingsResponse.last_change. The call gets already_exists if the dataset has a later change.
+	PreviousChange *uint64 `protobuf:"varint,5,opt,name=previous_change,json=previousChange,proto3,oneof" json:"previous_change,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeleteDatasetRequest) Reset() {
@@ -432,6 +445,20 @@ func (x *DeleteDatasetRequest) GetCallId() string {
 func (x *DeleteDatasetRequest) GetPreviousDeletion() uint64 {
 	if x != nil {
 		return x.PreviousDeletion
+	}
+	return 0
+}
+
+func (x *DeleteDatasetRequest) GetPreviousCall() uint64 {
+	if x != nil {
+		return x.PreviousCall
+	}
+	return 0
+}
+
+func (x *DeleteDatasetRequest) GetPreviousChange() uint64 {
+	if x != nil && x.PreviousChange != nil {
+		return *x.PreviousChange
 	}
 	return 0
 }
@@ -581,7 +608,9 @@ type CollectOriginRequest struct {
 	// Includes the uploads from before a restore, which the backup's source cluster may still use.
 	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	// Required without dry_run, and new for each page; see SchedulerService.
-	CallId        string `protobuf:"bytes,8,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId string `protobuf:"bytes,8,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// Optional; see GetSettingsResponse.last_call.
+	PreviousCall  uint64 `protobuf:"fixed64,9,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +678,13 @@ func (x *CollectOriginRequest) GetCallId() string {
 		return x.CallId
 	}
 	return ""
+}
+
+func (x *CollectOriginRequest) GetPreviousCall() uint64 {
+	if x != nil {
+		return x.PreviousCall
+	}
+	return 0
 }
 
 type CollectOriginResponse struct {
@@ -787,8 +823,13 @@ type CreateUploadRequest struct {
 	RecordOnly bool `protobuf:"varint,8,opt,name=record_only,json=recordOnly,proto3" json:"record_only,omitempty"`
 	// Records keys and replace only if the origin fails this call, which no record_only call would follow.
 	RecordOnFailure bool `protobuf:"varint,9,opt,name=record_on_failure,json=recordOnFailure,proto3" json:"record_on_failure,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With keys: how long ago the job began, by the caller's monotonic clock. A change in
+	// that time counts as a later one.
+	ElapsedMicroseconds int64 `protobuf:"varint,10,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
+	// With keys: that of an earlier response in this job. The earlier of the two beginnings counts.
+	Beginning     *HistoryPosition `protobuf:"bytes,11,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateUploadRequest) Reset() {
@@ -884,6 +925,20 @@ func (x *CreateUploadRequest) GetRecordOnFailure() bool {
 	return false
 }
 
+func (x *CreateUploadRequest) GetElapsedMicroseconds() int64 {
+	if x != nil {
+		return x.ElapsedMicroseconds
+	}
+	return 0
+}
+
+func (x *CreateUploadRequest) GetBeginning() *HistoryPosition {
+	if x != nil {
+		return x.Beginning
+	}
+	return nil
+}
+
 type CreateUploadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The value for ChunkSpec.url. A repeated request gets the same one, until the object is collected.
@@ -899,8 +954,10 @@ type CreateUploadResponse struct {
 	Generation uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Every scheduler accepts ChangeRequest.detected_formats.
 	AcceptsDetectedFormats bool `protobuf:"varint,6,opt,name=accepts_detected_formats,json=acceptsDetectedFormats,proto3" json:"accepts_detected_formats,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The position at the start of the request's elapsed_microseconds.
+	Beginning     *HistoryPosition `protobuf:"bytes,7,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateUploadResponse) Reset() {
@@ -973,6 +1030,13 @@ func (x *CreateUploadResponse) GetAcceptsDetectedFormats() bool {
 		return x.AcceptsDetectedFormats
 	}
 	return false
+}
+
+func (x *CreateUploadResponse) GetBeginning() *HistoryPosition {
+	if x != nil {
+		return x.Beginning
+	}
+	return nil
 }
 
 type UploadPart struct {
@@ -1166,7 +1230,9 @@ type SubmitChangeRequest struct {
 	// See SchedulerService. Without it, a change is identified by its idempotency key and contents.
 	CallId string `protobuf:"bytes,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// If not empty, another cluster refuses the call. See Change.cluster_id.
-	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Sets ChangeRequest.allow_shrink, which 673dc45 refuses, whereas it ignores this field.
+	AllowShrink   bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1229,6 +1295,13 @@ func (x *SubmitChangeRequest) GetClusterId() string {
 	return ""
 }
 
+func (x *SubmitChangeRequest) GetAllowShrink() bool {
+	if x != nil {
+		return x.AllowShrink
+	}
+	return false
+}
+
 type SubmitChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
@@ -1280,7 +1353,9 @@ type SubmitChangesRequest struct {
 	// See SchedulerService. Without it, a change is identified by its idempotency key and contents.
 	CallId string `protobuf:"bytes,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// If not empty, another cluster refuses the call. See Change.cluster_id.
-	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Sets ChangeRequest.allow_shrink, which 673dc45 refuses, whereas it ignores this field.
+	AllowShrink   bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1341,6 +1416,13 @@ func (x *SubmitChangesRequest) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *SubmitChangesRequest) GetAllowShrink() bool {
+	if x != nil {
+		return x.AllowShrink
+	}
+	return false
 }
 
 type SubmitChangesResponse struct {
@@ -3638,7 +3720,9 @@ type RevokeNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// See SchedulerService.
-	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// Optional; see GetSettingsResponse.last_call.
+	PreviousCall  uint64 `protobuf:"fixed64,3,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3687,6 +3771,13 @@ func (x *RevokeNodeRequest) GetCallId() string {
 	return ""
 }
 
+func (x *RevokeNodeRequest) GetPreviousCall() uint64 {
+	if x != nil {
+		return x.PreviousCall
+	}
+	return 0
+}
+
 type RevokeNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3728,7 +3819,9 @@ type TransferLeaderRequest struct {
 	// Empty selects the most up-to-date follower.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// See SchedulerService.
-	CallId        string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// Optional; see GetSettingsResponse.last_call.
+	PreviousCall  uint64 `protobuf:"fixed64,3,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3775,6 +3868,13 @@ func (x *TransferLeaderRequest) GetCallId() string {
 		return x.CallId
 	}
 	return ""
+}
+
+func (x *TransferLeaderRequest) GetPreviousCall() uint64 {
+	if x != nil {
+		return x.PreviousCall
+	}
+	return 0
 }
 
 type TransferLeaderResponse struct {
@@ -3862,7 +3962,9 @@ type GetSettingsResponse struct {
 	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Identifies the last administrative call; zero below command version 3. A request with it as
 	// previous_call gets already_exists if another administrative call has been answered since.
-	LastCall      uint64 `protobuf:"fixed64,2,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
+	LastCall uint64 `protobuf:"fixed64,2,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
+	// The highest change ID so far.
+	LastChange    uint64 `protobuf:"varint,3,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3907,6 +4009,13 @@ func (x *GetSettingsResponse) GetSettings() *Settings {
 func (x *GetSettingsResponse) GetLastCall() uint64 {
 	if x != nil {
 		return x.LastCall
+	}
+	return 0
+}
+
+func (x *GetSettingsResponse) GetLastChange() uint64 {
+	if x != nil {
+		return x.LastChange
 	}
 	return 0
 }
@@ -4236,10 +4345,11 @@ var File_chunksched_v1_api_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/api.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\"a\n" +
+	"\x17chunksched/v1/api.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\"\x86\x01\n" +
 	"\x14CreateDatasetRequest\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\tR\x06callId\"I\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
+	"\rprevious_call\x18\x03 \x01(\x06R\fpreviousCall\"I\n" +
 	"\x15CreateDatasetResponse\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"\x86\x01\n" +
 	"\x14UpdateDatasetRequest\x120\n" +
@@ -4255,23 +4365,27 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
 	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\x12+\n" +
-	"\x11previous_deletion\x18\x04 \x01(\x04R\x10previousDeletion\"p\n" +
+	"\x11previous_deletion\x18\x04 \x01(\x04R\x10previousDeletion\"\xd7\x01\n" +
 	"\x14DeleteDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12+\n" +
-	"\x11previous_deletion\x18\x03 \x01(\x04R\x10previousDeletion\"F\n" +
+	"\x11previous_deletion\x18\x03 \x01(\x04R\x10previousDeletion\x12#\n" +
+	"\rprevious_call\x18\x04 \x01(\x06R\fpreviousCall\x12,\n" +
+	"\x0fprevious_change\x18\x05 \x01(\x04H\x00R\x0epreviousChange\x88\x01\x01B\x12\n" +
+	"\x10_previous_change\"F\n" +
 	"\x15DeleteDatasetResponse\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\".\n" +
 	"\x12GetChunkURLRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"'\n" +
 	"\x13GetChunkURLResponse\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\"\xcf\x01\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"\xf4\x01\n" +
 	"\x14CollectOriginRequest\x12;\n" +
 	"\x17older_than_milliseconds\x18\x01 \x01(\x03H\x00R\x15olderThanMilliseconds\x88\x01\x01\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x12\x17\n" +
-	"\acall_id\x18\b \x01(\tR\x06callIdB\x1a\n" +
+	"\acall_id\x18\b \x01(\tR\x06callId\x12#\n" +
+	"\rprevious_call\x18\t \x01(\x06R\fpreviousCallB\x1a\n" +
 	"\x18_older_than_milliseconds\"\x98\x01\n" +
 	"\x15CollectOriginResponse\x125\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.chunksched.v1.OriginObjectR\aobjects\x12\x1f\n" +
@@ -4280,7 +4394,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x03 \x01(\rR\x0einheritedCount\"4\n" +
 	"\fOriginObject\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\xc3\x02\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\xb4\x03\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -4293,7 +4407,10 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\areplace\x18\a \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12\x1f\n" +
 	"\vrecord_only\x18\b \x01(\bR\n" +
 	"recordOnly\x12*\n" +
-	"\x11record_on_failure\x18\t \x01(\bR\x0frecordOnFailure\"\xf3\x01\n" +
+	"\x11record_on_failure\x18\t \x01(\bR\x0frecordOnFailure\x121\n" +
+	"\x14elapsed_microseconds\x18\n" +
+	" \x01(\x03R\x13elapsedMicroseconds\x12<\n" +
+	"\tbeginning\x18\v \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"\xb1\x02\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
@@ -4302,7 +4419,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
 	"generation\x128\n" +
-	"\x18accepts_detected_formats\x18\x06 \x01(\bR\x16acceptsDetectedFormats\"\xcf\x01\n" +
+	"\x18accepts_detected_formats\x18\x06 \x01(\bR\x16acceptsDetectedFormats\x12<\n" +
+	"\tbeginning\x18\a \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"\xcf\x01\n" +
 	"\n" +
 	"UploadPart\x12\x17\n" +
 	"\aput_url\x18\x01 \x01(\tR\x06putUrl\x12\x16\n" +
@@ -4320,21 +4438,23 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
 	"generation\"\x18\n" +
-	"\x16CompleteUploadResponse\"\x9c\x01\n" +
+	"\x16CompleteUploadResponse\"\xbf\x01\n" +
 	"\x13SubmitChangeRequest\x124\n" +
 	"\x06change\x18\x01 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x06change\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
 	"\acall_id\x18\x03 \x01(\tR\x06callId\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"E\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
+	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\"E\n" +
 	"\x14SubmitChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x9f\x01\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xc2\x01\n" +
 	"\x14SubmitChangesRequest\x126\n" +
 	"\achanges\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\achanges\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
 	"\acall_id\x18\x03 \x01(\tR\x06callId\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"N\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
+	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\"N\n" +
 	"\x15SubmitChangesResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.chunksched.v1.SubmitResultR\aresults\"S\n" +
 	"\fSubmitResult\x12-\n" +
@@ -4525,20 +4645,24 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
 	"\rprevious_call\x18\x03 \x01(\x06R\fpreviousCall\"\x17\n" +
-	"\x15MarkNodesDeadResponse\"@\n" +
+	"\x15MarkNodesDeadResponse\"e\n" +
 	"\x11RevokeNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\tR\x06callId\"\x14\n" +
-	"\x12RevokeNodeResponse\"D\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
+	"\rprevious_call\x18\x03 \x01(\x06R\fpreviousCall\"\x14\n" +
+	"\x12RevokeNodeResponse\"i\n" +
 	"\x15TransferLeaderRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\tR\x06callId\"0\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
+	"\rprevious_call\x18\x03 \x01(\x06R\fpreviousCall\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x14\n" +
-	"\x12GetSettingsRequest\"g\n" +
+	"\x12GetSettingsRequest\"\x88\x01\n" +
 	"\x13GetSettingsResponse\x123\n" +
 	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12\x1b\n" +
-	"\tlast_call\x18\x02 \x01(\x06R\blastCall\"\x8a\x01\n" +
+	"\tlast_call\x18\x02 \x01(\x06R\blastCall\x12\x1f\n" +
+	"\vlast_change\x18\x03 \x01(\x04R\n" +
+	"lastChange\"\x8a\x01\n" +
 	"\x15UpdateSettingsRequest\x123\n" +
 	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
@@ -4672,14 +4796,15 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*Dataset)(nil),                // 65: chunksched.v1.Dataset
 	(*Change)(nil),                 // 66: chunksched.v1.Change
 	(*KeyRange)(nil),               // 67: chunksched.v1.KeyRange
-	(*ChangeRequest)(nil),          // 68: chunksched.v1.ChangeRequest
-	(*ChunkSpec)(nil),              // 69: chunksched.v1.ChunkSpec
-	(Liveness)(0),                  // 70: chunksched.v1.Liveness
-	(ReplicaState)(0),              // 71: chunksched.v1.ReplicaState
-	(Reason)(0),                    // 72: chunksched.v1.Reason
-	(*WorkerSpec)(nil),             // 73: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),           // 74: chunksched.v1.WorkerStatus
-	(*Settings)(nil),               // 75: chunksched.v1.Settings
+	(*HistoryPosition)(nil),        // 68: chunksched.v1.HistoryPosition
+	(*ChangeRequest)(nil),          // 69: chunksched.v1.ChangeRequest
+	(*ChunkSpec)(nil),              // 70: chunksched.v1.ChunkSpec
+	(Liveness)(0),                  // 71: chunksched.v1.Liveness
+	(ReplicaState)(0),              // 72: chunksched.v1.ReplicaState
+	(Reason)(0),                    // 73: chunksched.v1.Reason
+	(*WorkerSpec)(nil),             // 74: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),           // 75: chunksched.v1.WorkerStatus
+	(*Settings)(nil),               // 76: chunksched.v1.Settings
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
 	65, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
@@ -4692,95 +4817,97 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	13, // 7: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
 	67, // 8: chunksched.v1.CreateUploadRequest.keys:type_name -> chunksched.v1.KeyRange
 	67, // 9: chunksched.v1.CreateUploadRequest.replace:type_name -> chunksched.v1.KeyRange
-	16, // 10: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	64, // 11: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	68, // 12: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	66, // 13: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	68, // 14: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	23, // 15: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	66, // 16: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	66, // 17: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	66, // 18: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	66, // 19: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	67, // 20: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	32, // 21: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	67, // 22: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	69, // 23: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	33, // 24: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	70, // 25: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	71, // 26: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	72, // 27: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	32, // 28: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	41, // 29: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	40, // 30: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	38, // 31: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	39, // 32: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	41, // 33: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	41, // 34: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	46, // 35: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	47, // 36: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	73, // 37: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	74, // 38: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	75, // 39: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	75, // 40: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	75, // 41: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 42: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 43: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 44: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 45: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	14, // 46: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	17, // 47: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	9,  // 48: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	11, // 49: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	19, // 50: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	21, // 51: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	24, // 52: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	26, // 53: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	28, // 54: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	30, // 55: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	34, // 56: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	36, // 57: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	42, // 58: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	44, // 59: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	48, // 60: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	50, // 61: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	52, // 62: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	54, // 63: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	56, // 64: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	58, // 65: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	60, // 66: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	62, // 67: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 68: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 69: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 70: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 71: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	15, // 72: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	18, // 73: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	10, // 74: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	12, // 75: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	20, // 76: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	22, // 77: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	25, // 78: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	27, // 79: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	29, // 80: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	31, // 81: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	35, // 82: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	37, // 83: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	43, // 84: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	45, // 85: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	49, // 86: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	51, // 87: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	53, // 88: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	55, // 89: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	57, // 90: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	59, // 91: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	61, // 92: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	63, // 93: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	68, // [68:94] is the sub-list for method output_type
-	42, // [42:68] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	68, // 10: chunksched.v1.CreateUploadRequest.beginning:type_name -> chunksched.v1.HistoryPosition
+	16, // 11: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
+	68, // 12: chunksched.v1.CreateUploadResponse.beginning:type_name -> chunksched.v1.HistoryPosition
+	64, // 13: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	69, // 14: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	66, // 15: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	69, // 16: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	23, // 17: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	66, // 18: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	66, // 19: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	66, // 20: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	66, // 21: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	67, // 22: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	32, // 23: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	67, // 24: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	70, // 25: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	33, // 26: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	71, // 27: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	72, // 28: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	73, // 29: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	32, // 30: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	41, // 31: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	40, // 32: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	38, // 33: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	39, // 34: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	41, // 35: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	41, // 36: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	46, // 37: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	47, // 38: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	74, // 39: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	75, // 40: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	76, // 41: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	76, // 42: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	76, // 43: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	0,  // 44: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 45: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 46: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 47: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	14, // 48: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	17, // 49: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	9,  // 50: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	11, // 51: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	19, // 52: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	21, // 53: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	24, // 54: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	26, // 55: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	28, // 56: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	30, // 57: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	34, // 58: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	36, // 59: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	42, // 60: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	44, // 61: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	48, // 62: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	50, // 63: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	52, // 64: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	54, // 65: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	56, // 66: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	58, // 67: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	60, // 68: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	62, // 69: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 70: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 71: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 72: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 73: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	15, // 74: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	18, // 75: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	10, // 76: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	12, // 77: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	20, // 78: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	22, // 79: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	25, // 80: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	27, // 81: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	29, // 82: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	31, // 83: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	35, // 84: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	37, // 85: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	43, // 86: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	45, // 87: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	49, // 88: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	51, // 89: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	53, // 90: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	55, // 91: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	57, // 92: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	59, // 93: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	61, // 94: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	63, // 95: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	70, // [70:96] is the sub-list for method output_type
+	44, // [44:70] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
@@ -4789,6 +4916,7 @@ func file_chunksched_v1_api_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
+	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}

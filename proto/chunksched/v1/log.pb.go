@@ -1095,8 +1095,10 @@ type DeleteDataset struct {
 	Author string                 `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
 	// If set, as in DeleteDatasetRequest.
 	PreviousDeletion *uint64 `protobuf:"varint,3,opt,name=previous_deletion,json=previousDeletion,proto3,oneof" json:"previous_deletion,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in DeleteDatasetRequest.
+	PreviousChange *uint64 `protobuf:"varint,10,opt,name=previous_change,json=previousChange,proto3,oneof" json:"previous_change,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeleteDataset) Reset() {
@@ -1146,6 +1148,13 @@ func (x *DeleteDataset) GetAuthor() string {
 func (x *DeleteDataset) GetPreviousDeletion() uint64 {
 	if x != nil && x.PreviousDeletion != nil {
 		return *x.PreviousDeletion
+	}
+	return 0
+}
+
+func (x *DeleteDataset) GetPreviousChange() uint64 {
+	if x != nil && x.PreviousChange != nil {
+		return *x.PreviousChange
 	}
 	return 0
 }
@@ -1223,11 +1232,13 @@ func (x *RegisterUpload) GetTarget() *UploadTarget {
 }
 
 type UploadTarget struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	Sha256        string                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Keys          *KeyRange              `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
-	Replace       []*KeyRange            `protobuf:"bytes,4,rep,name=replace,proto3" json:"replace,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Sha256  string                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Keys    *KeyRange              `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	Replace []*KeyRange            `protobuf:"bytes,4,rep,name=replace,proto3" json:"replace,omitempty"`
+	// Not set selects the position of this command.
+	Beginning     *HistoryPosition `protobuf:"bytes,5,opt,name=beginning,proto3" json:"beginning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1286,6 +1297,13 @@ func (x *UploadTarget) GetKeys() *KeyRange {
 func (x *UploadTarget) GetReplace() []*KeyRange {
 	if x != nil {
 		return x.Replace
+	}
+	return nil
+}
+
+func (x *UploadTarget) GetBeginning() *HistoryPosition {
+	if x != nil {
+		return x.Beginning
 	}
 	return nil
 }
@@ -2068,23 +2086,27 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x04part\x12:\n" +
 	"\x16expires_at_nanoseconds\x18\x03 \x01(\x03B\x04\x88\xb5\x18\x03R\x14expiresAtNanoseconds\x12#\n" +
 	"\n" +
-	"part_index\x18\x04 \x01(\rB\x04\x88\xb5\x18\x03R\tpartIndex\"\x89\x01\n" +
+	"part_index\x18\x04 \x01(\rB\x04\x88\xb5\x18\x03R\tpartIndex\"\xd1\x01\n" +
 	"\rDeleteDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x126\n" +
-	"\x11previous_deletion\x18\x03 \x01(\x04B\x04\x88\xb5\x18\x03H\x00R\x10previousDeletion\x88\x01\x01B\x14\n" +
-	"\x12_previous_deletion\"\x96\x01\n" +
+	"\x11previous_deletion\x18\x03 \x01(\x04B\x04\x88\xb5\x18\x03H\x00R\x10previousDeletion\x88\x01\x01\x122\n" +
+	"\x0fprevious_change\x18\n" +
+	" \x01(\x04B\x04\x88\xb5\x18\x03H\x01R\x0epreviousChange\x88\x01\x01B\x14\n" +
+	"\x12_previous_deletionB\x12\n" +
+	"\x10_previous_change\"\x96\x01\n" +
 	"\x0eRegisterUpload\x12\x1f\n" +
 	"\vcontent_url\x18\x01 \x01(\tR\n" +
 	"contentUrl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x129\n" +
-	"\x06target\x18\x04 \x01(\v2\x1b.chunksched.v1.UploadTargetB\x04\x88\xb5\x18\x03R\x06target\"\xa0\x01\n" +
+	"\x06target\x18\x04 \x01(\v2\x1b.chunksched.v1.UploadTargetB\x04\x88\xb5\x18\x03R\x06target\"\xde\x01\n" +
 	"\fUploadTarget\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12+\n" +
 	"\x04keys\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x121\n" +
-	"\areplace\x18\x04 \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\"Z\n" +
+	"\areplace\x18\x04 \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12<\n" +
+	"\tbeginning\x18\x05 \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"Z\n" +
 	"\x0eCollectUploads\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x124\n" +
 	"\x16older_than_nanoseconds\x18\x02 \x01(\x03R\x14olderThanNanoseconds\"\x1e\n" +
@@ -2215,12 +2237,13 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(*LeaderTimers)(nil),          // 26: chunksched.v1.LeaderTimers
 	(*ChangeRequest)(nil),         // 27: chunksched.v1.ChangeRequest
 	(*KeyRange)(nil),              // 28: chunksched.v1.KeyRange
-	(Reason)(0),                   // 29: chunksched.v1.Reason
-	(Liveness)(0),                 // 30: chunksched.v1.Liveness
-	(ChunkFormat)(0),              // 31: chunksched.v1.ChunkFormat
-	(ObjectState)(0),              // 32: chunksched.v1.ObjectState
-	(*WorkerSpec)(nil),            // 33: chunksched.v1.WorkerSpec
-	(*Change)(nil),                // 34: chunksched.v1.Change
+	(*HistoryPosition)(nil),       // 29: chunksched.v1.HistoryPosition
+	(Reason)(0),                   // 30: chunksched.v1.Reason
+	(Liveness)(0),                 // 31: chunksched.v1.Liveness
+	(ChunkFormat)(0),              // 32: chunksched.v1.ChunkFormat
+	(ObjectState)(0),              // 33: chunksched.v1.ObjectState
+	(*WorkerSpec)(nil),            // 34: chunksched.v1.WorkerSpec
+	(*Change)(nil),                // 35: chunksched.v1.Change
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
@@ -2251,24 +2274,25 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	11, // 25: chunksched.v1.RegisterUpload.target:type_name -> chunksched.v1.UploadTarget
 	28, // 26: chunksched.v1.UploadTarget.keys:type_name -> chunksched.v1.KeyRange
 	28, // 27: chunksched.v1.UploadTarget.replace:type_name -> chunksched.v1.KeyRange
-	18, // 28: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 29: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	29, // 30: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	30, // 31: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	19, // 32: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	31, // 33: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	32, // 34: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	33, // 35: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	22, // 36: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	34, // 37: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	3,  // 38: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 39: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	21, // 40: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	40, // [40:41] is the sub-list for method output_type
-	39, // [39:40] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	29, // 28: chunksched.v1.UploadTarget.beginning:type_name -> chunksched.v1.HistoryPosition
+	18, // 29: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 30: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	30, // 31: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	31, // 32: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	19, // 33: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	32, // 34: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	33, // 35: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	34, // 36: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	22, // 37: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	35, // 38: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	3,  // 39: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 40: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	21, // 41: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	41, // [41:42] is the sub-list for method output_type
+	40, // [40:41] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }

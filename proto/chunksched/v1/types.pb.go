@@ -1100,7 +1100,9 @@ type ChangeRequest struct {
 	// Restores what this visible change removed, and removes what it added. Not valid
 	// with add or replace. It is refused if later changes overlap, unless skip_outdated
 	// is set, which leaves out those chunks.
-	RevertChange  uint64 `protobuf:"varint,11,opt,name=revert_change,json=revertChange,proto3" json:"revert_change,omitempty"`
+	RevertChange uint64 `protobuf:"varint,11,opt,name=revert_change,json=revertChange,proto3" json:"revert_change,omitempty"`
+	// Permits additions that have under half the bytes of the keys that they replace.
+	AllowShrink   bool `protobuf:"varint,23,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1233,13 @@ func (x *ChangeRequest) GetRevertChange() uint64 {
 		return x.RevertChange
 	}
 	return 0
+}
+
+func (x *ChangeRequest) GetAllowShrink() bool {
+	if x != nil {
+		return x.AllowShrink
+	}
+	return false
 }
 
 // Change is the status of a submitted change.
@@ -1459,6 +1468,68 @@ func (x *Change) GetClusterId() string {
 	return ""
 }
 
+// HistoryPosition orders the beginning of an upload among changes and other uploads.
+type HistoryPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last IDs that had been issued.
+	Change        uint64 `protobuf:"varint,1,opt,name=change,proto3" json:"change,omitempty"`
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryPosition) Reset() {
+	*x = HistoryPosition{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryPosition) ProtoMessage() {}
+
+func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
+func (*HistoryPosition) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HistoryPosition) GetChange() uint64 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
+}
+
+func (x *HistoryPosition) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *HistoryPosition) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 var file_chunksched_v1_types_proto_extTypes = []protoimpl.ExtensionInfo{
 	{
 		ExtendedType:  (*descriptorpb.FieldOptions)(nil),
@@ -1548,7 +1619,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"probeError\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12,\n" +
 	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\x12+\n" +
-	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xc4\x04\n" +
+	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xed\x04\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
@@ -1568,7 +1639,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\vallow_empty\x18\n" +
 	" \x01(\bB\x04\x88\xb5\x18\x02R\n" +
 	"allowEmpty\x12)\n" +
-	"\rrevert_change\x18\v \x01(\x04B\x04\x88\xb5\x18\x02R\frevertChange\"\xac\x06\n" +
+	"\rrevert_change\x18\v \x01(\x04B\x04\x88\xb5\x18\x02R\frevertChange\x12'\n" +
+	"\fallow_shrink\x18\x17 \x01(\bB\x04\x88\xb5\x18\x03R\vallowShrink\"\xac\x06\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x120\n" +
@@ -1597,7 +1669,11 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"readyCount\x12\x16\n" +
 	"\x06served\x18\x0e \x01(\bR\x06served\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x1e \x01(\tR\tclusterId*{\n" +
+	"cluster_id\x18\x1e \x01(\tR\tclusterId\"_\n" +
+	"\x0fHistoryPosition\x12\x16\n" +
+	"\x06change\x18\x01 \x01(\x04R\x06change\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence*{\n" +
 	"\vChunkFormat\x12\x1c\n" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
@@ -1667,7 +1743,7 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_chunksched_v1_types_proto_goTypes = []any{
 	(ChunkFormat)(0),                      // 0: chunksched.v1.ChunkFormat
 	(ObjectState)(0),                      // 1: chunksched.v1.ObjectState
@@ -1686,12 +1762,13 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(*WorkerStatus)(nil),                  // 14: chunksched.v1.WorkerStatus
 	(*ChangeRequest)(nil),                 // 15: chunksched.v1.ChangeRequest
 	(*Change)(nil),                        // 16: chunksched.v1.Change
-	nil,                                   // 17: chunksched.v1.Settings.ValuesEntry
-	(*descriptorpb.FieldOptions)(nil),     // 18: google.protobuf.FieldOptions
-	(*descriptorpb.EnumValueOptions)(nil), // 19: google.protobuf.EnumValueOptions
+	(*HistoryPosition)(nil),               // 17: chunksched.v1.HistoryPosition
+	nil,                                   // 18: chunksched.v1.Settings.ValuesEntry
+	(*descriptorpb.FieldOptions)(nil),     // 19: google.protobuf.FieldOptions
+	(*descriptorpb.EnumValueOptions)(nil), // 20: google.protobuf.EnumValueOptions
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	17, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	18, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 2: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
 	12, // 3: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
@@ -1702,8 +1779,8 @@ var file_chunksched_v1_types_proto_depIdxs = []int32{
 	7,  // 8: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
 	6,  // 9: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
 	9,  // 10: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
-	18, // 11: chunksched.v1.since_command_version:extendee -> google.protobuf.FieldOptions
-	19, // 12: chunksched.v1.kind_since_command_version:extendee -> google.protobuf.EnumValueOptions
+	19, // 11: chunksched.v1.since_command_version:extendee -> google.protobuf.FieldOptions
+	20, // 12: chunksched.v1.kind_since_command_version:extendee -> google.protobuf.EnumValueOptions
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -1722,7 +1799,7 @@ func file_chunksched_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 2,
 			NumServices:   0,
 		},
