@@ -73,7 +73,8 @@ const (
 	OperationKind_OPERATION_KIND_END_RESTORE OperationKind = 24
 	// worker: ends a drain that only the worker has asked for.
 	OperationKind_OPERATION_KIND_UNDRAIN_WORKER OperationKind = 25
-	// version, root, format: completes the description of the version's bytes.
+	// version, root, format: completes the description of the version's bytes. An object_state
+	// means that only holders vouch for the root, so that a scheduler must hash the object.
 	OperationKind_OPERATION_KIND_SET_ROOT OperationKind = 26
 	// version, object_state.
 	OperationKind_OPERATION_KIND_SET_OBJECT_STATE OperationKind = 27
@@ -82,6 +83,8 @@ const (
 	// Gateways accept no unproven read of a version with a root, and no version
 	// becomes visible without one. It cannot be undone.
 	OperationKind_OPERATION_KIND_REQUIRE_PROOFS OperationKind = 29
+	// version, root: a scheduler has computed another root from bytes with the version's SHA-256.
+	OperationKind_OPERATION_KIND_REPLACE_ROOT OperationKind = 30
 )
 
 // Enum value maps for OperationKind.
@@ -117,6 +120,7 @@ var (
 		27: "OPERATION_KIND_SET_OBJECT_STATE",
 		28: "OPERATION_KIND_SET_QUARANTINE",
 		29: "OPERATION_KIND_REQUIRE_PROOFS",
+		30: "OPERATION_KIND_REPLACE_ROOT",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":        0,
@@ -149,6 +153,7 @@ var (
 		"OPERATION_KIND_SET_OBJECT_STATE":   27,
 		"OPERATION_KIND_SET_QUARANTINE":     28,
 		"OPERATION_KIND_REQUIRE_PROOFS":     29,
+		"OPERATION_KIND_REPLACE_ROOT":       30,
 	}
 )
 
@@ -2157,7 +2162,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\vsubmissions\x18\x01 \x03(\v2\".chunksched.v1.CommittedSubmissionR\vsubmissions\"z\n" +
 	"\x13CommittedSubmission\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xff\a\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xa6\b\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -2189,7 +2194,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x17OPERATION_KIND_SET_ROOT\x10\x1a\x1a\x04\x88\xb5\x18\x02\x12)\n" +
 	"\x1fOPERATION_KIND_SET_OBJECT_STATE\x10\x1b\x1a\x04\x88\xb5\x18\x02\x12'\n" +
 	"\x1dOPERATION_KIND_SET_QUARANTINE\x10\x1c\x1a\x04\x88\xb5\x18\x02\x12'\n" +
-	"\x1dOPERATION_KIND_REQUIRE_PROOFS\x10\x1d\x1a\x04\x88\xb5\x18\x022_\n" +
+	"\x1dOPERATION_KIND_REQUIRE_PROOFS\x10\x1d\x1a\x04\x88\xb5\x18\x02\x12%\n" +
+	"\x1bOPERATION_KIND_REPLACE_ROOT\x10\x1e\x1a\x04\x88\xb5\x18\x032_\n" +
 	"\x0eCommandService\x12M\n" +
 	"\rCommitCommand\x12\x16.chunksched.v1.Command\x1a$.chunksched.v1.CommitCommandResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
