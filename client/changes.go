@@ -30,7 +30,7 @@ type ChangeOptions struct {
 	Force bool
 	// AllowEmpty permits an added chunk without bytes or rows.
 	AllowEmpty bool
-	// AllowShrink lets Put and Import replace keys with under half their former bytes,
+	// AllowShrink lets a change replace keys with under half their former bytes,
 	// and Import remove keys that none of its chunks covers.
 	AllowShrink bool
 	// DryRun validates and describes the change without committing it.
@@ -62,7 +62,7 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 // Submit commits one atomic change that adds objects already in the origin. An
 // addition replaces the chunk that has exactly its range.
 func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (*pb.Change, error) {
-	request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions), DryRun: options.DryRun}
+	request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions), DryRun: options.DryRun, AllowShrink: options.AllowShrink}
 	response, err := callScheduler(ctx, c, schedulerService.SubmitChange, request)
 	return response.GetChange(), err
 }

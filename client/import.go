@@ -80,14 +80,14 @@ func (c *Client) submitImport(ctx context.Context, dataset string, chunks []*pb.
 	if err != nil {
 		return nil, err
 	}
-	changes, err := c.validateBatches(ctx, batches)
+	changes, err := c.validateBatches(ctx, batches, options)
 	if err != nil {
 		return nil, err
 	}
 	if options.DryRun {
 		return changes, nil
 	}
-	return c.submitBatches(ctx, batches, false, options.OnProgress)
+	return c.submitBatches(ctx, batches, options)
 }
 
 // buildBatches groups chunks into changes, and those into requests. The grouping
@@ -129,13 +129,14 @@ func hashChunks(sorted []*pb.ChunkSpec) uint64 {
 
 // validateBatches is a dry run of the batches, several at a time. Its error is that
 // of the first batch with a refused change.
-func (c *Client) validateBatches(ctx context.Context, batches [][]*pb.ChangeRequest) ([]*pb.Change, error) {
+func (c *Client) validateBatches(ctx context.Context, batches [][]*pb.ChangeRequest, options ImportOptions) ([]*pb.Change, error) {
+	options.DryRun, options.OnProgress = true, nil
 	results, failures := make([][]*pb.Change, len(batches)), make([]error, len(batches))
 	group, active := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentValidations)
 	for index := 0; index < len(batches) && active.Err() == nil; index++ {
 		group.Go(func() error {
-			results[index], failures[index] = c.submitBatches(ctx, batches[index:index+1], true, nil)
+			results[index], failures[index] = c.submitBatches(ctx, batches[index:index+1], options)
 			return failures[index]
 		})
 	}
@@ -144,11 +145,11 @@ func (c *Client) validateBatches(ctx context.Context, batches [][]*pb.ChangeRequ
 }
 
 // submitBatches stops after the first batch that has a refused change.
-func (c *Client) submitBatches(ctx context.Context, batches [][]*pb.ChangeRequest, dryRun bool, onProgress func(int)) ([]*pb.Change, error) {
+func (c *Client) submitBatches(ctx context.Context, batches [][]*pb.ChangeRequest, options ImportOptions) ([]*pb.Change, error) {
 	var changes []*pb.Change
 	chunkCount := 0
 	for _, batch := range batches {
-		response, err := callScheduler(ctx, c, schedulerService.SubmitChanges, &pb.SubmitChangesRequest{Changes: batch, DryRun: dryRun})
+		response, err := callScheduler(ctx, c, schedulerService.SubmitChanges, &pb.SubmitChangesRequest{Changes: batch, DryRun: options.DryRun, AllowShrink: options.AllowShrink})
 		if err != nil {
 			return changes, err
 		}
@@ -167,8 +168,8 @@ func (c *Client) submitBatches(ctx context.Context, batches [][]*pb.ChangeReques
 		if err != nil {
 			return changes, err
 		}
-		if onProgress != nil {
-			onProgress(chunkCount)
+		if options.OnProgress != nil {
+			options.OnProgress(chunkCount)
 		}
 	}
 	return changes, nil

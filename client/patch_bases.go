@@ -15,6 +15,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/tempfile"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/patch"
+	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -60,7 +61,7 @@ func (j *patchJob) findBases(ctx context.Context) ([]*originFile, error) {
 // every base of a patch, so it adds another only if replicaCount workers hold them all.
 func selectBases(replaced []*pb.ChunkInfo, keys *pb.KeyRange, replicaCount int) []*pb.ChunkInfo {
 	slices.SortStableFunc(replaced, func(a, b *pb.ChunkInfo) int {
-		return cmp.Compare(estimateBytesInRange(b.Chunk, keys), estimateBytesInRange(a.Chunk, keys))
+		return cmp.Compare(replacement.EstimateBytesInRange(b.Chunk, keys), replacement.EstimateBytesInRange(a.Chunk, keys))
 	})
 	bases, holders := []*pb.ChunkInfo{replaced[0]}, listHolders(replaced[0])
 	for _, candidate := range replaced[1:min(len(replaced), patch.MaxBaseCount)] {
@@ -70,12 +71,6 @@ func selectBases(replaced []*pb.ChunkInfo, keys *pb.KeyRange, replicaCount int) 
 		}
 	}
 	return bases
-}
-
-func estimateBytesInRange(chunk *pb.ChunkSpec, keys *pb.KeyRange) float64 {
-	// The difference of two keys may exceed an int64, but not a uint64.
-	overlap := uint64(min(chunk.End, keys.End) - max(chunk.Start, keys.Start))
-	return float64(chunk.Size) * float64(overlap) / float64(uint64(chunk.End-chunk.Start))
 }
 
 func listHolders(info *pb.ChunkInfo) (workers []string) {

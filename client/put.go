@@ -83,8 +83,10 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	chunk.Url, options.newObjects = upload.Url, true
 	// Another chunk may set the dataset's format during the upload.
 	options.detectedFormats = upload.AcceptsDetectedFormats && chunk.Format != object.Format && definition.Format == format.Unspecified
+	// AllowEmpty has permitted a file without rows, which the scheduler cannot tell from a truncated one.
+	options.AllowShrink = options.AllowShrink || inspection.IsEmpty
 	validation := options.ChangeOptions
-	validation.DryRun = true
+	validation.DryRun, validation.AllowShrink = true, true
 	preview, err := c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, validation)
 	if err != nil {
 		return nil, err
@@ -96,7 +98,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 			return nil, err
 		}
 	}
-	if addsVersion && preview.RemovedCount > 0 && !inspection.IsEmpty && !options.AllowShrink {
+	if addsVersion && preview.RemovedCount > 0 && !options.AllowShrink {
 		if err := c.refuseSmallerObject(ctx, dataset, chunk); err != nil {
 			return nil, err
 		}

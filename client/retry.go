@@ -51,6 +51,11 @@ type RefusalError struct {
 
 func (e *RefusalError) Error() string { return e.Message }
 
+// Is matches ErrShrink if that is the scheduler's reason.
+func (e *RefusalError) Is(target error) bool {
+	return target == ErrShrink && strings.HasSuffix(e.Message, ErrShrink.Error())
+}
+
 func hasRefusalCode(err error, code connect.Code) bool {
 	refusal, isRefusal := errors.AsType[*RefusalError](err)
 	return isRefusal && refusal.Code == code

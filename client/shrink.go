@@ -4,44 +4,26 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
-	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const (
-	// minSizeRatio is the size of a replacement, over that of the keys that it replaces,
-	// below which it may be incomplete.
-	minSizeRatio = 0.5
-	// maxListingCount is the number of separate ranges above which one listing spans them all.
-	maxListingCount = 256
-)
+// The scheduler compares a change only with the newest chunks, and only from command version 3 on.
+// This file also compares it with the visible ones, and finds keys that an import omits.
+
+// maxListingCount is the number of separate ranges above which one listing spans them all.
+const maxListingCount = 256
 
 // ErrShrink means that a replacement may be incomplete, and that AllowShrink is not set.
-var ErrShrink = errors.New("the input may be incomplete. Nothing was changed; if this is intended, set AllowShrink (--allow-shrink)")
-
-// shrinkage is a key range that a replacement would leave with much less data.
-type shrinkage struct {
-	start, end            int64
-	formerBytes, newBytes float64
-	isUncovered           bool
-}
-
-func (s shrinkage) buildError() error {
-	if s.isUncovered {
-		return fmt.Errorf("the keys %d:%d would be removed, and no new chunk covers them, so %w", s.start, s.end, ErrShrink)
-	}
-	return fmt.Errorf("only %s would replace all %s of the keys %d:%d, so %w",
-		units.FormatSize(int64(s.newBytes)), units.FormatSize(int64(s.formerBytes)), s.start, s.end, ErrShrink)
-}
+var ErrShrink = replacement.ErrShrink
 
 // refuseSmallerObject detects the output of a producer that failed after a whole row, and
 // a file that has only the new or corrected rows of its range.
 func (c *Client) refuseSmallerObject(ctx context.Context, dataset string, chunk *pb.ChunkSpec) error {
 	shrinkages, err := c.findShrinkages(ctx, dataset, []*pb.ChunkSpec{chunk}, nil)
 	if len(shrinkages) > 0 {
-		return shrinkages[0].buildError()
+		return shrinkages[0].BuildError()
 	}
 	return err
 }
@@ -53,7 +35,7 @@ func (c *Client) refuseIncompleteImport(ctx context.Context, dataset string, chu
 		return listingError
 	}
 	// The scheduler's own refusal takes precedence, and a rerun removes nothing.
-	options.DryRun = true
+	options.DryRun, options.AllowShrink = true, true
 	previews, err := c.submitImport(ctx, dataset, chunks, options)
 	if err := cmp.Or(err, listingError); err != nil {
 		return err
@@ -69,18 +51,18 @@ func (c *Client) refuseIncompleteImport(ctx context.Context, dataset string, chu
 		}
 	}
 	for _, found := range shrinkages {
-		isAllowedEmpty := options.AllowEmpty && !found.isUncovered && found.newBytes == 0
-		if !isAllowedEmpty && len(selectOverlapping(changed, found.start, found.end)) > 0 {
-			return found.buildError()
+		isAllowedEmpty := options.AllowEmpty && found.HasOnlyEmptyChunks()
+		if !isAllowedEmpty && len(replacement.SelectOverlapping(changed, found.Start, found.End)) > 0 {
+			return found.BuildError()
 		}
 	}
 	return nil
 }
 
 // findShrinkages compares additions with the visible chunks, and with those that the pending changes leave.
-func (c *Client) findShrinkages(ctx context.Context, dataset string, additions []*pb.ChunkSpec, replaced []*pb.KeyRange) ([]shrinkage, error) {
-	comparison := newReplacement(additions, replaced)
-	listings := comparison.affected
+func (c *Client) findShrinkages(ctx context.Context, dataset string, additions []*pb.ChunkSpec, replaced []*pb.KeyRange) ([]replacement.Shrinkage, error) {
+	comparison := replacement.New(additions, replaced)
+	listings := comparison.Affected
 	if len(listings) > maxListingCount {
 		listings = []*pb.KeyRange{{Start: listings[0].Start, End: listings[len(listings)-1].End}}
 	}
@@ -97,12 +79,12 @@ func (c *Client) findShrinkages(ctx context.Context, dataset string, additions [
 			}
 			visible = append(visible, info.Chunk)
 		}
-		shrinkages = append(shrinkages, comparison.compareWith(visible)...)
+		shrinkages = append(shrinkages, comparison.CompareWith(visible)...)
 	}
 	return shrinkages, nil
 }
 
-func (c *Client) findPendingShrinkages(ctx context.Context, dataset string, comparison replacement, listings []*pb.KeyRange) (shrinkages []shrinkage, err error) {
+func (c *Client) findPendingShrinkages(ctx context.Context, dataset string, comparison replacement.Replacement, listings []*pb.KeyRange) (shrinkages []replacement.Shrinkage, err error) {
 	for _, keys := range listings {
 		var latest []*pb.ChunkSpec
 		for keys != nil {
@@ -118,18 +100,18 @@ func (c *Client) findPendingShrinkages(ctx context.Context, dataset string, comp
 			}
 			keys = page.NextRange
 		}
-		shrinkages = append(shrinkages, comparison.compareWith(latest)...)
+		shrinkages = append(shrinkages, comparison.CompareWith(latest)...)
 	}
 	return shrinkages, nil
 }
 
 // estimatePendingShrinkages serves a rolling upgrade, in which the leader may list no pending chunks.
-func (c *Client) estimatePendingShrinkages(ctx context.Context, dataset string, comparison replacement) (shrinkages []shrinkage, err error) {
+func (c *Client) estimatePendingShrinkages(ctx context.Context, dataset string, comparison replacement.Replacement) (shrinkages []replacement.Shrinkage, err error) {
 	for change, err := range c.ListChanges(ctx, dataset, true) {
 		if err != nil {
 			return nil, err
 		}
-		shrinkages = append(shrinkages, comparison.compareWith(estimateAdditions(change))...)
+		shrinkages = append(shrinkages, comparison.CompareWith(estimateAdditions(change))...)
 	}
 	return shrinkages, nil
 }

@@ -146,6 +146,22 @@ func TestFirstChunkWithAnExcessiveSizeBlocksNoOpaqueChunk(t *testing.T) {
 	}
 }
 
+func TestReleasedClientShrinksAChunkOnlyWithForce(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDev("--workers", "1", "--gateways", "1")
+	w.writeFile("whole.jsonl", buildRows(0, 100, 0))
+	w.writeFile("corrected.jsonl", buildRows(0, 100, 1))
+	w.writeFile("truncated.jsonl", buildRows(0, 10, 2))
+	for _, commit := range []string{"b376605", "673dc45"} {
+		release := w.withRelease(commit)
+		w.runCommand("dataset create events-%s --replicas 1", commit)
+		release.runCommand("chunk put events-%s whole.jsonl --range 0:100 --wait", commit)
+		release.runCommand("chunk put events-%s corrected.jsonl --range 0:100 --wait", commit)
+		assert.Contains(t, release.runFailingCommand("chunk put events-%s truncated.jsonl --range 0:100", commit), "--force in an earlier release")
+		release.runCommand("chunk put events-%s truncated.jsonl --range 0:100 --force --wait", commit)
+	}
+}
+
 func TestInvalidParquetIsNotPublished(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "3", "--gateways", "1")

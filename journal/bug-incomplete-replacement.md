@@ -6,10 +6,10 @@
 
 **Cause.** Nothing refused a valid prefix of the input.
 
-**Fix.** Put and import refuse under half the former size, and an import keys that it removes but does not cover, unless `AllowShrink` is set. The parts of a split are summed, and pending changes count too. The client checks this, so that released clients keep publishing. A later cut of a file remains undetectable.
+**Fix.** Put and import refuse under half the former size, and an import keys that it removes but does not cover, unless `AllowShrink` is set. The parts of a split are summed, and pending changes count too. A later cut of a file remains undetectable.
 
-**Cost.** A correction or import lists the pending changes and the chunks in its range. A suspicious import takes one more dry run.
+That left out the API, `client.Submit` and released clients, so from command version 3 on, `Apply` also compares the sizes, with the same code. A released client sends the same request for an intended and an accidental shrink. Its other changes still pass, and `force` without a `call_id` counts as `allow_shrink`. The client sends the flag at the top level of the call, because 673dc45 refuses an unknown field inside a change. Keys that a request names in `replace` and does not cover are a deletion to the scheduler.
 
-**Tests.** `TestIncompleteInputDoesNotReplaceRows`, `TestReplacementFindsLostKeysAndBytes`.
+**Cost.** A correction or import lists the pending changes and the chunks in its range. A suspicious import takes one more dry run. A released client needs `--force` for an intended shrink.
 
-**Open.** `TestSchedulerRefusesAReplacementUnderHalfTheSize` is expected to fail. A released client sends the same request for an intended and an accidental shrink, and its only override, `force`, also disables the rerun guard. A check of only the requests with a `call_id` is possible, and was not attempted.
+**Tests.** `TestIncompleteInputDoesNotReplaceRows`, `TestReplacementFindsLostKeysAndBytes`, `TestSchedulerRefusesAReplacementUnderHalfTheSize`, `TestEachCallerCanStateThatAShrinkIsIntended`, `TestReleasedClientShrinksAChunkOnlyWithForce`.

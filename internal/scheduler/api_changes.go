@@ -65,6 +65,10 @@ func (s apiService) submitChanges(ctx context.Context, submission submissionRequ
 	}
 	refusals := make([]*state.Error, len(requests))
 	for index, request := range requests {
+		// An earlier client sends no call ID, and force is its only way to state that a shrink is intended.
+		if submission.GetAllowShrink() || request.GetForce() && submission.GetCallId() == "" {
+			request.AllowShrink = true
+		}
 		if err := s.admitChange(ctx, submission.GetClusterId(), request); err != nil {
 			if refusals[index] = convertRefusal(err); refusals[index] == nil {
 				return nil, err

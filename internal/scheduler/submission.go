@@ -42,6 +42,7 @@ func isLargeSubmission(request proto.Message) bool {
 type submissionRequest interface {
 	changeCallRequest
 	GetDryRun() bool
+	GetAllowShrink() bool
 }
 
 // listReceiptKeys has an empty key for a request with neither a call ID nor an idempotency key.

@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -105,7 +106,6 @@ func TestBatchOfWideRangesIsAnsweredInOrder(t *testing.T) {
 }
 
 func TestSchedulerRefusesAReplacementUnderHalfTheSize(t *testing.T) {
-	testenv.ExpectFailure(t, "a tenth replaced the chunk")
 	f := newCallFixture(t)
 	change := f.buildChange("blocks", 0, 1)
 	change.Add[0].Size = 1000
@@ -113,4 +113,33 @@ func TestSchedulerRefusesAReplacementUnderHalfTheSize(t *testing.T) {
 	change.Add[0].Size, change.Add[0].Sha256, change.Add[0].Url = 100, strings.Repeat("a", 64), f.originURL+"/truncated"
 	_, err := f.follower.admin.SubmitChange(t.Context(), &pb.SubmitChangeRequest{Change: change})
 	require.Error(t, err, "a tenth replaced the chunk")
+}
+
+func TestEachCallerCanStateThatAShrinkIsIntended(t *testing.T) {
+	f, ctx := newCallFixture(t), t.Context()
+	publisher, size := f.openClient(), int64(1e9)
+	buildSmallerChunks := func() []*pb.ChunkSpec {
+		size /= 10
+		chunks := f.buildChange("blocks", 0, 2).Add
+		for _, chunk := range chunks {
+			chunk.Size, chunk.Sha256 = size, fmt.Sprintf("%064d", size)
+		}
+		return chunks
+	}
+	f.submitChange(f.follower, &pb.ChangeRequest{Dataset: "blocks", Add: buildSmallerChunks()})
+
+	chunks := buildSmallerChunks()
+	for _, options := range []client.ChangeOptions{{}, {DryRun: true}, {Force: true}, {AllowEmpty: true}} {
+		_, err := publisher.Submit(ctx, "blocks", chunks, options)
+		require.ErrorIs(t, err, client.ErrShrink, "%+v", options)
+	}
+	_, err := publisher.Submit(ctx, "blocks", chunks, client.ChangeOptions{AllowShrink: true})
+	require.NoError(t, err)
+	_, err = publisher.Import(ctx, "blocks", buildSmallerChunks(), client.ImportOptions{ChangeOptions: client.ChangeOptions{AllowShrink: true}})
+	require.NoError(t, err)
+	for _, change := range []*pb.ChangeRequest{{AllowShrink: true}, {Force: true}} {
+		change.Dataset, change.Add = "blocks", buildSmallerChunks()
+		_, err = f.follower.admin.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: change})
+		require.NoError(t, err)
+	}
 }

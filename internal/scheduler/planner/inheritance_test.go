@@ -49,7 +49,7 @@ func TestChangeWithAnExpectationSupersedesOneThatCannotFit(t *testing.T) {
 	h.addChunks(1, h.AddWorkers(6, 10*chunkSize))
 	oversized := h.Put(h.NewChunk(0, 10, 11*chunkSize))
 	request := &pb.ChangeRequest{
-		Dataset: oversized.Dataset.Name, Add: []*pb.ChunkSpec{h.NewChunk(0, 10, chunkSize)}, ExpectedVersions: []uint64{oversized.Adds[0].ID},
+		Dataset: oversized.Dataset.Name, Add: []*pb.ChunkSpec{h.NewChunk(0, 10, chunkSize)}, ExpectedVersions: []uint64{oversized.Adds[0].ID}, AllowShrink: true,
 	}
 	h.MustRun(state.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0])
 	h.runUntilVisible(20, h.PendingChange(oversized.ID+1))

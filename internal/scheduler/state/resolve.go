@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"slices"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -92,6 +93,9 @@ func (s *State) resolveContents(dataset *Dataset, request *pb.ChangeRequest, rev
 		change.dependencies = findDependencies(change, matched, request.GetReplace())
 		return change, nil
 	}
+	if err := checkReplacementSize(change, request); err != nil {
+		return nil, err
+	}
 	change.requestedKeys, change.alteredKeys = newKeySet(request.GetReplace(), adds), newKeySet(nil, change.Adds, change.Removes)
 	change.dependencies = dataset.writers.findWriters(change.requestedKeys)
 	change.isConditional = len(change.alteredKeys) == 0 || reverts != 0 || len(request.GetExpectedVersions()) > 0
@@ -122,6 +126,25 @@ func (s *State) prepareAddition(version *Version, request *pb.ChangeRequest, isR
 	}
 	if s.isCollected(version.URL) {
 		return Errorf(Conflict, "chunk %d:%d: `origin gc` has deleted the object %s. Nothing was changed; upload it again", version.Start, version.End, version.URL)
+	}
+	return nil
+}
+
+// checkReplacementSize refuses additions that may be truncated.
+func checkReplacementSize(change *Change, request *pb.ChangeRequest) error {
+	if request.GetAllowShrink() || len(change.Adds) == 0 || len(change.Removes) == 0 {
+		return nil
+	}
+	describeSizes := func(versions []*Version) (chunks []*pb.ChunkSpec) {
+		for _, version := range versions {
+			chunks = append(chunks, &pb.ChunkSpec{Start: version.Start, End: version.End, Size: version.Size, Sha256: hex.EncodeToString(version.SHA256[:])})
+		}
+		return chunks
+	}
+	for _, shrinkage := range replacement.New(describeSizes(change.Adds), nil).CompareWith(describeSizes(change.Removes)) {
+		if !request.GetAllowEmpty() || !shrinkage.HasOnlyEmptyChunks() {
+			return Errorf(Conflict, "%v", shrinkage.BuildError())
+		}
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ func (s *State) resolveRevert(dataset *Dataset, request *pb.ChangeRequest) (*Cha
 	}
 	replacement := &pb.ChangeRequest{
 		Dataset: dataset.Name, Priority: request.GetPriority(), ExpectedVersions: request.GetExpectedVersions(),
-		Force: true, AllowEmpty: true, NewObjects: true,
+		Force: true, AllowEmpty: true, AllowShrink: true, NewObjects: true,
 	}
 	restored := map[int64]*pb.VersionRecord{}
 	var conflicts []revertGroup

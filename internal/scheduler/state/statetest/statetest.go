@@ -144,7 +144,7 @@ func (f *Fixture) Submit(request *pb.ChangeRequest) (*pb.Change, error) {
 
 // Put submits a change that adds the chunks, and returns it while it is pending.
 func (f *Fixture) Put(chunks ...*pb.ChunkSpec) *state.Change {
-	status, err := f.Submit(&pb.ChangeRequest{Add: chunks})
+	status, err := f.Submit(&pb.ChangeRequest{Add: chunks, AllowShrink: true})
 	require.NoError(f.T, err)
 	return f.PendingChange(status.GetId())
 }

@@ -1,6 +1,7 @@
-package client
+package replacement
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -21,16 +22,16 @@ func TestReplacementFindsLostKeysAndBytes(t *testing.T) {
 	former := buildSizedChunks(0, 10, 100, 10, 20, 100, 30, 40, 100)
 	for name, test := range map[string]struct {
 		additions []*pb.ChunkSpec
-		expected  []shrinkage
+		expected  []Shrinkage
 	}{
 		"half":           {buildSizedChunks(0, 10, 50, 10, 20, 50, 30, 40, 50), nil},
 		"uneven split":   {buildSizedChunks(9, 10, 99, 0, 9, 1, 10, 40, 200), nil},
 		"moved bounds":   {buildSizedChunks(0, 5, 1, 5, 15, 1, 15, 20, 198, 30, 40, 100), nil},
-		"one truncated":  {buildSizedChunks(0, 10, 900, 10, 20, 49, 30, 40, 100), []shrinkage{{10, 20, 100, 49, false}}},
-		"smaller merge":  {buildSizedChunks(DatasetStart, DatasetEnd, 149), []shrinkage{{DatasetStart, DatasetEnd, 300, 149, false}}},
-		"missing record": {buildSizedChunks(0, 10, 100, 10, 20, 100), []shrinkage{{30, 40, 0, 0, true}}},
-		"missing part":   {buildSizedChunks(0, 4, 40, 6, 40, 240), []shrinkage{{4, 6, 0, 0, true}}},
+		"one truncated":  {buildSizedChunks(0, 10, 900, 10, 20, 49, 30, 40, 100), []Shrinkage{{10, 20, 100, 49, false}}},
+		"smaller merge":  {buildSizedChunks(math.MinInt64, math.MaxInt64, 149), []Shrinkage{{math.MinInt64, math.MaxInt64, 300, 149, false}}},
+		"missing record": {buildSizedChunks(0, 10, 100, 10, 20, 100), []Shrinkage{{30, 40, 0, 0, true}}},
+		"missing part":   {buildSizedChunks(0, 4, 40, 6, 40, 240), []Shrinkage{{4, 6, 0, 0, true}}},
 	} {
-		assert.ElementsMatch(t, test.expected, newReplacement(test.additions, []*pb.KeyRange{{End: 40}}).compareWith(former), name)
+		assert.ElementsMatch(t, test.expected, New(test.additions, []*pb.KeyRange{{End: 40}}).CompareWith(former), name)
 	}
 }

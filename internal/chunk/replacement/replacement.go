@@ -1,0 +1,132 @@
+// Package replacement detects new chunks that may be incomplete, by comparing them with those that they replace.
+package replacement
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// minSizeRatio is the size of a replacement, over that of the keys that it replaces,
+// below which it may be incomplete. It is a rule of command version 3.
+const minSizeRatio = 0.5
+
+// ErrShrink ends the message of each refusal of a Shrinkage.
+var ErrShrink = errors.New("the input may be incomplete. Nothing was changed; if this is intended, set allow_shrink (--allow-shrink, or --force in an earlier release)")
+
+// Shrinkage is a key range that a replacement would leave with much less data.
+type Shrinkage struct {
+	Start, End            int64
+	FormerBytes, NewBytes float64
+	IsUncovered           bool
+}
+
+// HasOnlyEmptyChunks reports whether allow_empty permits s.
+func (s Shrinkage) HasOnlyEmptyChunks() bool { return !s.IsUncovered && s.NewBytes == 0 }
+
+// BuildError wraps ErrShrink.
+func (s Shrinkage) BuildError() error {
+	if s.IsUncovered {
+		return fmt.Errorf("the keys %d:%d would be removed, and no new chunk covers them, so %w", s.Start, s.End, ErrShrink)
+	}
+	return fmt.Errorf("only %s would replace all %s of the keys %d:%d, so %w",
+		units.FormatSize(int64(s.NewBytes)), units.FormatSize(int64(s.FormerBytes)), s.Start, s.End, ErrShrink)
+}
+
+// Replacement describes a submission. Each list is in key order.
+type Replacement struct {
+	additions []*pb.ChunkSpec
+	// covered has the keys of additions, and Affected also the replaced ranges.
+	covered, Affected []*pb.KeyRange
+}
+
+// New takes its arguments in any order.
+func New(additions []*pb.ChunkSpec, replaced []*pb.KeyRange) Replacement {
+	covered := mergeRanges(additions)
+	return Replacement{sortByStart(additions), covered, mergeRanges(slices.Concat(covered, replaced))}
+}
+
+// CompareWith takes disjoint chunks in key order.
+func (r Replacement) CompareWith(former []*pb.ChunkSpec) []Shrinkage {
+	return append(r.findUncoveredKeys(former), r.findSmallerAdditions(former)...)
+}
+
+func (r Replacement) findUncoveredKeys(former []*pb.ChunkSpec) (found []Shrinkage) {
+	for _, chunk := range former {
+		for _, keys := range SelectOverlapping(r.Affected, chunk.Start, chunk.End) {
+			start, end := max(chunk.Start, keys.Start), min(chunk.End, keys.End)
+			for _, covered := range SelectOverlapping(r.covered, start, end) {
+				if covered.Start > start {
+					end = covered.Start
+					break
+				}
+				start = covered.End
+			}
+			if start < end {
+				found = append(found, Shrinkage{Start: start, End: end, IsUncovered: true})
+			}
+		}
+	}
+	return found
+}
+
+// findSmallerAdditions sums the parts of a split, because rows may be spread unevenly over them.
+func (r Replacement) findSmallerAdditions(former []*pb.ChunkSpec) (groups []Shrinkage) {
+	for _, chunk := range former {
+		for index, addition := range SelectOverlapping(r.additions, chunk.Start, chunk.End) {
+			if len(groups) == 0 || index == 0 && addition.Start >= groups[len(groups)-1].End {
+				groups = append(groups, Shrinkage{Start: addition.Start, End: addition.Start})
+			}
+			group := &groups[len(groups)-1]
+			if chunk.Sha256 != "" && strings.EqualFold(chunk.Sha256, addition.Sha256) {
+				// The same bytes have the same size, whatever a pending import states.
+				group.FormerBytes += float64(addition.Size)
+			} else {
+				group.FormerBytes += EstimateBytesInRange(chunk, &pb.KeyRange{Start: addition.Start, End: addition.End})
+			}
+			if addition.End > group.End {
+				group.End, group.NewBytes = addition.End, group.NewBytes+float64(addition.Size)
+			}
+		}
+	}
+	return slices.DeleteFunc(groups, func(group Shrinkage) bool { return group.NewBytes >= minSizeRatio*group.FormerBytes })
+}
+
+// EstimateBytesInRange assumes that the bytes of chunk are spread evenly over its keys.
+func EstimateBytesInRange(chunk *pb.ChunkSpec, keys *pb.KeyRange) float64 {
+	// The difference of two keys may exceed an int64, but not a uint64.
+	overlap := uint64(min(chunk.End, keys.End) - max(chunk.Start, keys.Start))
+	return float64(chunk.Size) * float64(overlap) / float64(uint64(chunk.End-chunk.Start))
+}
+
+type keyInterval interface {
+	GetStart() int64
+	GetEnd() int64
+}
+
+func sortByStart[T keyInterval](intervals []T) []T {
+	return slices.SortedFunc(slices.Values(intervals), func(a, b T) int { return cmp.Compare(a.GetStart(), b.GetStart()) })
+}
+
+func mergeRanges[T keyInterval](intervals []T) (merged []*pb.KeyRange) {
+	for _, interval := range sortByStart(intervals) {
+		if last := len(merged) - 1; last >= 0 && interval.GetStart() <= merged[last].End {
+			merged[last].End = max(merged[last].End, interval.GetEnd())
+		} else {
+			merged = append(merged, &pb.KeyRange{Start: interval.GetStart(), End: interval.GetEnd()})
+		}
+	}
+	return merged
+}
+
+// SelectOverlapping returns the part of sorted that overlaps [start, end).
+func SelectOverlapping[T keyInterval](sorted []T, start, end int64) []T {
+	sorted = sorted[sort.Search(len(sorted), func(index int) bool { return sorted[index].GetEnd() > start }):]
+	return sorted[:sort.Search(len(sorted), func(index int) bool { return sorted[index].GetStart() >= end })]
+}
