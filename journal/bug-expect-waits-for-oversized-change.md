@@ -1,11 +1,13 @@
-# `--expect` waits behind a change that cannot fit
+# `--expect` waited behind a change that cannot fit
 
 **Found by** a developer (a model), while fixing a related bug.
 
-**Symptom.** The change stays pending until the fleet grows or the earlier change is cancelled.
+**Symptom.** The change stayed pending until the fleet grew, and failed if the earlier change was cancelled.
 
-**Cause.** A conditional change supersedes nothing.
+**Cause.** A conditional change superseded nothing.
 
-**Open.** Letting it supersede ended the wait, but it then removed the visible version, which it had not named. `TestNoRerunUndoesALaterChange` found that, and the attempt was undone.
+**Fix.** It supersedes like any other. The commit has the effect of both changes in order, so the expected version is the one that it replaces. It still fails if the earlier change fails or is cancelled first. A first attempt was undone because `TestNoRerunUndoesALaterChange` compared the expectation with the visible version. That model now applies the superseded changes first, and checks what each removes.
 
-**Test.** `TestChangeWithAnExpectationSupersedesOneThatCannotFit` is expected to fail.
+**Cost.** None.
+
+**Test.** `TestChangeWithAnExpectationSupersedesOneThatCannotFit`.

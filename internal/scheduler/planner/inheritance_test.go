@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -44,7 +43,6 @@ func TestChangeThatCannotFitIsSupersededWhenItsReplacementIsVisible(t *testing.T
 }
 
 func TestChangeWithAnExpectationSupersedesOneThatCannotFit(t *testing.T) {
-	testenv.ExpectFailure(t, "condition not reached")
 	h := newHarness(t)
 	h.addChunks(1, h.AddWorkers(6, 10*chunkSize))
 	oversized := h.Put(h.NewChunk(0, 10, 11*chunkSize))

@@ -109,12 +109,17 @@ func (m *rerunModel) submitNewJob(t *rapid.T) {
 
 func (m *rerunModel) completeChange(t *rapid.T, change *state.Change) {
 	before, versionIDs := m.readCatalog()
+	var pending []state.Change
+	for other := range m.PendingChanges() {
+		pending = append(pending, *other)
+	}
 	if !m.tryComplete(change) {
 		require.NotNil(t, change.FindPendingDependency())
 		return
 	}
 	after, newVersionIDs := m.readCatalog()
 	t.Logf("change %d is visible", change.ID)
+	m.applySupersededChanges(t, &versionIDs, pending, change.ID)
 	run := m.runs[change.ID]
 	request := m.jobs[run.jobIndex]
 	run.before, m.visibleIDs = before, append(m.visibleIDs, change.ID)
@@ -142,6 +147,26 @@ func (m *rerunModel) completeChange(t *rapid.T, change *state.Change) {
 		m.alteredBy[key], m.alteredIn[key] = max(m.alteredBy[key], jobIndex), change.ID
 		if len(request.GetExpectedVersions()) > 0 {
 			require.Contains(t, request.GetExpectedVersions(), versionIDs[key])
+		}
+	}
+}
+
+// applySupersededChanges applies, in order, those of pending that the publication of successorID has superseded.
+func (m *rerunModel) applySupersededChanges(t *rapid.T, versionIDs *[modelKeyCount]uint64, pending []state.Change, successorID uint64) {
+	for _, earlier := range pending {
+		status, err := m.GetChange(earlier.ID)
+		require.NoError(t, err)
+		if status.GetSupersededBy() != successorID {
+			continue
+		}
+		for _, version := range earlier.Removes {
+			require.Equal(t, version.ID, versionIDs[version.Start])
+			clear(versionIDs[version.Start:version.End])
+		}
+		for _, version := range earlier.Adds {
+			for key := version.Start; key < version.End; key++ {
+				versionIDs[key] = version.ID
+			}
 		}
 	}
 }

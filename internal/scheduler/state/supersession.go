@@ -13,9 +13,10 @@ import (
 const maxSupersededChanges = 64
 
 // findSuperseded returns all pending changes that change waits for, directly or not, if its
-// publication can supersede them and each matches. Otherwise it returns nil.
+// publication can supersede them and each matches. Otherwise it returns nil. The catalog is then
+// as if all had been published in order, so an expectation of their versions holds.
 func (s *State) findSuperseded(change *Change, matches func(*Change) bool) *abortedSet {
-	if !s.HasVersion3() || change.isConditional {
+	if !s.HasVersion3() || change.reverts != 0 {
 		return nil
 	}
 	changes := []*Change{change}
