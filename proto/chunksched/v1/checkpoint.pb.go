@@ -977,8 +977,12 @@ type ReplicaRecord struct {
 	SourceWorker uint32                 `protobuf:"varint,5,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
 	// For a version without a dataset: the size that this worker reported, minus VersionRecord.size.
 	SizeDifference int64 `protobuf:"zigzag64,6,opt,name=size_difference,json=sizeDifference,proto3" json:"size_difference,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a version that a restore has discarded: see UnknownCopy.
+	FormerState ReplicaState `protobuf:"varint,7,opt,name=former_state,json=formerState,proto3,enum=chunksched.v1.ReplicaState" json:"former_state,omitempty"`
+	// A hard link to another copy on the worker, which is charged for both.
+	Link          bool `protobuf:"varint,8,opt,name=link,proto3" json:"link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
@@ -1051,6 +1055,20 @@ func (x *ReplicaRecord) GetSizeDifference() int64 {
 		return x.SizeDifference
 	}
 	return 0
+}
+
+func (x *ReplicaRecord) GetFormerState() ReplicaState {
+	if x != nil {
+		return x.FormerState
+	}
+	return ReplicaState_REPLICA_STATE_UNSPECIFIED
+}
+
+func (x *ReplicaRecord) GetLink() bool {
+	if x != nil {
+		return x.Link
+	}
+	return false
 }
 
 type PendingChangeRecord struct {
@@ -1823,14 +1841,16 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x04root\x18\x0e \x01(\fR\x04root\x12C\n" +
 	"\x0fresolved_format\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x0eresolvedFormat\x12*\n" +
 	"\x05patch\x18\x10 \x01(\v2\x14.chunksched.v1.PatchR\x05patch\x12=\n" +
-	"\fobject_state\x18\x11 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectState\"\xf3\x01\n" +
+	"\fobject_state\x18\x11 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectState\"\xd3\x02\n" +
 	"\rReplicaRecord\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12#\n" +
 	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\x12-\n" +
-	"\x0fsize_difference\x18\x06 \x01(\x12B\x04\x88\xb5\x18\x03R\x0esizeDifference\"\xc2\x06\n" +
+	"\x0fsize_difference\x18\x06 \x01(\x12B\x04\x88\xb5\x18\x03R\x0esizeDifference\x12D\n" +
+	"\fformer_state\x18\a \x01(\x0e2\x1b.chunksched.v1.ReplicaStateB\x04\x88\xb5\x18\x03R\vformerState\x12\x18\n" +
+	"\x04link\x18\b \x01(\bB\x04\x88\xb5\x18\x03R\x04link\"\xc2\x06\n" +
 	"\x13PendingChangeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
@@ -1962,21 +1982,22 @@ var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	23, // 22: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
 	24, // 23: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
 	25, // 24: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	26, // 25: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
-	5,  // 26: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
-	27, // 27: chunksched.v1.PendingChangeRecord.requested_ranges:type_name -> chunksched.v1.KeyRange
-	27, // 28: chunksched.v1.PendingChangeRecord.altered_ranges:type_name -> chunksched.v1.KeyRange
-	27, // 29: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
-	28, // 30: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
-	29, // 31: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
-	15, // 32: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
-	5,  // 33: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
-	5,  // 34: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	24, // 25: chunksched.v1.ReplicaRecord.former_state:type_name -> chunksched.v1.ReplicaState
+	26, // 26: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
+	5,  // 27: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
+	27, // 28: chunksched.v1.PendingChangeRecord.requested_ranges:type_name -> chunksched.v1.KeyRange
+	27, // 29: chunksched.v1.PendingChangeRecord.altered_ranges:type_name -> chunksched.v1.KeyRange
+	27, // 30: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
+	28, // 31: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
+	29, // 32: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
+	15, // 33: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
+	5,  // 34: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
+	5,  // 35: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }

@@ -1639,10 +1639,12 @@ type Operation struct {
 	Message      string                 `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
 	Registration *Registration          `protobuf:"bytes,11,opt,name=registration,proto3" json:"registration,omitempty"`
 	// The peer to download from. Zero selects the origin.
-	SourceWorker  uint32      `protobuf:"varint,12,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
-	Root          []byte      `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
-	Format        ChunkFormat `protobuf:"varint,14,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
-	ObjectState   ObjectState `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
+	SourceWorker uint32      `protobuf:"varint,12,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
+	Root         []byte      `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
+	Format       ChunkFormat `protobuf:"varint,14,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	ObjectState  ObjectState `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
+	// See UnknownCopy.
+	FormerState   ReplicaState `protobuf:"varint,16,opt,name=former_state,json=formerState,proto3,enum=chunksched.v1.ReplicaState" json:"former_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1780,6 +1782,13 @@ func (x *Operation) GetObjectState() ObjectState {
 		return x.ObjectState
 	}
 	return ObjectState_OBJECT_STATE_UNSPECIFIED
+}
+
+func (x *Operation) GetFormerState() ReplicaState {
+	if x != nil {
+		return x.FormerState
+	}
+	return ReplicaState_REPLICA_STATE_UNSPECIFIED
 }
 
 type Registration struct {
@@ -2131,7 +2140,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0eexpired_number\x18\x03 \x01(\x04R\rexpiredNumber\x128\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x18.chunksched.v1.OperationR\n" +
-	"operations\"\xde\x04\n" +
+	"operations\"\xa4\x05\n" +
 	"\tOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.chunksched.v1.OperationKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -2148,7 +2157,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\rsource_worker\x18\f \x01(\rB\x04\x88\xb5\x18\x02R\fsourceWorker\x12\x18\n" +
 	"\x04root\x18\r \x01(\fB\x04\x88\xb5\x18\x02R\x04root\x128\n" +
 	"\x06format\x18\x0e \x01(\x0e2\x1a.chunksched.v1.ChunkFormatB\x04\x88\xb5\x18\x02R\x06format\x12C\n" +
-	"\fobject_state\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ObjectStateB\x04\x88\xb5\x18\x02R\vobjectState\"\x87\x01\n" +
+	"\fobject_state\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ObjectStateB\x04\x88\xb5\x18\x02R\vobjectState\x12D\n" +
+	"\fformer_state\x18\x10 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateB\x04\x88\xb5\x18\x03R\vformerState\"\x87\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -2248,8 +2258,9 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(Liveness)(0),                 // 31: chunksched.v1.Liveness
 	(ChunkFormat)(0),              // 32: chunksched.v1.ChunkFormat
 	(ObjectState)(0),              // 33: chunksched.v1.ObjectState
-	(*WorkerSpec)(nil),            // 34: chunksched.v1.WorkerSpec
-	(*Change)(nil),                // 35: chunksched.v1.Change
+	(ReplicaState)(0),             // 34: chunksched.v1.ReplicaState
+	(*WorkerSpec)(nil),            // 35: chunksched.v1.WorkerSpec
+	(*Change)(nil),                // 36: chunksched.v1.Change
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
@@ -2288,17 +2299,18 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	19, // 33: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
 	32, // 34: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
 	33, // 35: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	34, // 36: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	22, // 37: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	35, // 38: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	3,  // 39: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 40: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	21, // 41: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	41, // [41:42] is the sub-list for method output_type
-	40, // [40:41] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	34, // 36: chunksched.v1.Operation.former_state:type_name -> chunksched.v1.ReplicaState
+	35, // 37: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	22, // 38: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	36, // 39: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	3,  // 40: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 41: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	21, // 42: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	42, // [42:43] is the sub-list for method output_type
+	41, // [41:42] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }

@@ -1440,7 +1440,9 @@ type UnknownCopy struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Size    int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// nodeprotocol.ComputeFingerprint of the copy's SHA-256.
-	Fingerprint   uint64 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The state of the copy's last entry outside a restore. Unspecified after a restart of the worker.
+	FormerState   ReplicaState `protobuf:"varint,4,opt,name=former_state,json=formerState,proto3,enum=chunksched.v1.ReplicaState" json:"former_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1494,6 +1496,13 @@ func (x *UnknownCopy) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *UnknownCopy) GetFormerState() ReplicaState {
+	if x != nil {
+		return x.FormerState
+	}
+	return ReplicaState_REPLICA_STATE_UNSPECIFIED
 }
 
 type DownloadFailure struct {
@@ -3618,11 +3627,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\vWorkerFault\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x1e.chunksched.v1.WorkerFaultKindR\x04kind\"]\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1e.chunksched.v1.WorkerFaultKindR\x04kind\"\x9d\x01\n" +
 	"\vUnknownCopy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12 \n" +
-	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\"u\n" +
+	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12>\n" +
+	"\fformer_state\x18\x04 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\vformerState\"u\n" +
 	"\x0fDownloadFailure\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.chunksched.v1.FailureKindR\x04kind\x12\x18\n" +
@@ -3911,60 +3921,61 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	27, // 24: chunksched.v1.WorkerReport.former_revocations:type_name -> chunksched.v1.RevokedNames
 	50, // 25: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 26: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 27: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	51, // 28: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	31, // 29: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	23, // 30: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	12, // 31: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 32: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	26, // 33: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	3,  // 34: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	29, // 35: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	5,  // 36: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	4,  // 37: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	28, // 38: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	52, // 39: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	15, // 40: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	15, // 41: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	27, // 42: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
-	15, // 43: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	44, // 44: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	53, // 45: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	31, // 46: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	32, // 47: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	30, // 48: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	50, // 49: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	54, // 50: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	50, // 51: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	36, // 52: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	13, // 53: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	26, // 54: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	34, // 55: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	55, // 56: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	50, // 57: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	42, // 58: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	43, // 59: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	47, // 60: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	23, // 61: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 62: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	24, // 63: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	19, // 64: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	21, // 65: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	33, // 66: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	38, // 67: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	40, // 68: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 69: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	25, // 70: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	20, // 71: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	22, // 72: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	37, // 73: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	39, // 74: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	41, // 75: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	69, // [69:76] is the sub-list for method output_type
-	62, // [62:69] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	46, // 27: chunksched.v1.UnknownCopy.former_state:type_name -> chunksched.v1.ReplicaState
+	1,  // 28: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	51, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	31, // 30: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	23, // 31: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	12, // 32: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 33: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	26, // 34: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	3,  // 35: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	29, // 36: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	5,  // 37: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	4,  // 38: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	28, // 39: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	52, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	15, // 41: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	15, // 42: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	27, // 43: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
+	15, // 44: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	44, // 45: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	53, // 46: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	31, // 47: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	32, // 48: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	30, // 49: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	50, // 50: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	54, // 51: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	50, // 52: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	36, // 53: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	13, // 54: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	26, // 55: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	34, // 56: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	55, // 57: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	50, // 58: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	42, // 59: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	43, // 60: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	47, // 61: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	23, // 62: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 63: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	24, // 64: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	19, // 65: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	21, // 66: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	33, // 67: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	38, // 68: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	40, // 69: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 70: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	25, // 71: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	20, // 72: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	22, // 73: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	37, // 74: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	39, // 75: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	41, // 76: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	70, // [70:77] is the sub-list for method output_type
+	63, // [63:70] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
