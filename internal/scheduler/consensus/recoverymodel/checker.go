@@ -24,15 +24,22 @@ type checker struct {
 	seed   maphash.Seed
 	shards [256]struct {
 		sync.Mutex
-		parents map[uint64]uint64
+		// faultCounts has a bit for each number of remaining restarts and disk faults that a known state covers.
+		faultCounts map[uint64]uint16
+		edges       []edge
 	}
 }
+
+type edge struct{ parent, child uint64 }
+
+// maxFaultCount limits the restarts and the disk faults of a budget.
+const maxFaultCount = 3
 
 // check explores every state that is reachable from three empty nodes.
 func (m *model) check() result {
 	c := &checker{model: m, seed: maphash.MakeSeed()}
 	for index := range c.shards {
-		c.shards[index].parents = map[uint64]uint64{}
+		c.shards[index].faultCounts = map[uint64]uint16{}
 	}
 	initial := m.buildInitialState()
 	c.insert(&initial, c.computeFingerprint(&initial))
@@ -50,24 +57,47 @@ func (m *model) check() result {
 
 // computeFingerprint is the same for states that differ only in the names of the nodes.
 func (c *checker) computeFingerprint(s *state) uint64 {
+	var keys [nodeCount]uint64
+	for index := range s.nodes {
+		n := &s.nodes[index]
+		keys[index] = uint64(n.log)<<16 | uint64(n.term)<<8 | uint64(n.role)
+	}
 	fingerprint := uint64(math.MaxUint64)
 	for _, permutation := range permutations {
-		fingerprint = min(fingerprint, maphash.Comparable(c.seed, s.permute(permutation)))
+		var permutedKeys [nodeCount]uint64
+		for index, target := range permutation {
+			permutedKeys[target] = keys[index]
+		}
+		if slices.IsSorted(permutedKeys[:]) {
+			permuted := s.permute(permutation)
+			permuted.budget.restarts, permuted.budget.diskFaults = 0, 0
+			fingerprint = min(fingerprint, maphash.Comparable(c.seed, permuted))
+		}
 	}
-	return fingerprint
+	return fingerprint ^ encodeFaultCounts(s.budget.restarts, s.budget.diskFaults)
 }
 
-// insert reports whether s is new.
+// encodeFaultCounts leaves the lowest byte, which selects the shard, at zero.
+func encodeFaultCounts(restarts, diskFaults uint8) uint64 {
+	return uint64(restarts)<<8 | uint64(diskFaults)<<16
+}
+
+// insert reports whether s is new. It is not if the same state is known with more remaining faults.
 func (c *checker) insert(s *state, parent uint64) bool {
 	fingerprint := c.computeFingerprint(s)
 	shard := &c.shards[uint8(fingerprint)]
 	shard.Lock()
 	defer shard.Unlock()
-	_, isKnown := shard.parents[fingerprint]
-	if !isKnown {
-		shard.parents[fingerprint] = parent
+	base := fingerprint ^ encodeFaultCounts(s.budget.restarts, s.budget.diskFaults)
+	covered := shard.faultCounts[base]
+	if covered>>(s.budget.restarts*(maxFaultCount+1)+s.budget.diskFaults)&1 != 0 {
+		return false
 	}
-	return !isKnown
+	for restarts := range s.budget.restarts + 1 {
+		covered |= (1<<(s.budget.diskFaults+1) - 1) << (restarts * (maxFaultCount + 1))
+	}
+	shard.faultCounts[base], shard.edges = covered, append(shard.edges, edge{parent, fingerprint})
+	return true
 }
 
 func (c *checker) expandLevel(frontier []state) []state {
@@ -105,7 +135,8 @@ func (c *checker) buildTrace(initial, final state) string {
 	var path []uint64
 	for fingerprint, root := c.computeFingerprint(&final), c.computeFingerprint(&initial); fingerprint != root; {
 		path = append(path, fingerprint)
-		fingerprint = c.shards[uint8(fingerprint)].parents[fingerprint]
+		edges := c.shards[uint8(fingerprint)].edges
+		fingerprint = edges[slices.IndexFunc(edges, func(e edge) bool { return e.child == fingerprint })].parent
 	}
 	var trace strings.Builder
 	current := initial

@@ -1,7 +1,5 @@
 package recoverymodel
 
-import "slices"
-
 // mark is in the memory of a machine. It survives a restart, but not a reboot.
 type mark struct {
 	exists                      bool
@@ -88,39 +86,4 @@ func (s *state) haveProof(absent int) bool {
 	}
 	first, second := (absent+1)%nodeCount, (absent+2)%nodeCount
 	return isConfirmed(first, second) && isConfirmed(second, first)
-}
-
-// renumberIncarnations merges equivalent states. Only equality with an incarnation that
-// its node can still use matters, so every other one becomes unknown.
-func (s *state) renumberIncarnations() {
-	canRestart := s.budget.restarts+s.budget.diskFaults+s.budget.moves > 0
-	for index := range s.nodes {
-		n := &s.nodes[index]
-		if !canRestart && !n.isMarkActive {
-			n.mark = mark{}
-		}
-		usable := [4]uint8{n.incarnation, n.mark.incarnation}
-		renumber := func(incarnation *uint8) {
-			if *incarnation != 0 {
-				*incarnation = uint8(slices.Index(usable[:], *incarnation) + 1)
-			}
-		}
-		if s.copyOwner == getID(index) {
-			usable[2] = s.copied.mark.incarnation
-			renumber(&s.copied.mark.incarnation)
-		}
-		if s.formerOwner == getID(index) {
-			usable[3] = s.former.mark.incarnation
-			renumber(&s.former.mark.incarnation)
-		}
-		renumber(&n.incarnation)
-		renumber(&n.mark.incarnation)
-		renumber(&s.copied.mark.peerIncarnations[index])
-		renumber(&s.former.mark.peerIncarnations[index])
-		for other := range s.nodes {
-			renumber(&s.nodes[other].peerIncarnations[index])
-			renumber(&s.nodes[other].mark.peerIncarnations[index])
-		}
-		n.lastIncarnation = uint8(len(usable))
-	}
 }

@@ -23,8 +23,10 @@ func (e *expander) emit(index int, action string) {
 			e.updateMark(&e.next.nodes[index], e.next.committed)
 		}
 		e.next.updateGhosts()
-		e.next.renumberIncarnations()
-		e.visit(step{node: getID(index), action: action}, &e.next)
+		e.reduceState(&e.next)
+		if e.next != e.current {
+			e.visit(step{node: getID(index), action: action}, &e.next)
+		}
 		e.next = e.current
 	}
 }
