@@ -14,6 +14,6 @@ The digest in the leader's barriers, which the design review proposed, was not b
 
 A second tester (a model) showed that the upgrade's own restarts trigger the bug on all three schedulers alike, which no comparison can see. A version 2 checkpoint with a change that may have such an entry is now tried with and without it against the stored log, and the variant that rejects fewer of the leader's operations is kept (`TestSecondVersionCheckpointGivesTheResultOfTheLogsLeader`). Two upgraded followers that contradict an older leader no longer confirm each other.
 
-**Limits.** The digest covers the routing snapshot and the state's counters, so a hidden difference counts from its first effect, and a diverged scheduler can serve until the next status query. Released schedulers send no digest. Against them the only evidence is a cycle whose base is above the replica's number.
+**Limits.** The digest covers the routing snapshot and the state's counters, so a hidden difference counts from its first effect, and a diverged scheduler can serve until the next status query. Released schedulers send no digest; see bug-upgrade-adopts-diverged-followers.md.
 
 **Tests.** `TestReloadAfterAnInheritanceGivesTheSameOutcomes`; `TestCheckpointDoesNotChangeLaterResults`, whose random logs did not reach this case; `TestDivergedFollowerStopsServingUntilItIsReplaced` and its neighbours.

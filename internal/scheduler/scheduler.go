@@ -220,6 +220,7 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 			identity, err := s.credentials.Authorize(request.TLS, pki.RoleScheduler)
 			return identity.Name, err
 		},
+		FetchDigest:       s.fetchLeaderDigest,
 		OnStoredCommand:   s.storedLog.AddCommand,
 		OnLeadership:      s.handleLeadership,
 		ProbeProposer:     func() { s.runEvent(func(time.Duration) {}) },

@@ -22,7 +22,7 @@ type Comparable interface {
 	// ComputeDigest must be cheap, and depend only on the replicated state and Config.CommandVersion.
 	ComputeDigest() uint64
 	// ContradictsLeader reports whether the commands themselves show that their proposer had
-	// another state. It is the only evidence against a peer of an earlier release.
+	// another state. It is the earliest evidence against a leader of an earlier release.
 	ContradictsLeader() bool
 }
 
@@ -45,6 +45,11 @@ type agreement struct {
 	peers   map[string]*peerComparison
 	// contradictsLeader is the last result of Comparable.ContradictsLeader.
 	contradictsLeader bool
+	// differingLeader is the older leader that had another state, or "". It outlasts a restart
+	// and that leader's term, because another follower with the same fault confirms nothing.
+	differingLeader string
+	// differingIndex is at least the index of that difference. A replay can match before it.
+	differingIndex uint64
 	// disputedAt is when the current dispute began, or zero.
 	disputedAt time.Time
 	// lastSettledDispute is the highest disputed index at which a peer has confirmed this node's state.
@@ -64,6 +69,12 @@ func (a *agreement) getNewestDigest() stateDigest {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.newest
+}
+
+func (a *agreement) getDifferingLeader() string {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.differingLeader
 }
 
 // compareDigest requires the mutex of agreement.
@@ -134,6 +145,9 @@ func (n *Node) updateDivergence() {
 			mismatchCount++
 		}
 	}
+	if leader := a.peers[a.differingLeader]; leader != nil && leader.lastMatch > a.differingIndex {
+		a.differingLeader = ""
+	}
 	// The leader's results are the acknowledged ones, so a follower with the same contradiction confirms nothing.
 	isDisputed := disputedIndex > confirmedIndex || a.contradictsLeader && n.hasIncomparableLeader()
 	if !isDisputed && disputedIndex > a.lastSettledDispute {
@@ -146,20 +160,22 @@ func (n *Node) updateDivergence() {
 	} else if a.disputedAt.IsZero() {
 		a.disputedAt = time.Now()
 	}
-	hasDiverged := isDisputed && (mismatchCount == len(a.peers) || time.Since(a.disputedAt) >= n.timeouts.query)
+	hasDiverged := a.differingLeader != "" || isDisputed && (mismatchCount == len(a.peers) || time.Since(a.disputedAt) >= n.timeouts.query)
 	if n.hasDiverged.Swap(hasDiverged) != hasDiverged {
 		n.diskChanged.notify()
 		n.logger.Error("the comparison of the schedulers' states has a new result", "has_diverged", hasDiverged, "index", disputedIndex)
 	}
 }
 
-// replaceDivergedLeader runs until Close. While no peer serves, this node keeps Raft's
+// replaceDivergedLeader runs until Close. While no peer can lead, this node keeps Raft's
 // role, because the peers need its log to compare their states.
 func (n *Node) replaceDivergedLeader(instance *raft.Raft) {
 	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
 		for _, p := range n.peers {
 			status := p.getStatus()
-			if n.hasDiverged.Load() && instance.State() == raft.Leader && status != nil && status.State == StateFollower {
+			// A recovering peer waits for an entry, which this node does not propose.
+			canLead := status != nil && (status.State == StateFollower || status.State == StateRecovering && status.Remedy == "")
+			if n.hasDiverged.Load() && instance.State() == raft.Leader && canLead {
 				// A failure is repeated.
 				_ = n.awaitTransfer(instance, instance.CurrentTerm(), p)
 			}

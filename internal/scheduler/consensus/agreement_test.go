@@ -1,14 +1,13 @@
 package consensus
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // testDivergence makes a testMachine report another state than it has.
@@ -85,9 +84,17 @@ func TestTwoSchedulersThatDifferWaitForTheThird(t *testing.T) {
 
 // startWithOlderLeader returns a leader of another command version, and its followers.
 func (c *testCluster) startWithOlderLeader() (leader *testProcess, followers []*testProcess) {
+	var olderMachine atomic.Pointer[testMachine]
 	c.configure = func(config *Config) {
-		if config.Name != "a" {
-			config.CommandVersion = 1
+		if config.Name == "a" {
+			olderMachine.Store(config.StateMachine.(*testMachine))
+			return
+		}
+		config.CommandVersion = 1
+		config.FetchDigest = func(context.Context, string) (uint64, error) {
+			time.Sleep(time.Millisecond) // The barrier.
+			defer time.Sleep(50 * time.Millisecond)
+			return olderMachine.Load().ComputeDigest(), nil
 		}
 	}
 	leader, _, _ = c.startAll()
@@ -111,7 +118,6 @@ func TestFollowersThatContradictAnOlderLeaderDoNotConfirmEachOther(t *testing.T)
 }
 
 func TestFollowersThatDifferFromAnIdleOlderLeaderStopServing(t *testing.T) {
-	testenv.ExpectFailure(t, "a follower with another state serves")
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, followers := c.startWithOlderLeader()
 		for _, follower := range followers {
@@ -120,6 +126,49 @@ func TestFollowersThatDifferFromAnIdleOlderLeaderStopServing(t *testing.T) {
 		c.commit(leader, "first")
 		time.Sleep(settleTime)
 		assert.False(t, followers[0].IsReady(), "a follower with another state serves")
+	})
+}
+
+func TestFollowersThatDifferedFromAnOlderLeaderNeverOutvoteIt(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, _ := c.startWithOlderLeader()
+		c.commit(leader, "first")
+		restartDiverged := func(name string) {
+			c.stop(name)
+			config := c.buildConfig(name)
+			config.StateMachine.(*testMachine).digestOffset.Store(1)
+			c.processes[name] = c.startProcess(config)
+			for deadline := time.Now().Add(settleTime); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+				require.False(t, c.processes[name].IsReady(), name)
+			}
+		}
+		restartDiverged("b")
+		restartDiverged("c")
+
+		c.configure = func(config *Config) { config.CommandVersion = 1 }
+		c.stop("a")
+		c.start("a")
+		restartDiverged("b")
+		restartDiverged("c")
+		c.commit(c.waitForLeader("a"), "second")
+		for _, name := range listOthers("a") {
+			c.stop(name)
+			c.wipeDisk(name)
+			c.start(name)
+			c.waitUntilReady(name)
+		}
+		c.requireCommands("first", "second")
+	})
+}
+
+func TestFollowersOfABusyOlderLeaderKeepServing(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, followers := c.startWithOlderLeader()
+		for range 200 {
+			c.commit(leader, "command")
+			time.Sleep(20 * time.Millisecond)
+			require.True(t, followers[0].IsReady())
+		}
 	})
 }
 

@@ -92,6 +92,9 @@ type Config struct {
 	StateMachine  StateMachine
 	// CommandVersion is the newest format of commands that StateMachine applies. It is announced to the peers.
 	CommandVersion uint32
+	// FetchDigest is optional. It returns what Comparable.ComputeDigest gives for the state of
+	// the named leader, which has a lower CommandVersion, after a barrier of that leader.
+	FetchDigest func(ctx context.Context, name string) (uint64, error)
 	// OnStoredCommand is optional. Open calls it with each command after the checkpoint, committed or not.
 	OnStoredCommand func(term uint64, data []byte)
 	// Dial returns a connection to address on which the named peer is

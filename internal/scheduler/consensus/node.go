@@ -44,8 +44,10 @@ type Node struct {
 	diskChanged   signal
 	// hasDiverged also notifies diskChanged; see agreement.go.
 	hasDiverged atomic.Bool
-	election    electionState
-	calls       callMonitor
+	// awaitsComparison is set before recovery.ready is closed; see older_leader.go.
+	awaitsComparison atomic.Bool
+	election         electionState
+	calls            callMonitor
 	// abandonedTerm is the latest term in which this node gave up leadership.
 	abandonedTerm atomic.Uint64
 
@@ -84,6 +86,8 @@ func Open(config Config) (*Node, error) {
 	n.close = sync.OnceValue(n.shutDown)
 	n.streams = &streamLayer{node: n, accepted: make(chan *peerConnection)}
 	n.transport = newTransport(n)
+	differingLeader := n.agreement.differingLeader
+	n.goroutines.Go(func() { n.watchOlderLeader(differingLeader) })
 	for _, peer := range n.peers {
 		n.goroutines.Go(func() { n.pollPeer(peer) })
 	}
@@ -112,9 +116,10 @@ func (n *Node) load() (err error) {
 	}
 	n.applier = &applier{node: n}
 	n.applier.historyID.Store(new(string))
-	if err := n.store.loadJSON(keyHistoryID, n.applier.historyID.Load()); err != nil {
+	if err := errors.Join(n.store.loadJSON(keyHistoryID, n.applier.historyID.Load()), n.store.loadJSON(keyDifferingLeader, &n.agreement.differingLeader)); err != nil {
 		return err
 	}
+	n.agreement.differingIndex = n.store.getLastPosition().Index
 	n.recovery, err = newRecovery(n.config.Name, n.applier.getHistoryID(), n.store)
 	n.store.disk.isRetrying = true
 	return err
@@ -203,7 +208,7 @@ func (n *Node) Failed() <-chan error { return n.failed }
 
 // IsReady reports whether this node has applied an entry that was committed after Open, its disk works, and it has not diverged.
 func (n *Node) IsReady() bool {
-	return isClosed(n.recovery.ready) && !n.hasDiskFailed.Load() && !n.applier.hasFailed.Load() && !n.hasDiverged.Load()
+	return isClosed(n.recovery.ready) && !n.hasDiskFailed.Load() && !n.applier.hasFailed.Load() && !n.hasDiverged.Load() && !n.isAwaitingComparison()
 }
 
 // GetLeader returns the name of the leader and the address at which this node

@@ -79,7 +79,9 @@ func (n *Node) buildStatus() *nodeStatus {
 		NeedsBothPeers: !isClosed(n.recovery.answered) && n.recovery.getEvidence().showsLostData(),
 	}
 	status.MarkIncarnation, status.PeerIncarnations = n.store.mark.getIncarnations()
-	status.Digest = n.agreement.getNewestDigest()
+	if n.agreement.getDifferingLeader() == "" {
+		status.Digest = n.agreement.getNewestDigest()
+	}
 	status.DiskLatency, _ = n.store.disk.getLatency()
 	_, status.CallLatency = n.calls.getLatencies()
 	return status

@@ -12,6 +12,7 @@ const (
 	keyLastVoteTerm      = "LastVoteTerm"
 	keyLastVoteCandidate = "LastVoteCand"
 	keyHistoryID         = "chunksched/history"
+	keyDifferingLeader   = "chunksched/differing-leader"
 	keyPeerAddressPrefix = "chunksched/peer/"
 )
 
