@@ -752,7 +752,7 @@ func (x *Initialize) GetSettings() *Settings {
 }
 
 // Barrier proves that a leader is in office. It takes a number only if it
-// removes a gateway from the list.
+// removes a gateway from the list, or skips numbers.
 type Barrier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest batch of each scheduler that the leader had received.
@@ -776,8 +776,11 @@ type Barrier struct {
 	AwaitsGateways bool `protobuf:"varint,21,opt,name=awaits_gateways,json=awaitsGateways,proto3" json:"awaits_gateways,omitempty"`
 	// The snapshot gateway_number had other contents on that gateway, which shows a loss too.
 	GatewayDiffers bool `protobuf:"varint,22,opt,name=gateway_differs,json=gatewayDiffers,proto3" json:"gateway_differs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The leader's time, if the schedulers may have lost commits. Numbers and IDs then
+	// continue from that time's counter, above those of every lost commit.
+	SkipUnixMilliseconds int64 `protobuf:"varint,23,opt,name=skip_unix_milliseconds,json=skipUnixMilliseconds,proto3" json:"skip_unix_milliseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Barrier) Reset() {
@@ -885,6 +888,13 @@ func (x *Barrier) GetGatewayDiffers() bool {
 		return x.GatewayDiffers
 	}
 	return false
+}
+
+func (x *Barrier) GetSkipUnixMilliseconds() int64 {
+	if x != nil {
+		return x.SkipUnixMilliseconds
+	}
+	return 0
 }
 
 type NameList struct {
@@ -2071,7 +2081,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"Initialize\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
-	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xea\x03\n" +
+	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xa6\x04\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
@@ -2083,7 +2093,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\x12+\n" +
 	"\x0egateway_number\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\rgatewayNumber\x12'\n" +
 	"\x0fawaits_gateways\x18\x15 \x01(\bR\x0eawaitsGateways\x12-\n" +
-	"\x0fgateway_differs\x18\x16 \x01(\bB\x04\x88\xb5\x18\x03R\x0egatewayDiffers\" \n" +
+	"\x0fgateway_differs\x18\x16 \x01(\bB\x04\x88\xb5\x18\x03R\x0egatewayDiffers\x12:\n" +
+	"\x16skip_unix_milliseconds\x18\x17 \x01(\x03B\x04\x88\xb5\x18\x03R\x14skipUnixMilliseconds\" \n" +
 	"\bNameList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x99\x02\n" +
 	"\rSubmitChanges\x128\n" +
