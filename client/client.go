@@ -65,6 +65,8 @@ type Config struct {
 
 	// credentials is set by LoadConfig, for renewal and for uploads to a file origin.
 	credentials *pki.Credentials
+	// credentialsDirectory also holds the files of putMarker.
+	credentialsDirectory string
 }
 
 // Client is safe for concurrent use.

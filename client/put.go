@@ -6,6 +6,7 @@ import (
 	"io"
 	"path"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +17,9 @@ import (
 // PutOptions are the optional parts of Put.
 type PutOptions struct {
 	ChangeOptions
+	// StartedAt is when the job began to produce the object. A change of the range since then
+	// is a later change. Zero selects the call of Put.
+	StartedAt time.Time
 	// Bases are local copies of the chunks that the object replaces, in any order. Put
 	// reads a chunk from the origin if none of them has its SHA-256.
 	Bases []File
@@ -35,7 +39,7 @@ type PutOptions struct {
 // Put validates an object, uploads it to the origin and submits it: as an append,
 // or as a correction if a chunk has its range. Nothing is uploaded for a change
 // that the scheduler would refuse, or in a dry run. Bytes that were submitted, or whose
-// upload began, before a later change of the range are refused, unless options.Force is
+// Put began, before a later change of the range are refused, unless options.Force is
 // set or options.ExpectedVersions names the versions that they replace.
 //
 // If the object resembles the chunks that it replaces, Put also uploads a patch, from
@@ -47,6 +51,13 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
 	}
+	marker := c.openPutMarker(ctx, dataset, object, options)
+	change, err := c.putObject(ctx, dataset, object, options, marker)
+	marker.recordOutcome(ctx, err)
+	return change, err
+}
+
+func (c *Client) putObject(ctx context.Context, dataset string, object Object, options PutOptions, marker *putMarker) (*pb.Change, error) {
 	definition, err := c.GetDataset(ctx, dataset)
 	if err != nil {
 		return nil, err
@@ -76,7 +87,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if !options.DryRun {
 		request.Keys, request.Replace, request.RecordOnFailure = replaced.keys, options.Replace, true
 	}
-	upload, err := c.createUpload(ctx, request)
+	upload, err := c.createUpload(ctx, request, marker.getStartTime())
 	if err != nil {
 		return nil, err
 	}
@@ -111,10 +122,11 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	}
 	if upload.AcceptsDetectedFormats {
 		// The upload begins after every check, because a refused put must not count as a first run.
-		beginning := &pb.CreateUploadRequest{Dataset: dataset, Sha256: chunk.Sha256, Keys: replaced.keys, Replace: options.Replace, RecordOnly: true}
-		if _, err := c.createUpload(ctx, beginning); err != nil {
+		beginning := &pb.CreateUploadRequest{Dataset: dataset, Sha256: chunk.Sha256, Keys: replaced.keys, Replace: options.Replace, RecordOnly: true, Beginning: upload.Beginning}
+		if _, err := c.createUpload(ctx, beginning, marker.getStartTime()); err != nil {
 			return nil, err
 		}
+		marker.removeFile()
 	}
 	if addsVersion {
 		job.permitUpload()

@@ -66,7 +66,7 @@ func (c *Client) storeObject(ctx context.Context, request *pb.CreateUploadReques
 				return "", err
 			}
 		}
-		upload, err = c.createUpload(ctx, request)
+		upload, err = c.createUpload(ctx, request, time.Now())
 		if err != nil {
 			return "", err
 		}
@@ -90,10 +90,15 @@ func hashParts(ctx context.Context, parts []*pb.UploadPart, content io.ReaderAt)
 // createUpload returns the first generation whose object is missing, or readable and correct.
 // An origin may have stored other bytes than it was sent, and a version may name
 // that object, so it is neither reused nor replaced.
-func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
+func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadRequest, startedAt time.Time) (*pb.CreateUploadResponse, error) {
 	request = proto.CloneOf(request)
+	sendAttempt := func(service schedulerService, ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
+		// The monotonic clock stops while the machine is suspended.
+		request.ElapsedMicroseconds = max(time.Since(startedAt), time.Since(startedAt.Round(0)), 0).Microseconds()
+		return service.CreateUpload(ctx, request)
+	}
 	for {
-		upload, err := callScheduler(ctx, c, schedulerService.CreateUpload, request)
+		upload, err := callScheduler(ctx, c, sendAttempt, request)
 		if err != nil || upload.ExistingUrl == "" {
 			return upload, err
 		}
@@ -104,8 +109,8 @@ func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadReque
 		})
 		if _, isArchived := errors.AsType[archivedObjectError](err); err != nil && !isArchived {
 			if request.RecordOnFailure && upload.AcceptsDetectedFormats {
-				request.RecordOnly = true
-				_, _ = callScheduler(ctx, c, schedulerService.CreateUpload, request) // err is the cause of the failure.
+				request.RecordOnly, request.Beginning = true, upload.Beginning
+				_, _ = callScheduler(ctx, c, sendAttempt, request) // err is the cause of the failure.
 			}
 			return nil, fmt.Errorf("verify the existing object %s: %w", upload.Url, err)
 		}

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // An import submits through the API without reading the objects, so its cases test the
@@ -236,23 +234,4 @@ func TestDatasetFormatIsRefusedWhileASchedulerWouldDropIt(t *testing.T) {
 		return err == nil
 	})
 	requireRefusals()
-}
-
-func TestRerunOfAPutThatReachedNoSchedulerKeepsALaterCorrection(t *testing.T) {
-	testenv.ExpectFailure(t, "the rerun replaced the correction")
-	w := newWorkspace(t)
-	w.startDev("--workers", "1", "--gateways", "1")
-	w.runCommand("dataset create events --replicas 1")
-	cluster, err := client.Open(w.getPath("cluster", "client.yaml"))
-	require.NoError(t, err)
-	defer cluster.Close()
-	rows := buildRows(0, 100, 0)
-	object := client.Object{End: 100, Content: strings.NewReader(rows), Size: int64(len(rows))}
-	expired, cancel := context.WithTimeout(t.Context(), 0)
-	defer cancel()
-	_, err = cluster.Put(expired, "events", object, client.PutOptions{})
-	require.Error(t, err)
-	w.putChunk(0, 100, 1)
-	_, err = cluster.Put(t.Context(), "events", object, client.PutOptions{})
-	assert.Error(t, err, "the rerun replaced the correction")
 }

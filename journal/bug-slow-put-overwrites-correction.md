@@ -7,6 +7,4 @@
 - **Cost:** one tombstone for each put, kept forever, and no further commit. A tombstone takes 40 bytes of memory instead of 32.
 - **Tests:** `TestPutKeepsAChangeThatBeganAfterItsFirstUpload`, `TestPutReplacesAnEarlierPutButNoRevert`.
 
-A job that is slow before its first call cannot be recognized. Take two histories: a job reads its input, a correction is published, and the job puts its bytes; or the correction comes first, and the job deliberately replaces it by the same bytes. The cluster receives the same calls in the same order, and must refuse one and accept the other. Only the job can tell them apart, by `--expect`.
-
-**Open.** That case, and a put that reaches no scheduler, remain. `TestRerunOfAPutThatReachedNoSchedulerKeepsALaterCorrection` is expected to fail.
+A put that stalls before that commit has [its own entry](bug-stalled-put-overwrites-correction.md).

@@ -25,12 +25,22 @@ const (
 )
 
 func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
+	const maxMicroseconds = math.MaxInt64 / int64(time.Microsecond)
+	elapsed := request.GetElapsedMicroseconds()
+	if elapsed < 0 || elapsed > maxMicroseconds {
+		return nil, state.Errorf(state.Invalid, "elapsed_microseconds is %d, expected 0 to %d", elapsed, maxMicroseconds)
+	}
+	// The time in transit makes this too late, and never too early.
+	start := time.Now().Add(-time.Duration(elapsed) * time.Microsecond)
 	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
 		return nil, err
 	}
 	if count := len(request.GetReplace()); count > maxUploadRanges {
 		return nil, state.Errorf(state.Invalid, "replace has %d ranges, expected at most %d", count, maxUploadRanges)
 	}
+	s.mutex.Lock()
+	request.Beginning = s.timeline.findPosition(s.machine.State(), start).LimitTo(request.GetBeginning()).ToProto()
+	s.mutex.Unlock()
 	if request.GetRecordOnly() {
 		return &pb.CreateUploadResponse{}, s.recordUploadTarget(ctx, request)
 	}
@@ -55,7 +65,7 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	response.AcceptsDetectedFormats = s.machine.State().HasVersion3()
+	response.AcceptsDetectedFormats, response.Beginning = s.machine.State().HasVersion3(), request.GetBeginning()
 	return response, nil
 }
 
@@ -63,7 +73,7 @@ func buildUploadTarget(request *pb.CreateUploadRequest) *pb.UploadTarget {
 	if request.GetKeys() == nil {
 		return nil
 	}
-	return &pb.UploadTarget{Dataset: request.GetDataset(), Sha256: request.GetSha256(), Keys: request.GetKeys(), Replace: request.GetReplace()}
+	return &pb.UploadTarget{Dataset: request.GetDataset(), Sha256: request.GetSha256(), Keys: request.GetKeys(), Replace: request.GetReplace(), Beginning: request.GetBeginning()}
 }
 
 func (s apiService) recordUploadTarget(ctx context.Context, request *pb.CreateUploadRequest) error {

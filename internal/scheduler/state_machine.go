@@ -50,6 +50,7 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 		}
 		commit = m.machine.Apply(term, command)
 		m.lastCommandAt = committedAt
+		m.timeline.recordCommand(current, command.GetUnixMilliseconds(), committedAt)
 		if commit.Delta != nil {
 			m.appliedAt = committedAt
 		}
@@ -108,6 +109,7 @@ func (m stateMachine) Restore(source io.Reader) error {
 	machine := schedulercore.NewMachine(restored)
 	m.runEvent(func(now time.Duration) {
 		m.machine = machine
+		m.timeline.resetSamples(restored, time.Now())
 		m.core.ReplaceMachine(machine, now)
 		m.notifyProgress()
 	})

@@ -6,14 +6,14 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file dates a put by the beginning of its first upload. A put whose upload is slow,
+// This file dates a put by the beginning of its first run. A put that is slow,
 // or fails and is repeated, then cannot undo a change that began later.
 
 func (v *Version) getUploadKey() contentKey {
 	return hashContents("upload beginning", v.Dataset, v.appendContents(nil))
 }
 
-// recordUploadBeginning stores the last change and version IDs. It ignores a target whose
+// recordUploadBeginning stores the position of the target. It ignores a target whose
 // submission would be refused, so that the publisher can remove the cause and try again.
 func (s *State) recordUploadBeginning(target *pb.UploadTarget) {
 	version := &Version{Dataset: s.Dataset(target.GetDataset()), Start: target.GetKeys().GetStart(), End: target.GetKeys().GetEnd()}
@@ -23,20 +23,23 @@ func (s *State) recordUploadBeginning(target *pb.UploadTarget) {
 	if _, err := matchRemovals(version.Dataset, []*Version{version}, target.GetReplace()); err != nil {
 		return
 	}
+	beginning := HistoryPosition{s.lastChange, s.lastVersion, s.getNextUploadSequence()}.LimitTo(target.GetBeginning())
 	if len(target.GetReplace()) > 0 {
-		replacement := tombstone{key: getReplacementKey(version.Dataset, []*Version{version}, target.GetReplace()), version: s.lastVersion, sequence: s.lastChange + 1}
+		replacement := tombstone{key: getReplacementKey(version.Dataset, []*Version{version}, target.GetReplace()), version: beginning.Version, sequence: beginning.Change + 1}
 		if _, found := s.history.tombstones.Get(replacement); !found {
 			s.history.tombstones.Set(replacement)
 		}
 	}
-	entry := tombstone{key: version.getUploadKey(), change: s.lastChange, version: s.lastVersion, sequence: s.getNextUploadSequence()}
+	entry := tombstone{key: version.getUploadKey(), change: beginning.Change, version: beginning.Version, sequence: beginning.Sequence}
 	if _, found := s.history.tombstones.Get(entry); !found {
 		s.history.tombstones.Set(entry)
 	}
 }
 
-// getNextUploadSequence increases with each upload, because tombstones are never removed.
-func (s *State) getNextUploadSequence() uint64 { return uint64(s.history.tombstones.Len()) + 1 }
+// getNextUploadSequence follows every upload that has begun.
+func (s *State) getNextUploadSequence() uint64 {
+	return s.GetHistoryPosition().Sequence + maxDelayMilliseconds
+}
 
 // renewUploadBeginnings orders the additions of a deliberate change after every upload that has begun.
 func (s *State) renewUploadBeginnings(adds []*Version) {

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -74,4 +75,18 @@ func TestPutKeepsALaterChangeThatHadAnEarlierAttempt(t *testing.T) {
 			f.requireRefusal(newAddition(job), "outdated")
 		})
 	}
+}
+
+func TestStalledPutsAreOrderedByTheirBeginnings(t *testing.T) {
+	f := newRerunFixture(t)
+	position := f.GetHistoryPosition()
+	beginUploadAfter := func(delay time.Duration) *pb.ChunkSpec {
+		chunk := f.NewChunk(0, 10, 1)
+		target := &pb.UploadTarget{Dataset: statetest.DatasetName, Sha256: chunk.GetSha256(), Keys: &pb.KeyRange{End: 10}, Beginning: position.AddDelay(delay).ToProto()}
+		f.MustRun(&pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{Target: target}}})
+		return chunk
+	}
+	f.requireAddition(beginUploadAfter(2 * time.Second))
+	f.requireRefusal(newAddition(beginUploadAfter(time.Second)), "outdated")
+	f.requireAddition(beginUploadAfter(3 * time.Second))
 }

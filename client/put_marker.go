@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// markerTimeout is how long the hashing for a marker continues after the context of Put has ended.
+const markerTimeout = 500 * time.Millisecond
+
+// putMarker is a file beside the credentials. It stores the beginning of a put until a scheduler
+// has recorded it, so that a rerun has the date of a first run that reached no scheduler.
+// A read-only directory does not fail Put.
+type putMarker struct {
+	hashing     sync.WaitGroup
+	stopHashing context.CancelFunc
+	// The other fields are valid after hashing. path is empty if there is no file.
+	path      string
+	startedAt time.Time
+	isRerun   bool
+}
+
+// openPutMarker hashes in the background, because the put's own hashing needs an answer of a scheduler.
+func (c *Client) openPutMarker(ctx context.Context, dataset string, object Object, options PutOptions) *putMarker {
+	hashContext, stopHashing := context.WithCancel(context.WithoutCancel(ctx))
+	marker := &putMarker{startedAt: options.StartedAt, stopHashing: stopHashing}
+	if marker.startedAt.IsZero() {
+		marker.startedAt = time.Now()
+	}
+	if c.config.credentialsDirectory == "" || options.DryRun || object.Content == nil || object.Size < 0 {
+		return marker
+	}
+	marker.hashing.Go(func() {
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(markerTimeout, stopHashing) })()
+		if digest, err := computeSHA256(hashContext, io.NewSectionReader(object.Content, 0, object.Size)); err == nil {
+			name := fmt.Sprintf("put-%s_%d_%d_%.32s", url.PathEscape(dataset), object.Start, object.End, digest)
+			marker.openFile(filepath.Join(c.config.credentialsDirectory, name))
+		}
+	})
+	return marker
+}
+
+func (m *putMarker) openFile(path string) {
+	text, _ := os.ReadFile(path)
+	firstStart, err := time.Parse(time.RFC3339Nano, string(text))
+	if m.path, m.isRerun = path, err == nil && firstStart.Before(m.startedAt); m.isRerun {
+		m.startedAt = firstStart
+	} else {
+		_ = os.WriteFile(path, []byte(m.startedAt.Format(time.RFC3339Nano)), 0o600)
+	}
+}
+
+func (m *putMarker) getStartTime() time.Time {
+	m.hashing.Wait()
+	return m.startedAt
+}
+
+// recordOutcome keeps the file after a transient failure. A refused put is no first run.
+func (m *putMarker) recordOutcome(ctx context.Context, err error) {
+	defer m.stopHashing()
+	isTransient := err != nil && (ctx.Err() != nil || errors.Is(err, ErrUnavailable) || isCredentialsRefusal(err))
+	if !isTransient {
+		m.stopHashing()
+	}
+	if m.hashing.Wait(); err == nil || !isTransient && !m.isRerun {
+		m.removeFile()
+	}
+}
+
+func (m *putMarker) removeFile() {
+	if m.path != "" {
+		_ = os.Remove(m.path) // A scheduler keeps only the first beginning, so a remaining file has no effect.
+	}
+}

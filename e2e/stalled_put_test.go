@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
+)
+
+// startStalledPut returns once the command is reading its input. finishPut supplies that, and returns the output.
+func (w workspace) startStalledPut(name string, revision int) (finishPut func() string) {
+	require.NoError(w.t, syscall.Mkfifo(w.getPath(name), 0o600))
+	put := w.startProcess(binaryPath, "chunk", "put", "events", name, "--range", "0:100", "--wait", "--timeout", testTimeout.String())
+	input, err := os.OpenFile(w.getPath(name), os.O_WRONLY, 0)
+	require.NoError(w.t, err)
+	return func() string {
+		_, err := input.WriteString(buildRows(0, 100, revision))
+		require.NoError(w.t, err)
+		require.NoError(w.t, input.Close())
+		<-put.exited
+		output, err := os.ReadFile(put.outputPath)
+		require.NoError(w.t, err)
+		return string(output)
+	}
+}
+
+func TestPutThatStallsBeforeItsFirstCallKeepsALaterChange(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	finishFirst, finishSecond := w.startStalledPut("first.jsonl", 1), w.startStalledPut("second.jsonl", 2)
+	w.writeFile("correction.csv", manifestHeader+w.storeObject(dev, "correction", 0, 100, buildRows(0, 100, 3)))
+	w.runCommand("leader transfer")
+	w.runCommand("chunk import events correction.csv --wait")
+	assert.Contains(t, finishFirst(), "is outdated")
+
+	schedulers := dev.listNodes("scheduler")
+	w.waitUntilSchedulersRecover()
+	for _, scheduler := range schedulers {
+		killNode(t, scheduler)
+	}
+	for _, scheduler := range schedulers {
+		w.startNode(&scheduler)
+	}
+	assert.Contains(t, finishSecond(), "is outdated")
+	assert.Equal(t, buildRows(0, 100, 3), w.runCommand("query events"))
+	w.putChunk(0, 100, 4)
+}
+
+func putUnchangedRows(ctx context.Context, t *testing.T, configPath string) error {
+	cluster, err := client.Open(configPath)
+	require.NoError(t, err)
+	defer cluster.Close()
+	rows := buildRows(0, 100, 0)
+	_, err = cluster.Put(ctx, "events", client.Object{End: 100, Content: strings.NewReader(rows), Size: int64(len(rows))}, client.PutOptions{})
+	return err
+}
+
+func (w workspace) checkRerunOfUnrecordedPut(beforeRerun func()) {
+	t, configPath := w.t, w.getPath("cluster", "client.yaml")
+	w.startDev("--workers", "1", "--gateways", "1")
+	w.runCommand("dataset create events --replicas 1")
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	require.Error(t, putUnchangedRows(expired, t, configPath))
+	w.putChunk(0, 100, 1)
+	beforeRerun()
+	assert.ErrorContains(t, putUnchangedRows(t.Context(), t, configPath), "is outdated", "the rerun replaced the correction")
+}
+
+func TestRerunOfAPutThatReachedNoSchedulerKeepsALaterCorrection(t *testing.T) {
+	w := newWorkspace(t)
+	w.checkRerunOfUnrecordedPut(func() { assert.Len(t, w.listPutMarkers(), 1) })
+	assert.Empty(t, w.listPutMarkers())
+}
+
+func TestRerunOfAnUnrecordedPutOnAnotherMachineKeepsALaterCorrection(t *testing.T) {
+	testenv.ExpectFailure(t, "the rerun replaced the correction")
+	w := newWorkspace(t)
+	w.checkRerunOfUnrecordedPut(func() { require.NoError(t, os.Remove(w.listPutMarkers()[0])) })
+}
+
+func (w workspace) listPutMarkers() []string {
+	config, err := clientfile.Read(w.getPath("cluster", "client.yaml"))
+	require.NoError(w.t, err)
+	paths, err := filepath.Glob(filepath.Join(config.Credentials, "put-*"))
+	require.NoError(w.t, err)
+	return paths
+}

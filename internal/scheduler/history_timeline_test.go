@@ -1,0 +1,44 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestTimelineFindsTheLastChangeBeforeAPutBegan(t *testing.T) {
+	// Changes 1 and 2 are submitted at minutes 10 and 20.
+	for name, test := range map[string]struct {
+		clockOffset, restartMinute int
+		loadsCheckpoint            bool
+	}{
+		"leader":                 {},
+		"leader's clock ahead":   {clockOffset: 600},
+		"replayed log":           {restartMinute: 30},
+		"checkpoint without log": {restartMinute: 30, loadsCheckpoint: true},
+	} {
+		f, base := statetest.New(t, nil), time.Now()
+		getTime := func(minute int) time.Time { return base.Add(time.Duration(minute) * time.Minute) }
+		var timeline historyTimeline
+		timeline.resetSamples(f.State, getTime(test.restartMinute))
+		for _, minute := range []int{10, 20} {
+			command := state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}}}, 1)[0]
+			command.UnixMilliseconds = getTime(minute + test.clockOffset).UnixMilli()
+			f.MustRun(command)
+			timeline.recordCommand(f.State, command.UnixMilliseconds, getTime(max(minute, test.restartMinute)))
+		}
+		if test.loadsCheckpoint {
+			timeline.resetSamples(f.State, getTime(test.restartMinute))
+		}
+		for minute, expected := range map[int]uint64{5: 0, 15: 1, 25: 2, 35: 2} {
+			position := timeline.findPosition(f.State, getTime(minute))
+			assert.Equal(t, []uint64{expected, expected}, []uint64{position.Change, position.Version}, "%s, minute %d", name, minute)
+		}
+		assert.Less(t, timeline.findPosition(f.State, getTime(35)).Sequence, timeline.findPosition(f.State, getTime(36)).Sequence, name)
+	}
+}
