@@ -2,34 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"google.golang.org/protobuf/proto"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// callSchedulerInOrder sets previousCall, a field of request, so that an attempt that arrives after
-// the caller has given up cannot follow a later call. It starts again if another call precedes it.
-func callSchedulerInOrder[Request proto.Message, Response any](ctx context.Context, c *Client,
-	method func(schedulerService, context.Context, Request) (*Response, error), request Request, previousCall *uint64,
-) (response *Response, err error) {
-	for {
-		current, readErr := callScheduler(ctx, c, schedulerService.GetSettings, &pb.GetSettingsRequest{})
-		if readErr != nil {
-			return nil, readErr
-		}
-		if err != nil && current.LastCall == *previousCall {
-			return nil, err
-		}
-		*previousCall = current.LastCall
-		if response, err = callScheduler(ctx, c, method, request); !hasRefusalCode(err, connect.CodeAlreadyExists) {
-			return response, err
-		}
-	}
-}
 
 // GetStatus returns the leader's summary of the cluster.
 func (c *Client) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
@@ -50,14 +30,14 @@ func (c *Client) ListNodes(ctx context.Context) (*pb.ListNodesResponse, error) {
 // DrainNode starts moving a worker's replicas to other workers.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
 	request := &pb.DrainNodeRequest{Name: name}
-	_, err := callSchedulerInOrder(ctx, c, schedulerService.DrainNode, request, &request.PreviousCall)
+	_, err := callSchedulerInOrder(ctx, c, 1, schedulerService.DrainNode, request)
 	return err
 }
 
 // UndrainNode ends the drain of a worker.
 func (c *Client) UndrainNode(ctx context.Context, name string) error {
 	request := &pb.DrainNodeRequest{Name: name, Undrain: true}
-	_, err := callSchedulerInOrder(ctx, c, schedulerService.DrainNode, request, &request.PreviousCall)
+	_, err := callSchedulerInOrder(ctx, c, 1, schedulerService.DrainNode, request)
 	return err
 }
 
@@ -66,13 +46,17 @@ func (c *Client) UndrainNode(ctx context.Context, name string) error {
 // removes it from the status.
 func (c *Client) MarkNodesDead(ctx context.Context, names ...string) error {
 	request := &pb.MarkNodesDeadRequest{Names: names}
-	_, err := callSchedulerInOrder(ctx, c, schedulerService.MarkNodesDead, request, &request.PreviousCall)
+	_, err := callSchedulerInOrder(ctx, c, 1, schedulerService.MarkNodesDead, request)
 	return err
 }
 
 // RevokeNode invalidates every certificate and token of a name.
 func (c *Client) RevokeNode(ctx context.Context, name string) error {
-	_, err := callScheduler(ctx, c, schedulerService.RevokeNode, &pb.RevokeNodeRequest{Name: name})
+	_, err := callSchedulerInOrder(ctx, c, 1, schedulerService.RevokeNode, &pb.RevokeNodeRequest{Name: name})
+	if errors.Is(err, errContention) {
+		// An administrator's own calls must not prevent its revocation.
+		_, err = callScheduler(ctx, c, schedulerService.RevokeNode, &pb.RevokeNodeRequest{Name: name})
+	}
 	return err
 }
 
@@ -82,7 +66,7 @@ func (c *Client) TransferLeader(ctx context.Context, name string) (string, error
 	// A call ID is valid for one term, and an election can end that term with another leader.
 	const maxCallCount = 5
 	for callCount := 1; ; callCount++ {
-		response, err := callScheduler(ctx, c, schedulerService.TransferLeader, &pb.TransferLeaderRequest{Name: name})
+		response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.TransferLeader, &pb.TransferLeaderRequest{Name: name})
 		if !hasRefusalCode(err, connect.CodeAlreadyExists) || callCount == maxCallCount {
 			return response.GetLeader(), err
 		}
@@ -98,7 +82,7 @@ func (c *Client) GetSettings(ctx context.Context) (map[string]string, error) {
 // UpdateSettings applies all of the values or none, and returns every setting.
 func (c *Client) UpdateSettings(ctx context.Context, values map[string]string) (map[string]string, error) {
 	request := &pb.UpdateSettingsRequest{Settings: &pb.Settings{Values: values}}
-	response, err := callSchedulerInOrder(ctx, c, schedulerService.UpdateSettings, request, &request.PreviousCall)
+	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.UpdateSettings, request)
 	return response.GetSettings().GetValues(), err
 }
 
@@ -123,7 +107,7 @@ func (c *Client) CollectOriginPages(ctx context.Context, minAge time.Duration, i
 	return func(yield func(*pb.CollectOriginResponse, error) bool) {
 		request := &pb.CollectOriginRequest{OlderThanMilliseconds: new(minAge.Milliseconds()), DryRun: isDryRun, Force: isForced}
 		for {
-			page, err := callSchedulerWithTimeoutFactor(ctx, c, timeoutFactor, schedulerService.CollectOrigin, request)
+			page, err := callSchedulerInOrder(ctx, c, timeoutFactor, schedulerService.CollectOrigin, request)
 			if !yield(page, err) || err != nil || page.NextCursor == "" {
 				return
 			}

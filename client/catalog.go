@@ -15,14 +15,14 @@ import (
 
 // CreateDataset creates a dataset. Zero fields select the defaults.
 func (c *Client) CreateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Dataset, error) {
-	response, err := callScheduler(ctx, c, schedulerService.CreateDataset, &pb.CreateDatasetRequest{Dataset: dataset})
+	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.CreateDataset, &pb.CreateDatasetRequest{Dataset: dataset})
 	return response.GetDataset(), cmp.Or(err, checkStoredFormat(dataset, response.GetDataset()))
 }
 
 // UpdateDataset changes the replica floor or the format of a dataset. Zero fields change nothing.
 func (c *Client) UpdateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Dataset, error) {
 	request := &pb.UpdateDatasetRequest{Dataset: dataset}
-	response, err := callSchedulerInOrder(ctx, c, schedulerService.UpdateDataset, request, &request.PreviousCall)
+	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.UpdateDataset, request)
 	return response.GetDataset(), cmp.Or(err, checkStoredFormat(dataset, response.GetDataset()))
 }
 
@@ -38,7 +38,7 @@ func checkStoredFormat(requested, stored *pb.Dataset) error {
 // change that removed its chunks, for Wait.
 func (c *Client) DeleteDataset(ctx context.Context, name string) (*pb.Change, error) {
 	request := &pb.DeleteDatasetRequest{Name: name}
-	response, err := callScheduler(ctx, c, schedulerService.DeleteDataset, request)
+	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.DeleteDataset, request)
 	if !hasRefusalCode(err, connect.CodeFailedPrecondition) {
 		return response.GetChange(), err
 	}
@@ -48,7 +48,7 @@ func (c *Client) DeleteDataset(ctx context.Context, name string) (*pb.Change, er
 		return nil, cmp.Or(lookupErr, err)
 	}
 	request.PreviousDeletion = info.GetPreviousDeletion()
-	response, err = callScheduler(ctx, c, schedulerService.DeleteDataset, request)
+	response, err = callSchedulerInOrder(ctx, c, 1, schedulerService.DeleteDataset, request)
 	return response.GetChange(), err
 }
 

@@ -12,12 +12,16 @@ import (
 
 // identifyRequest gives a request a new call_id and the client's cluster_id, if it has those fields.
 func (c *Client) identifyRequest(request proto.Message) {
-	message := request.ProtoReflect()
-	if field := message.Descriptor().Fields().ByName("call_id"); field != nil {
-		message.Set(field, protoreflect.ValueOfString(rand.Text()))
+	setFieldIfDefined(request, "call_id", protoreflect.ValueOfString(rand.Text()))
+	if id := c.clusterID.Load(); id != nil {
+		setFieldIfDefined(request, "cluster_id", protoreflect.ValueOfString(*id))
 	}
-	if field, id := message.Descriptor().Fields().ByName("cluster_id"), c.clusterID.Load(); field != nil && id != nil {
-		message.Set(field, protoreflect.ValueOfString(*id))
+}
+
+func setFieldIfDefined(request proto.Message, name protoreflect.Name, value protoreflect.Value) {
+	message := request.ProtoReflect()
+	if field := message.Descriptor().Fields().ByName(name); field != nil {
+		message.Set(field, value)
 	}
 }
 

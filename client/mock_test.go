@@ -34,6 +34,7 @@ type mockScheduler struct {
 	completeUpload func(*pb.CompleteUploadRequest)
 	backup         func(send func(data string)) error
 	getLastCall    func() uint64
+	checkOrder     func(previousCall uint64) error
 	drainNode      func(*pb.DrainNodeRequest) error
 }
 

@@ -137,7 +137,7 @@ func (s apiService) DeleteDataset(ctx context.Context, request *pb.DeleteDataset
 	if err == nil {
 		_, err = readAsLeader(s.server, func(time.Duration) (any, error) { return nil, s.core.CheckDatasetDeletion() })
 	}
-	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: getCaller(ctx).Name, PreviousDeletion: new(request.GetPreviousDeletion())}
+	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: getCaller(ctx).Name, PreviousDeletion: new(request.GetPreviousDeletion()), PreviousChange: request.PreviousChange}
 	result, err := s.commitCheckedCall(ctx, request, &pb.Command{Command: &pb.Command_DeleteDataset{DeleteDataset: deletion}}, err)
 	if err != nil {
 		return nil, err

@@ -103,7 +103,8 @@ func (s apiService) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (
 	err := s.node.Barrier(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return &pb.GetSettingsResponse{Settings: s.getSettings().ToProto(), LastCall: s.machine.State().GetLastAdministrativeCall()}, err
+	current := s.machine.State()
+	return &pb.GetSettingsResponse{Settings: s.getSettings().ToProto(), LastCall: current.GetLastAdministrativeCall(), LastChange: current.GetHistoryPosition().Change}, err
 }
 
 func (s apiService) UpdateSettings(ctx context.Context, request *pb.UpdateSettingsRequest) (*pb.UpdateSettingsResponse, error) {

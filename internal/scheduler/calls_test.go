@@ -295,6 +295,11 @@ func TestAbandonedCallUndoesNoLaterCall(t *testing.T) {
 		"UpdateDataset":  `"dataset": {"name": "blocks", "replicas": 2}`,
 		"DrainNode":      `"name": "worker"`,
 		"MarkNodesDead":  `"names": []`,
+		"CreateDataset":  `"dataset": {"name": "other"}`,
+		"DeleteDataset":  `"name": "blocks"`,
+		"RevokeNode":     `"name": "worker"`,
+		"TransferLeader": `"name": ""`,
+		"CollectOrigin":  `"olderThanMilliseconds": 0`,
 	} {
 		request := fmt.Sprintf(`{"callId": %q, "previousCall": "%d", %s}`, method, before.LastCall, fields)
 		assert.Regexp(t, "already_exists.*previous_call", f.callJSON(method, request), method)
@@ -302,6 +307,23 @@ func TestAbandonedCallUndoesNoLaterCall(t *testing.T) {
 	actual, err := f.openClient().GetSettings(ctx)
 	require.NoError(t, err)
 	assert.Equal(t, expected, actual)
+}
+
+func TestAbandonedDatasetDeletionKeepsALaterChange(t *testing.T) {
+	f := newCallFixture(t)
+	f.createDatasets(f.follower, "other")
+	before, err := f.follower.admin.GetSettings(t.Context(), &pb.GetSettingsRequest{})
+	require.NoError(t, err)
+	buildDeletion := func(callID, name string) string {
+		return fmt.Sprintf(`{"callId": %q, "name": %q, "previousChange": "%d"}`, callID, name, before.LastChange)
+	}
+	later := f.submitChange(f.follower, f.buildChange("blocks", 0, 1))
+	assert.Regexp(t, "already_exists.*previous_change", f.callJSON("DeleteDataset", buildDeletion("pending", "blocks")))
+	f.requireSuccess("CancelChange", fmt.Sprintf(`{"id": %d}`, later.Id))
+	assert.Regexp(t, "already_exists.*previous_change", f.callJSON("DeleteDataset", buildDeletion("ended", "blocks")))
+	f.requireSuccess("DeleteDataset", buildDeletion("unchanged", "other"))
+	_, err = f.openClient().DeleteDataset(t.Context(), "blocks")
+	assert.NoError(t, err)
 }
 
 func TestConcurrentAdministrativeCallsSucceed(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -73,7 +74,7 @@ func (s *State) dispatchCall(command *pb.Command) error {
 	}
 	if previous := call.GetPreviousCall(); previous != 0 && previous != s.GetLastAdministrativeCall() {
 		// This refusal is permanent without a receipt, which would in turn refuse each concurrent call.
-		return Errorf(AlreadyExists, "another administrative call has followed previous_call: read last_call of GetSettings again")
+		return Errorf(AlreadyExists, "another administrative call has followed previous_call: %s", nodeprotocol.CallOrderRemedy)
 	}
 	if outcome := command.GetRecordOutcome(); outcome != nil {
 		s.calls.addReceipt(newCallReceipt(call.GetReceiptKey(), call, outcome))

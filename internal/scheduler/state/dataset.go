@@ -183,12 +183,25 @@ func (s *State) applyDeleteDataset(command *pb.DeleteDataset) error {
 	if !dataset.isDeleted && command.PreviousDeletion != nil && command.GetPreviousDeletion() != dataset.deletedBy {
 		return Errorf(Conflict, "dataset %q was deleted by change %d and created again: to delete the new one, set previous_deletion to %[2]d", dataset.Name, dataset.deletedBy)
 	}
+	if !dataset.isDeleted && command.PreviousChange != nil && s.hasChangeAfter(dataset, command.GetPreviousChange()) {
+		return Errorf(AlreadyExists, "a change of dataset %q has followed previous_change: %s", dataset.Name, nodeprotocol.CallOrderRemedy)
+	}
 	if !dataset.isDeleted {
 		s.deleteDataset(dataset, command.GetAuthor())
 	}
 	status, err := s.GetChange(dataset.deletedBy)
 	s.transaction.result.Submissions = []Submission{{Change: status}}
 	return err
+}
+
+func (s *State) hasChangeAfter(dataset *Dataset, previousID uint64) (found bool) {
+	visitChange := func(id uint64, owner *Dataset) bool {
+		found = found || id > previousID && owner == dataset
+		return !found
+	}
+	s.pendingChanges.Ascend(previousID, func(id uint64, change *Change) bool { return visitChange(id, change.Dataset) })
+	s.history.outcomes.Ascend(previousID, func(id uint64, ending outcome) bool { return visitChange(id, ending.dataset) })
+	return found
 }
 
 func (s *State) deleteDataset(dataset *Dataset, author string) {
