@@ -4,10 +4,8 @@
 
 **Symptom.** On full disks, 69 of 72 queries failed while every worker ran.
 
-**Cause.** It dropped surplus copies of discarded versions, but cannot know which were listed. The simulator's checker excused those drops.
+**Cause.** It dropped surplus copies of discarded versions at once, without knowing which were listed. The simulator's checker excused those drops.
 
-**Fix.** The early drops and the exception in the checker are removed.
+**Fix.** Those drops and the exception in the checker were removed. [A later fix](bug-restore-on-full-disks-misses-floors.md) reclaims space after a retention, with the workers' knowledge of what was listed.
 
-**Cost.** A fleet that cannot hold both catalogs needs more workers, or has unplaced chunks for one retention. No order of steps keeps both promises there.
-
-**Tests.** `TestRestoreOnFullDisksDropsNothingForOneRetention`, `TestSeedsThatFoundFaults`, `TestRestoreOnFullDisksPublishesEveryFloor`.
+**Tests.** `TestRestoreOnFullDisksDropsNothingForOneRetention`, `TestRestoreAtThreeQuartersFillKeepsEveryChunkReadable`, `TestSeedsThatFoundFaults`.

@@ -10,4 +10,4 @@
 
 **Cost.** On full disks, or with fewer operators than the floor, a restore needs an operator.
 
-**Tests.** `TestRestoreAtThreeQuartersFillPlacesEveryChunkWithoutADeletion`, `TestRestoreOnFullDisksWaitsForWorkers`.
+**Tests.** `TestRestoreAtThreeQuartersFillKeepsEveryChunkReadable`, `TestRestoreOnFullDisksWaitsForWorkers`.

@@ -12,4 +12,4 @@ A long restore exposed another fault: the discarded copies' retention ran from t
 
 **Cost.** Changes and starting gateways wait for those downloads.
 
-**Tests.** `TestRestorePublishesOnlyPlacedChunks`, `TestRestoreAtThreeQuartersFillPlacesEveryChunkWithoutADeletion`, `TestRetentionOfDiscardedCopiesStartsAtTheEndOfTheRestore`, `TestRestoreWithoutWorkersEndsOnlyByAnOperator`.
+**Tests.** `TestRestorePublishesOnlyPlacedChunks`, `TestRestoreAtThreeQuartersFillKeepsEveryChunkReadable`, `TestRetentionOfDiscardedCopiesStartsAtTheEndOfTheRestore`, `TestRestoreWithoutWorkersEndsOnlyByAnOperator`.

@@ -1,13 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
@@ -48,16 +48,6 @@ func TestRestorePublishesOnlyPlacedChunks(t *testing.T) {
 	require.NoError(t, c.finish())
 }
 
-func TestRestoreAtThreeQuartersFillPlacesEveryChunkWithoutADeletion(t *testing.T) {
-	c := startRestoreOfDroppedChunks(t, "10kB")
-	dropCount := c.countOperations(state.OpDrop)
-	require.NoError(t, c.runFor(5*time.Minute))
-	require.True(t, c.getState().IsRestoring(), "no operator has accepted less than the floor")
-	c.updateSettings(map[string]string{"pause_deletions": "false"})
-	assert.Positive(t, c.finishRestore(t))
-	assert.Zero(t, *dropCount)
-}
-
 func TestRestoreOnFullDisksWaitsForWorkers(t *testing.T) {
 	c := startRestoreOfDroppedChunks(t, "9kB")
 	require.NoError(t, c.runFor(5*time.Minute))
@@ -67,18 +57,43 @@ func TestRestoreOnFullDisksWaitsForWorkers(t *testing.T) {
 	require.NoError(t, c.finish())
 }
 
-func TestRestoreOnFullDisksDropsNothingForOneRetention(t *testing.T) {
-	c := startRestoreOfDroppedChunks(t, "9kB")
-	dropCount := c.countOperations(state.OpDrop)
-	c.updateSettings(map[string]string{"pause_deletions": "false"})
-	c.finishRestore(t)
-	require.NoError(t, c.runFor(retention-time.Second))
-	assert.Zero(t, *dropCount, "the retention starts at the end of the restore")
-}
-
 func TestRestoreOnFullDisksPublishesEveryFloor(t *testing.T) {
-	testenv.ExpectFailure(t, "a restored chunk is below its floor")
 	c := startRestoreOfDroppedChunks(t, "9kB")
 	c.updateSettings(map[string]string{"pause_deletions": "false"})
 	assert.Equal(t, 3, c.finishRestore(t), "a restored chunk is below its floor")
+	require.NoError(t, c.finish())
+}
+
+func TestRestoreAtThreeQuartersFillKeepsEveryChunkReadable(t *testing.T) {
+	c := startRestoreOfDroppedChunks(t, "10kB")
+	dropCount := c.countOperations(state.OpDrop)
+	served := c.checker.retained[slices.IndexFunc(c.checker.retained, func(known *publication) bool { return known.isRestoring })-1].snapshot
+	require.NoError(t, c.runFor(5*time.Minute))
+	require.True(t, c.getState().IsRestoring())
+	require.Zero(t, *dropCount, "deletions are paused")
+
+	c.updateSettings(map[string]string{"pause_deletions": "false"})
+	assert.Equal(t, 3, c.finishRestore(t))
+	for version := range c.getState().Versions() {
+		if version.Phase == state.Visible {
+			assert.Equal(t, 3, version.CountOperators(func(replica *state.Replica) bool { return replica.State == state.Listed }))
+		}
+	}
+	reclaimedCount := *dropCount
+	require.NoError(t, c.runFor(retention-time.Second))
+	assert.Equal(t, reclaimedCount, *dropCount, "the retention of the other copies starts at the end of the restore")
+	for chunk := range served.Versions() {
+		hasCopy := func(id uint32) bool { return c.checker.workersByID[id].disk.files[chunk.Version].isIntact() }
+		assert.True(t, slices.ContainsFunc(chunk.Replicas, hasCopy), "no listed worker has version %d", chunk.Version)
+	}
+	require.NoError(t, c.finish())
+}
+
+func TestRestoreOnFullDisksDropsNothingForOneRetention(t *testing.T) {
+	c := startRestoreOfDroppedChunks(t, "9kB")
+	dropCount := c.countOperations(state.OpDrop)
+	c.updateSettings(map[string]string{"pause_deletions": "false", "max_query_duration": "5m"})
+	require.NoError(t, c.runFor(graceWindow+5*time.Minute-time.Second))
+	assert.Zero(t, *dropCount)
+	assert.Equal(t, 3, c.finishRestore(t))
 }

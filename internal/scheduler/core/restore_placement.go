@@ -12,8 +12,7 @@ import (
 
 // This file withholds the first snapshot after a restore until its chunks are placed. The
 // workers have dropped those that were corrected after the backup. Each chunk needs its floor,
-// unless the operator accepts less. Nothing is dropped for their space: gateways still read the
-// discarded versions, and the restored state does not know which of their copies were listed.
+// unless no space that the planner can reclaim would help, and the operator accepts less.
 
 const (
 	// floorDelays is how long the floors may make no progress, in multiples of repair_delay.
@@ -32,6 +31,8 @@ type restoredPlacement struct {
 	progressAt, downloadAt time.Duration
 	// lacksSpace means that an unplaced version fits on at most half of the workers.
 	lacksSpace bool
+	// needsDiscardedSpace is that of the last step.
+	needsDiscardedSpace bool
 	// isLossConfirmed means that an operator has marked the last worker dead.
 	isLossConfirmed bool
 }
@@ -67,6 +68,9 @@ func (l *leader) advancePlacement(step *planner.Step) bool {
 	}
 	if l.state.Totals().Count[state.Assigned] > 0 {
 		p.downloadAt = step.Now
+	}
+	if p.needsDiscardedSpace = step.NeedsDiscardedSpace; p.needsDiscardedSpace {
+		p.progressAt, p.downloadAt = step.Now, step.Now
 	}
 	isStalled := step.Now-p.downloadAt > idleHeartbeats*l.settings.HeartbeatInterval+2*l.settings.Cycle || step.Now-p.progressAt > floorDelays*l.settings.RepairDelay
 	if missingCount == 0 {
@@ -139,9 +143,12 @@ func (l *leader) explainPlacement() string {
 		return reason + ", which needs 'resume downloads'"
 	case slices.ContainsFunc(p.unplaced, isUnrecoverable):
 		return reason + ", and an object is missing or wrong; repair it at the origin, restore another backup, or repeat the restore with --force"
+	case p.needsDiscardedSpace:
+		return reason + ", and the workers are full; add workers, or run 'resume deletions': from one retention after the start of the restore, " +
+			"that drops copies of the discarded versions, and the last copy of one only if nothing else makes room"
 	case p.lacksSpace:
-		return reason + ", and the workers are full; add workers, or run 'resume deletions': once downloads stall, " +
-			"that publishes chunks below their floor, and reads of a chunk without a copy will fail for one retention"
+		return reason + ", and the workers are full; add workers, or run 'resume deletions': " +
+			"if downloads stall even with the space of the discarded versions, that publishes chunks below their floor, and reads of a chunk without a copy will fail"
 	}
 	return reason + "; see 'chunk below-floor'. Once downloads stall, 'resume deletions' accepts one copy of each, and 'restore --force' none"
 }

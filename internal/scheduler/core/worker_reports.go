@@ -164,8 +164,10 @@ func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker)
 // a difference until the worker has applied its resolution.
 func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, report *pb.WorkerReport) {
 	applied := report.GetApplied()
-	add := func(kind pb.OperationKind, version uint64, amount int64) {
-		step.Add(&pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: report.GetIncarnation(), Applied: applied, Version: version, Amount: amount})
+	add := func(kind pb.OperationKind, version uint64, amount int64) *pb.Operation {
+		operation := &pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: report.GetIncarnation(), Applied: applied, Version: version, Amount: amount}
+		step.Add(operation)
+		return operation
 	}
 	// A worker that reports and is unreachable stays dead, and the planner would
 	// forget each of its copies as soon as it was recorded.
@@ -173,7 +175,7 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	// Unknown copies come first, because a removal makes the report too old for them.
 	for _, unknown := range l.listRecordableCopies(worker, report.GetUnknown()) {
 		if !isDead && applied >= worker.LastRemoval {
-			add(state.OpRecordUnknown, unknown.GetVersion(), unknown.GetSize())
+			add(state.OpRecordUnknown, unknown.GetVersion(), unknown.GetSize()).FormerState = getFormerState(unknown)
 		}
 	}
 	for _, unknown := range report.GetUnknown() {
@@ -198,6 +200,14 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	if kind := getDrainOperation(worker, report); kind != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
 		add(kind, 0, 0)
 	}
+}
+
+// getFormerState keeps only the states that show whether gateways read the copy.
+func getFormerState(unknown *pb.UnknownCopy) pb.ReplicaState {
+	if former := unknown.GetFormerState(); former == state.Listed || former == state.Retired {
+		return former
+	}
+	return pb.ReplicaState_REPLICA_STATE_UNSPECIFIED
 }
 
 // listRecordableCopies returns the unknown copies that still lack a record.

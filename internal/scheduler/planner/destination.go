@@ -71,8 +71,13 @@ func (p *Planner) getAge(task *task) float64 {
 
 // allows checks the rules of placement.
 func (r *request) allows(candidate *node) bool {
+	return candidate.getFreeBytes() >= r.version.Size && r.allowsWorker(candidate)
+}
+
+// allowsWorker checks all of them but the disk space.
+func (r *request) allowsWorker(candidate *node) bool {
 	worker := candidate.worker
-	if candidate.getFreeBytes() < r.version.Size || slices.Contains(r.excludedOperators, worker.Operator) {
+	if slices.Contains(r.excludedOperators, worker.Operator) {
 		return false
 	}
 	isFailing := candidate.health.penalty > 0 || slices.Contains(r.failedOn, worker) || candidate.hasLost(r.version)
@@ -113,7 +118,7 @@ func (p *Planner) relaxPlacement(r *request) bool {
 			r.requiredOperator = ""
 		case r.isHot:
 			r.isHot = false
-		case len(r.excludedOperators) > 0 && (isEmergency(r.reason) || r.reason == repair || r.reason == drain && !p.canAwaitOperator(r)):
+		case len(r.excludedOperators) > 0 && p.canRepeatOperator(r):
 			r.excludedOperators = nil
 		default:
 			return false
@@ -122,7 +127,14 @@ func (p *Planner) relaxPlacement(r *request) bool {
 	return true
 }
 
-// canAwaitOperator reports whether a drain waits for a worker of another operator that is
+func (p *Planner) canRepeatOperator(r *request) bool {
+	if r.reason == drain || p.state.IsRestoring() {
+		return !p.canAwaitOperator(r)
+	}
+	return isEmergency(r.reason) || r.reason == repair
+}
+
+// canAwaitOperator reports whether a drain or a restore waits for a worker of another operator that is
 // silent, lagging or starting, or has yet to drop retired copies. A lagging worker never becomes
 // lost, so it counts only for the first repair_delay.
 func (p *Planner) canAwaitOperator(r *request) bool {

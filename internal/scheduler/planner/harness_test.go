@@ -177,7 +177,7 @@ func (h *harness) planCycle() *planner.Step {
 	if index := len(h.numberAt) - 1 - int(h.Retention().Seconds()); index >= 0 {
 		h.ExpiredNumber = h.numberAt[index]
 	}
-	step := &planner.Step{Now: h.now, ExpiredNumber: h.ExpiredNumber, MassFailure: h.massFailure}
+	step := &planner.Step{Now: h.now, ExpiredNumber: h.ExpiredNumber, MassFailure: h.massFailure, HasInventories: true}
 	for worker := range h.Workers() {
 		if worker.Liveness == state.Alive && !h.overdue[worker] {
 			h.runWorker(worker, step)

@@ -43,6 +43,7 @@ type Planner struct {
 	hotspots  hotspots
 	balancer  balancer
 	siteMover siteMover
+	reclaimer reclaimer
 
 	// tasks has an entry for each version that is not settled.
 	tasks map[*state.Version]*task
@@ -226,6 +227,8 @@ func (p *Planner) Plan(step *Step) {
 		p.reviewVersions()
 		if step.HasInventories && !p.settings.PauseDownloads {
 			p.serveRestoredChunks()
+			p.reclaimSpace()
+			step.NeedsDiscardedSpace = p.reclaimer.isNeeded
 		}
 		return
 	}

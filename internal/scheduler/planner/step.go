@@ -19,6 +19,8 @@ type Step struct {
 	// HasInventories lets a restore download the chunks that the workers lack.
 	HasInventories bool
 	Operations     []*pb.Operation
+	// NeedsDiscardedSpace is set by the planner if a restored replica fits only in the space of discarded versions.
+	NeedsDiscardedSpace bool
 }
 
 // Add appends an operation.

@@ -91,6 +91,9 @@ func (v *Version) fillRecord(record *pb.VersionRecord) {
 		if record.Replicas[i] == nil {
 			record.Replicas[i] = &pb.ReplicaRecord{}
 		}
-		*record.Replicas[i] = pb.ReplicaRecord{Worker: replica.Worker.ID, State: replica.State, Reason: replica.Reason, Since: replica.Since, SourceWorker: replica.Source, SizeDifference: replica.sizeDifference}
+		*record.Replicas[i] = pb.ReplicaRecord{
+			Worker: replica.Worker.ID, State: replica.State, Reason: replica.Reason, Since: replica.Since, SourceWorker: replica.Source,
+			SizeDifference: replica.sizeDifference, FormerState: replica.FormerState,
+		}
 	}
 }

@@ -259,7 +259,10 @@ func (s *State) loadVersion(record *pb.VersionRecord) (err error) {
 		if worker == nil || replica.GetState() <= Gone || replica.GetState() > Dropping {
 			return fmt.Errorf("version %d has an invalid replica on worker %d", version.ID, replica.GetWorker())
 		}
-		s.addRecord(version, Replica{Worker: worker, State: replica.GetState(), Reason: replica.GetReason(), Since: replica.GetSince(), Source: replica.GetSourceWorker(), sizeDifference: replica.GetSizeDifference()})
+		s.addRecord(version, Replica{
+			Worker: worker, State: replica.GetState(), Reason: replica.GetReason(), Since: replica.GetSince(), Source: replica.GetSourceWorker(),
+			sizeDifference: replica.GetSizeDifference(), FormerState: replica.GetFormerState(),
+		})
 	}
 	s.versions.Set(version.ID, version)
 	switch version.Phase {

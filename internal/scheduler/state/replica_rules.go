@@ -103,7 +103,10 @@ func (s *State) CanDrop(version *Version, replica *Replica, expiredNumber uint64
 	// A worker can have more copies outside the catalog than are recorded at once, and so
 	// completes its inventory only after deletions.
 	isInventorySufficient := replica.Worker.Reconciled || s.HasVersion2() && version.Dataset == nil
-	return replica.State == Retired && isInventorySufficient && !s.settings.AreDeletionsPaused() && !s.IsFormerHistoryRetained(expiredNumber) &&
+	// A restore may need the space of the versions that it discards. Their records follow its start.
+	isReclaimable := s.restoring && s.HasVersion3() && version.Dataset == nil
+	return replica.State == Retired && isInventorySufficient && !s.settings.AreDeletionsPaused() &&
+		(isReclaimable || !s.IsFormerHistoryRetained(expiredNumber)) &&
 		replica.Since <= expiredNumber &&
 		replica.Since <= s.watermark &&
 		(version.Phase != Visible || version.CountEligible(Listed) >= version.Floor())
@@ -126,7 +129,7 @@ func (s *State) recordUnknownCopy(operation *pb.Operation, worker *Worker) bool 
 	s.recordAdoption(version)
 	record := Replica{Worker: worker, State: Retired, Since: s.transaction.number}
 	if s.HasVersion3() && version.Dataset == nil {
-		record.sizeDifference = size - version.Size
+		record.sizeDifference, record.FormerState = size-version.Size, operation.GetFormerState()
 	}
 	s.touchEntry(version, worker)
 	s.addRecord(version, record)

@@ -82,6 +82,8 @@ type Replica struct {
 	// sizeDifference is the size that the worker reported, minus Version.Size. It is zero
 	// unless the version has no dataset, and so has the size that its first holder reported.
 	sizeDifference int64
+	// FormerState is the worker's claim of the state before a restore, if that has discarded the version.
+	FormerState pb.ReplicaState
 }
 
 // GetCopySize returns the bytes that the replica's worker is charged.

@@ -32,6 +32,8 @@ type replica struct {
 	// isRefusable outlives the entry, so that stale gateways are refused between sessions.
 	isRefusable bool
 	needsRoot   bool
+	// formerState is that of the last entry outside a restore.
+	formerState pb.ReplicaState
 	// difference is the report list that holds the version.
 	difference difference
 }
@@ -52,6 +54,7 @@ func (c *Core) setCharge(held *replica, charge int64) {
 // or a download ends here.
 func (c *Core) reconcile(version uint64, held replica) {
 	c.reconcileShadowedCopy(version, &held)
+	c.updateFormerState(&held)
 	d := c.downloads[version]
 	assigned := held.state == stateAssigned
 	if assigned && c.diskError != "" && d.failure == nil {

@@ -142,7 +142,8 @@ func (c *Core) addDifferences(report *pb.WorkerReport) {
 		report.Absent, report.Truncated = nil, true
 	}
 	for _, version := range listVersions(&c.reporter.versions[differenceUnknown], report) {
-		report.Unknown = append(report.Unknown, &pb.UnknownCopy{Version: version, Size: c.replicas[version].charge, Fingerprint: c.replicas[version].fingerprint})
+		held := c.replicas[version]
+		report.Unknown = append(report.Unknown, &pb.UnknownCopy{Version: version, Size: held.charge, Fingerprint: held.fingerprint, FormerState: held.formerState})
 	}
 	for _, version := range listVersions(&c.reporter.failed, report) {
 		report.Failures = append(report.Failures, c.downloads[version].failure)

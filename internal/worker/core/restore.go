@@ -22,11 +22,18 @@ func (c *Core) setRestoring(isRestoring bool) {
 	if hasEnded {
 		for version, held := range c.replicas {
 			c.updateRefusable(&held)
+			c.updateFormerState(&held)
 			c.replicas[version] = held
 		}
 	}
 	if !isRestoring {
 		c.revocations.former = nil
+	}
+}
+
+func (c *Core) updateFormerState(held *replica) {
+	if held.state != stateNone && !c.isRestoring {
+		held.formerState = held.state
 	}
 }
 

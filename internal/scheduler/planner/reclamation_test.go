@@ -1,0 +1,60 @@
+package planner_test
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// restoreOnEmptyWorkers restores a backup of the current state, and returns its workers, which have no copies.
+func (h *harness) restoreOnEmptyWorkers(capacity int64) []*state.Worker {
+	var backup bytes.Buffer
+	checkpoint := h.BeginCheckpoint()
+	require.NoError(h.t, checkpoint.EncodeBackup(&backup, &sync.Mutex{}))
+	checkpoint.Release()
+	restored, err := state.DecodeBackupWithOptions(&backup, h.State, nil)
+	require.NoError(h.t, err)
+	h.State = restored
+	h.changeLeader()
+	workers := slices.Collect(h.Workers())
+	for _, worker := range workers {
+		h.Connect(h.Register(worker.Name, worker.Operator, capacity))
+	}
+	return workers
+}
+
+func TestRestoreDropsTheCopiesThatGatewaysNeedLeast(t *testing.T) {
+	const unknown = pb.ReplicaState_REPLICA_STATE_UNSPECIFIED
+	for name, test := range map[string]struct {
+		// Each worker has one discarded copy.
+		versionIDs    [3]uint64
+		formerStates  [3]pb.ReplicaState
+		expectedIndex int
+	}{
+		"an unlisted copy":                {[3]uint64{101, 102, 101}, [3]pb.ReplicaState{state.Listed, state.Retired, state.Listed}, 1},
+		"an unknown copy of a listed one": {[3]uint64{101, 101, 102}, [3]pb.ReplicaState{unknown, state.Listed, unknown}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.setFloor(1)
+			h.AddVisible(0, 10, chunkSize, h.AddWorkers(3, chunkSize)[0])
+			workers := h.restoreOnEmptyWorkers(chunkSize)
+			for index, worker := range workers {
+				operation := h.NewOperation(state.OpRecordUnknown, nil, worker)
+				operation.Version, operation.Amount, operation.FormerState = test.versionIDs[index], chunkSize, test.formerStates[index]
+				h.RunCycle(operation)
+			}
+			h.SetSetting("pause_deletions", "false")
+			h.runCycles(100)
+			assert.Equal(t, []*state.Worker{workers[test.expectedIndex]}, listWorkers(h.Version(1), state.Listed))
+			assert.EqualValues(t, 2, h.Totals().Count[state.Retired])
+		})
+	}
+}
