@@ -32,7 +32,8 @@ func (w *worker) inspectCopies() {
 			switch {
 			case verdict.Err == nil:
 				w.logger.Info("a copy is intact after an I/O error", "version", verdict.Version)
-				w.runEvent(func(now time.Duration) { w.core.CopyRecovered(w.describeCopy(verdict.Copy), now) })
+				recovered := w.describeCopy(verdict.Copy)
+				w.runEvent(func(now time.Duration) { w.core.CopyRecovered(recovered, now) })
 			case errors.Is(verdict.Err, chunkstore.ErrCorrupt):
 				w.reportCorruption(verdict.Version, verdict.Err)
 			case w.reportUnreadable(verdict):
@@ -44,7 +45,7 @@ func (w *worker) inspectCopies() {
 }
 
 func (w *worker) describeCopy(held chunkstore.Copy) workercore.Copy {
-	return workercore.Copy{Version: held.Version, Size: held.Size, SHA256: w.store.GetSHA256(held.Version)}
+	return workercore.Copy{Version: held.Version, Size: held.Size, SHA256: w.store.GetSHA256(held.Version), SharedInode: w.store.GetSharedInode(held.Version)}
 }
 
 // reportUnreadable returns true if the copy has outlasted every query that could need it.

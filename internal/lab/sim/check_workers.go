@@ -83,10 +83,10 @@ func (c *checker) checkWireBytes(host *workerHost, byteCount int64) {
 	}
 }
 
-// checkDiskUse is called at each new peak of a disk.
+// checkDiskUse is called at each possible peak of a disk.
 func (c *checker) checkDiskUse(host *workerHost) {
-	usedBytes, capacity := host.disk.usedBytes, host.Class.Capacity
-	host.audit.peakDiskBytes = usedBytes
+	usedBytes, capacity := host.disk.countOccupiedBytes(), host.Class.Capacity
+	host.audit.peakDiskBytes = max(host.audit.peakDiskBytes, usedBytes)
 	c.s.recorder.ObserveDiskUse(float64(usedBytes) / float64(capacity))
 	if usedBytes > capacity {
 		c.addViolation("P7", "%s has %d bytes on disk, and its capacity is %d", host.Name, usedBytes, capacity)
@@ -117,7 +117,7 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 			}
 		}
 	}
-	if hasNewDownload && audit.recordedBytes > host.Class.Capacity {
+	if hasNewDownload && audit.recordedBytes > host.Class.Capacity && c.sumDistinctContents(audit.records) > host.Class.Capacity {
 		c.addViolation("P7", "commit %d assigns %d bytes to %s, whose capacity is %d", assignment.Number, audit.recordedBytes, host.Name, host.Class.Capacity)
 	}
 	for version, lost := range audit.lostCopies {
@@ -129,6 +129,17 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 	if isDrained && !host.hasLeft {
 		host.leave()
 	}
+}
+
+// sumDistinctContents counts versions with the same bytes once, because they can be hard links.
+func (c *checker) sumDistinctContents(versions map[uint64]struct{}) (byteCount int64) {
+	isCounted := map[uint32]bool{}
+	for id := range versions {
+		if version := c.getVersion(id); !isCounted[version.content] {
+			byteCount, isCounted[version.content] = byteCount+version.size, true
+		}
+	}
+	return byteCount
 }
 
 // checkDeletion checks P1 against every snapshot that a running query may use.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -23,6 +24,8 @@ type file struct {
 	object    uint32
 	state     fileState
 	isCorrupt bool
+	// inode is zero unless the file is or was shared by hard links.
+	inode uint16
 }
 
 func (f file) isIntact() bool { return f.state == fileComplete && !f.isCorrupt }
@@ -32,8 +35,10 @@ type disk struct {
 	diskFaults
 	files map[uint64]file
 	// scratch holds, by version, the bytes of a download that a crash discards.
-	scratch   map[uint64]scratchFile
+	scratch map[uint64]scratchFile
+	// usedBytes counts each hard link in full.
 	usedBytes int64
+	lastInode uint16
 	clusterID string
 	number    uint64
 	// undoLog holds the former content of each file that changed recently, oldest first.
@@ -73,6 +78,35 @@ func (h *workerHost) writeFile(version uint64, content file) {
 		d.files[version] = content
 	}
 	h.addUsedBytes(content.size - previous.size)
+}
+
+// shareFile returns the content of a hard link to the version's file.
+func (d *disk) shareFile(version uint64) file {
+	content := d.files[version]
+	if content.isIntact() && content.inode == 0 {
+		d.lastInode = d.lastInode%math.MaxUint16 + 1
+		content.inode = d.lastInode
+		d.files[version] = content
+	}
+	return content
+}
+
+// countOccupiedBytes is usedBytes with each inode counted once.
+func (d *disk) countOccupiedBytes() int64 {
+	occupiedBytes := d.usedBytes
+	if d.lastInode == 0 {
+		return occupiedBytes
+	}
+	isCounted := map[file]bool{}
+	for _, content := range d.files {
+		key := file{size: content.size, object: content.object, inode: content.inode}
+		if isCounted[key] {
+			occupiedBytes -= content.size
+		} else if content.inode != 0 {
+			isCounted[key] = true
+		}
+	}
+	return occupiedBytes
 }
 
 func (h *workerHost) addUsedBytes(byteCount int64) {

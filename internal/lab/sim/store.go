@@ -86,7 +86,7 @@ func (p *workerProcess) completeFile(request workercore.VerifyRequest) error {
 	isValid := content.state == filePartial && !content.isCorrupt
 	switch {
 	case request.Method == workercore.VerifyLink:
-		content = host.disk.files[request.Bases[0]]
+		content = host.disk.shareFile(request.Bases[0])
 		isValid = content.isIntact()
 	case request.Method == workercore.VerifyPatch:
 		content, isValid = file{size: chunk.Size, object: orderedObject}, host.canApplyPatch(request)

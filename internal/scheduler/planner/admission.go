@@ -170,6 +170,10 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 		}
 		return migrationReason
 	}
+	if p.isWhollyLinked(change) {
+		a.releaseClaim(current)
+		return ""
+	}
 	if current.hasLostCapacity {
 		// Its retired copies must not make it fit: repairs and drains need their space.
 		if reason := p.explainNoCapacity(change); reason != "" {
@@ -191,7 +195,7 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	largestSize := findLargestAddition(change).Size
 	hasSpace := func(candidate *node) bool { return candidate.getFreeBytes() >= largestSize }
 	// A change whose copies are all held takes none of the headroom.
-	if getFootprint(change) <= max(p.getSpareBytes(change.IsBulk()), 0)+countHeldBytes(change) && p.countOperators(p.fleet.usable, change, hasSpace) >= change.Dataset.Replicas {
+	if p.fitsInSpace(change, max(p.getSpareBytes(change.IsBulk()), 0)) && p.countOperators(p.fleet.usable, change, hasSpace) >= change.Dataset.Replicas {
 		return ""
 	}
 	if reason := p.explainNoCapacity(change); reason != "" {
@@ -248,16 +252,31 @@ func countHeldBytes(change *state.Change) int64 {
 	return size
 }
 
+// fitsInSpace reports whether spareBytes hold the replicas that the change can neither adopt nor link.
+func (p *Planner) fitsInSpace(change *state.Change, spareBytes int64) bool {
+	if getFootprint(change) <= spareBytes {
+		return true
+	}
+	for _, version := range change.Adds {
+		heldCount := version.CountEligible(state.Retired) + len(listOperators(p.listUsableLinkHolders(version)))
+		if spareBytes -= version.Size * int64(max(version.Floor()-heldCount, 0)); spareBytes < 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // countOperators counts, up to the change's floor, the operators that have a
 // matching worker in the index or a copy of its largest addition.
 func (p *Planner) countOperators(index nodeIndex, change *state.Change, matches func(*node) bool) int {
-	var operators []string
+	largest := findLargestAddition(change)
+	operators := listOperators(p.listUsableLinkHolders(largest))
 	addOperator := func(worker *state.Worker) {
 		if !slices.Contains(operators, worker.Operator) {
 			operators = append(operators, worker.Operator)
 		}
 	}
-	for _, replica := range findLargestAddition(change).Replicas {
+	for _, replica := range largest.Replicas {
 		if replica.State == state.Retired && replica.Worker.IsMember() {
 			addOperator(replica.Worker)
 		}

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -177,7 +176,6 @@ func TestFreedSpaceGoesToAnUnavailableChunkBeforeAChange(t *testing.T) {
 }
 
 func TestRevertFromRetainedCopiesNeedsNoFreeSpace(t *testing.T) {
-	testenv.ExpectFailure(t, "the revert waits: .*disk space")
 	h := newHarness(t)
 	h.addChunks(1, h.AddWorkers(3, 25*chunkSize/10))
 	correction := h.Put(h.NewChunk(0, 10, chunkSize))
@@ -185,4 +183,7 @@ func TestRevertFromRetainedCopiesNeedsNoFreeSpace(t *testing.T) {
 	revert := h.revertChange(correction)
 	h.runCycles(15)
 	assert.False(t, revert.IsPending(), "the revert waits: %s", h.getWaitingReason(revert))
+	assert.EqualValues(t, 6*chunkSize, h.Totals().UsedBytes)
+	h.runCycles(60)
+	assert.EqualValues(t, 3*chunkSize, h.Totals().UsedBytes, "the links are charged once their bases are dropped")
 }

@@ -162,7 +162,12 @@ func (o *offer) getFinishTime() float64 { return o.wait + o.duration }
 // getCost is the cost function.
 func (p *Planner) getCost(r *request, quoted *offer) float64 {
 	duration := max(quoted.duration-r.freeSeconds, 0)
-	return quoted.wait + duration + quoted.node.getPreemptionCost(r.reason, duration) + p.getPlacementPrice(r, quoted.node, quoted.isLocal)
+	cost := quoted.wait + duration + quoted.node.getPreemptionCost(r.reason, duration)
+	if quoted.isLocal && quoted.transferSize == 0 {
+		// Admission may have counted on this link, which takes no space.
+		return cost
+	}
+	return cost + p.getPlacementPrice(r, quoted.node, quoted.isLocal)
 }
 
 // getIndexCost is getCost for a new request of the mean size, at any site.

@@ -178,7 +178,9 @@ func (p *Planner) isFeasible(r *request) (isFeasible bool) {
 		isFeasible = p.canHold(r, item.node)
 		return !isFeasible && item.key >= float64(r.version.Size)
 	})
-	return isFeasible
+	return isFeasible || slices.ContainsFunc(p.listUsableLinkHolders(r.version), func(worker *state.Worker) bool {
+		return p.canBuildLocally(r, state.LocalSource{Worker: worker})
+	})
 }
 
 // findCheapestOffer compares the best worker of each pool, and those that can build the
@@ -193,10 +195,8 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 		}
 	}
 	for _, source := range p.state.FindLocalSources(r.version) {
-		// The worker stores the patch until it has built the copy.
-		holder := p.fleet.getNode(source.Worker)
-		if p.canBuildLocally(r, holder) && holder.getFreeBytes() >= r.version.Size+source.TransferSize {
-			considerOffer(model.quoteLocalBuild(r.reason, holder, r.version.Size, source.TransferSize))
+		if p.canBuildLocally(r, source) {
+			considerOffer(model.quoteLocalBuild(r.reason, p.fleet.getNode(source.Worker), r.version.Size, source.TransferSize))
 		}
 	}
 	if cheapest.node != nil {
@@ -235,8 +235,10 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 
 // canBuildLocally accepts a lagging holder, whose delay is part of its cost. Without
 // acceptsDraining it refuses a draining one, because each new copy would prolong the drain by a retention.
-func (p *Planner) canBuildLocally(r *request, holder *node) bool {
-	worker := holder.worker
+func (p *Planner) canBuildLocally(r *request, source state.LocalSource) bool {
+	worker, holder := source.Worker, p.fleet.getNode(source.Worker)
+	// The worker stores the patch until it has built the copy.
+	hasSpace := holder.getFreeBytes() >= r.version.Size+source.TransferSize || slices.Contains(p.state.ListLinkHolders(r.version), worker)
 	isWorking := worker.IsEligible() && holder.isHeard && !p.fleet.overdue[worker] && !holder.health.hasDiskFault()
-	return isWorking && (!worker.Draining || r.acceptsDraining) && hasCurrentFeatures(worker) && r.allows(holder)
+	return isWorking && (!worker.Draining || r.acceptsDraining) && hasCurrentFeatures(worker) && hasSpace && r.allowsWorker(holder)
 }

@@ -15,6 +15,18 @@ func (p *Planner) canLink(version *state.Version) bool {
 	return slices.ContainsFunc(p.state.FindLocalSources(version), isLink)
 }
 
+// listUsableLinkHolders returns the usable workers that need no space for a copy of version.
+func (p *Planner) listUsableLinkHolders(version *state.Version) []*state.Worker {
+	return slices.DeleteFunc(p.state.ListLinkHolders(version), func(worker *state.Worker) bool { return !p.fleet.getNode(worker).entry.isUsable })
+}
+
+// isWhollyLinked reports whether links give every addition its floor, so that the change needs no disk space.
+func (p *Planner) isWhollyLinked(change *state.Change) bool {
+	return !slices.ContainsFunc(change.Adds, func(version *state.Version) bool {
+		return len(listOperators(p.listUsableLinkHolders(version))) < version.Floor()
+	})
+}
+
 // serveLinks replaces serveDemands while downloads are paused.
 func (p *Planner) serveLinks() {
 	for _, reason := range changeReasons {
@@ -41,7 +53,7 @@ func (p *Planner) placeLink(task *task, c *replicaSummary, r *request) demandOut
 	for _, acceptsDraining := range []bool{false, !r.isExtra} {
 		r.acceptsDraining = acceptsDraining
 		for _, source := range sources {
-			if holder := p.fleet.getNode(source.Worker); isLink(source) && p.canBuildLocally(r, holder) {
+			if holder := p.fleet.getNode(source.Worker); isLink(source) && p.canBuildLocally(r, source) {
 				quoted := p.fleet.model.quoteLocalBuild(r.reason, holder, task.version.Size, 0)
 				p.assign(task, r.reason, &quoted, nil)
 				c.incoming = append(c.incoming, source.Worker)

@@ -93,7 +93,7 @@ func (v *Version) fillRecord(record *pb.VersionRecord) {
 		}
 		*record.Replicas[i] = pb.ReplicaRecord{
 			Worker: replica.Worker.ID, State: replica.State, Reason: replica.Reason, Since: replica.Since, SourceWorker: replica.Source,
-			SizeDifference: replica.sizeDifference, FormerState: replica.FormerState,
+			SizeDifference: replica.sizeDifference, FormerState: replica.FormerState, Link: replica.isLink,
 		}
 	}
 }

@@ -261,7 +261,7 @@ func (s *State) loadVersion(record *pb.VersionRecord) (err error) {
 		}
 		s.addRecord(version, Replica{
 			Worker: worker, State: replica.GetState(), Reason: replica.GetReason(), Since: replica.GetSince(), Source: replica.GetSourceWorker(),
-			sizeDifference: replica.GetSizeDifference(), FormerState: replica.GetFormerState(),
+			sizeDifference: replica.GetSizeDifference(), FormerState: replica.GetFormerState(), isLink: replica.GetLink(),
 		})
 	}
 	s.versions.Set(version.ID, version)

@@ -22,8 +22,12 @@ func (s *State) checkWorkers() error {
 			if replica == nil || int(replica.index) != index || s.Version(version.ID) != version {
 				return fmt.Errorf("worker %s has a wrong index entry for version %d", worker.Name, version.ID)
 			}
-			usage.add(replica.State, version.GetCopySize(replica), +1)
-			totals.add(replica.State, version.GetCopySize(replica), +1)
+			isCharged := func(other *Version) bool { return other.SHA256 == version.SHA256 && !other.FindReplica(worker).isLink }
+			if replica.isLink != slices.Contains(worker.links[version.SHA256], version) || replica.isLink && !slices.ContainsFunc(worker.Versions, isCharged) {
+				return fmt.Errorf("worker %s has a wrong link record for version %d", worker.Name, version.ID)
+			}
+			usage.add(replica, version.GetCopySize(replica), +1)
+			totals.add(replica, version.GetCopySize(replica), +1)
 			checksum += version.hashEntry(replica.State)
 		}
 		if usage != worker.Usage || checksum != worker.checksum || s.workersByName[worker.Name] != worker {

@@ -99,8 +99,7 @@ func (s *State) iterateHolders(digest [sha256.Size]byte) iter.Seq[*Worker] {
 	return func(yield func(*Worker) bool) {
 		for _, version := range s.listFormerVersions(digest) {
 			for _, replica := range version.Replicas {
-				isComplete := replica.State == Confirmed || replica.State == Listed || replica.State == Retired
-				if isComplete && !yield(replica.Worker) {
+				if replica.isComplete() && !yield(replica.Worker) {
 					return
 				}
 			}

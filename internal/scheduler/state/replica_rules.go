@@ -1,6 +1,10 @@
 package state
 
-import pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+import (
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
 
 // This file holds the transitions of a replica and their preconditions.
 
@@ -55,6 +59,9 @@ func (s *State) assignReplica(version *Version, worker *Worker, replica *Replica
 		return false
 	}
 	switch {
+	case replica == nil && slices.Contains(s.ListLinkHolders(version), worker):
+		s.touchEntry(version, worker)
+		s.addRecord(version, Replica{Worker: worker, State: Assigned, Since: s.transaction.number, isLink: true})
 	case replica == nil && version.Size <= worker.Spec.GetCapacity()-worker.Usage.UsedBytes, replica != nil && replica.State == Retired:
 		s.setReplica(version, worker, Assigned)
 	case replica != nil && replica.State == Assigned && (replica.Reason != reason || replica.Source != source):

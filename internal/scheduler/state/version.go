@@ -84,9 +84,15 @@ type Replica struct {
 	sizeDifference int64
 	// FormerState is the worker's claim of the state before a restore, if that has discarded the version.
 	FormerState pb.ReplicaState
+	// isLink means that another record of the worker is charged for the same file.
+	isLink bool
 }
 
-// GetCopySize returns the bytes that the replica's worker is charged.
+func (r *Replica) isComplete() bool {
+	return r.State == Confirmed || r.State == Listed || r.State == Retired
+}
+
+// GetCopySize returns the bytes that the replica's worker is charged, unless it is a link.
 func (v *Version) GetCopySize(replica *Replica) int64 { return v.Size + replica.sizeDifference }
 
 // IsLive reports whether the version is or may become visible.
@@ -170,6 +176,9 @@ func (s *State) addRecord(version *Version, replica Replica) {
 	}
 	version.Replicas = append(version.Replicas, replica)
 	s.accountRecord(version, &replica, +1)
+	if replica.isLink {
+		worker.addLink(version)
+	}
 }
 
 func (s *State) updateRecord(version *Version, replica *Replica, replicaState pb.ReplicaState) {
@@ -180,6 +189,7 @@ func (s *State) updateRecord(version *Version, replica *Replica, replicaState pb
 
 func (s *State) removeRecord(version *Version, replica *Replica) {
 	worker := replica.Worker
+	s.transferCharge(version, replica)
 	s.accountRecord(version, replica, -1)
 	last := len(worker.Versions) - 1
 	moved := worker.Versions[last]
@@ -192,8 +202,8 @@ func (s *State) removeRecord(version *Version, replica *Replica) {
 }
 
 func (s *State) accountRecord(version *Version, replica *Replica, sign int64) {
-	replica.Worker.Usage.add(replica.State, version.GetCopySize(replica), sign)
-	s.totals.add(replica.State, version.GetCopySize(replica), sign)
+	replica.Worker.Usage.add(replica, version.GetCopySize(replica), sign)
+	s.totals.add(replica, version.GetCopySize(replica), sign)
 	replica.Worker.checksum += uint64(sign) * version.hashEntry(replica.State)
 }
 

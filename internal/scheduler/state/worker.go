@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -18,14 +19,16 @@ const (
 type Usage struct {
 	Bytes [Dropping + 1]int64
 	Count [Dropping + 1]int64
-	// UsedBytes is the charge against capacity: every record at its full size.
+	// UsedBytes is the charge against capacity: every record but a link, at its full size.
 	UsedBytes int64
 }
 
-func (u *Usage) add(replicaState pb.ReplicaState, size, sign int64) {
-	u.Bytes[replicaState] += sign * size
-	u.Count[replicaState] += sign
-	u.UsedBytes += sign * size
+func (u *Usage) add(replica *Replica, size, sign int64) {
+	u.Bytes[replica.State] += sign * size
+	u.Count[replica.State] += sign
+	if !replica.isLink {
+		u.UsedBytes += sign * size
+	}
 }
 
 // ActiveBytes is the size of the replicas that are not on their way out.
@@ -69,6 +72,8 @@ type Worker struct {
 	LastRemoval uint64
 
 	checksum uint64
+	// links holds, by hash, the versions whose record has isLink.
+	links map[[sha256.Size]byte][]*Version
 	// delta collects the current transaction's changes, or is nil.
 	delta *workerDelta
 }

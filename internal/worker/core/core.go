@@ -53,6 +53,8 @@ type Copy struct {
 	Version uint64
 	Size    int64
 	SHA256  string
+	// SharedInode is that of the file if it has several hard links, and otherwise zero.
+	SharedInode uint64
 }
 
 // Partial is an unfinished download on disk.
@@ -103,8 +105,11 @@ type Core struct {
 
 	replicas map[uint64]replica
 	contents contentIndex
-	// usedBytes is the sum of all charges; transientBytes, of patches and of the files
-	// being deleted.
+	// linkCounts holds the number of replicas in each link group.
+	linkCounts    map[uint32]int
+	lastLinkGroup uint32
+	// usedBytes is the sum of all charges, one for each link group; transientBytes, of patches
+	// and of the files being deleted.
 	usedBytes, transientBytes int64
 	reporter                  reporter
 	roots                     btree.Map[uint64, *pb.CopyRoot]
@@ -161,6 +166,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		highestNumber:    config.Number,
 		revocations:      revocationState{committed: config.RevokedNodes, isComplete: config.ClusterID != ""},
 		replicas:         make(map[uint64]replica, len(config.Copies)),
+		linkCounts:       map[uint32]int{},
 		downloads:        map[uint64]*download{},
 		budget:           budget{startedAt: now},
 		contents:         make(contentIndex, 0, len(config.Copies)),
@@ -187,6 +193,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 	for _, held := range c.replicas {
 		c.usedBytes += held.charge
 	}
+	c.loadLinkGroups(config.Copies)
 	c.loadRefusals(config.Refusals, now-config.RefusalsAge)
 	c.startSession(now)
 	return c

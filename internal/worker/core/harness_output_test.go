@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,8 +34,11 @@ func (h *harness) reserveFile(version uint64, size int64) *testFile {
 
 func (h *harness) checkCapacity() {
 	var used int64
+	isCounted := map[*testFile]bool{}
 	for _, file := range h.files {
-		used += file.size + file.patchSize
+		if inode := cmp.Or(file.inode, file); !isCounted[inode] {
+			used, isCounted[inode] = used+file.size+file.patchSize, true
+		}
 	}
 	require.LessOrEqual(h.t, used, h.spec.Capacity, "capacity")
 }
@@ -169,6 +173,11 @@ func (h *harness) ComputeRoot(version uint64) {
 
 func (h *harness) Verify(request VerifyRequest) {
 	h.beginOperation(request.Version)
+	if request.Method == VerifyLink && h.files[request.Bases[0]] != nil {
+		require.Nil(h.t, h.files[request.Version])
+		base := h.files[request.Bases[0]]
+		h.files[request.Version] = &testFile{inode: cmp.Or(base.inode, base)}
+	}
 	file := h.reserveFile(request.Version, request.Order.Chunk.Size)
 	h.verifications = append(h.verifications, request)
 	switch request.Method {

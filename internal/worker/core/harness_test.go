@@ -32,6 +32,8 @@ type testFile struct {
 	size, length           int64
 	patchSize, patchLength int64
 	complete, deleting     bool
+	// inode is the first file of the hard link's inode, or nil if the file is no link.
+	inode *testFile
 }
 
 type transfer struct {
@@ -131,7 +133,7 @@ func (h *harness) startProcess() {
 	for version, file := range h.files {
 		file.deleting, file.patchSize, file.patchLength = false, 0, 0
 		if file.complete {
-			h.config.Copies = append(h.config.Copies, Copy{version, file.size, formatHash(version)})
+			h.config.Copies = append(h.config.Copies, Copy{Version: version, Size: file.size, SHA256: formatHash(version)})
 		} else {
 			file.size = file.length
 			h.config.Partials = append(h.config.Partials, Partial{version, file.length})

@@ -91,8 +91,42 @@ func TestIdenticalCopyIsLinkedUnlessDropping(t *testing.T) {
 		h.measureDownload(2, newOrder(1, baseSize, reasonChange))
 		assert.Equal(t, expected, h.verifications[0].Method, state)
 		assert.Equal(t, expected == VerifyLink, len(h.requests) == 0)
-		assert.EqualValues(t, 2*baseSize, h.core.GetStatus().UsedBytes)
+		assert.Equal(t, map[Method]int64{VerifyLink: baseSize, VerifyDownload: 2 * baseSize}[expected], h.core.GetStatus().UsedBytes)
 	}
+}
+
+func TestLinkedCopiesAreChargedOnce(t *testing.T) {
+	for _, dropOrder := range [][]uint64{{1, 2, 3}, {3, 1, 2}} {
+		h := startHolder(t, baseSize)
+		h.measureDownload(2, newOrder(1, baseSize, reasonChange))
+		h.measureDownload(3, newOrder(1, baseSize, reasonChange))
+		for _, version := range dropOrder {
+			assert.EqualValues(t, baseSize, h.core.GetStatus().UsedBytes)
+			h.setState(version, stateDropping)
+			h.advanceTime(time.Second)
+		}
+		assert.Zero(t, h.core.GetStatus().UsedBytes)
+	}
+}
+
+func TestFailedLinkIsNotDownloadedBeyondCapacity(t *testing.T) {
+	h := startHolder(t, baseSize)
+	h.getVerifyFault = func(VerifyRequest) Fault { return FaultDisk }
+	h.assignOrder(2, newOrder(1, baseSize, reasonChange))
+	h.advanceTime(time.Minute)
+	assert.Len(t, h.verifications, 1)
+	assert.Len(t, h.report.Failures, 1)
+	assert.Empty(t, h.requests)
+	assert.EqualValues(t, baseSize, h.core.GetStatus().UsedBytes)
+}
+
+func TestRestartChargesEachInodeOnce(t *testing.T) {
+	h := newHarness(t, 1<<40, testRate)
+	config := Config{Spec: h.spec}
+	for index, inode := range []uint64{7, 7, 8, 0, 0} {
+		config.Copies = append(config.Copies, Copy{Version: uint64(index + 1), Size: baseSize, SHA256: formatHash(1), SharedInode: inode})
+	}
+	assert.EqualValues(t, 4*baseSize, New(config, h, 0).GetStatus().UsedBytes)
 }
 
 func TestFailedBuildOfWithdrawnPatchDoesNotBlameObject(t *testing.T) {

@@ -126,6 +126,10 @@ func (c *Core) reserveCapacity(d *download, now time.Duration) bool {
 	switch {
 	case held.file == filePartial && held.charge == size:
 		return true
+	case c.canLink(d):
+		held.file = filePartial
+		c.setCharge(&held, size)
+		c.joinLinkGroup(&held, d.bases[0])
 	case excess > c.transientBytes:
 		d.fail(pb.FailureKind_FAILURE_KIND_DISK,
 			fmt.Sprintf("a chunk of %d bytes does not fit: %d bytes of capacity %d are in use", size, c.usedBytes-held.charge, c.spec.Capacity))

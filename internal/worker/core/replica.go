@@ -34,6 +34,8 @@ type replica struct {
 	needsRoot   bool
 	// formerState is that of the last entry outside a restore.
 	formerState pb.ReplicaState
+	// linkGroup is zero unless the file is or was shared; see links.go.
+	linkGroup uint32
 	// difference is the report list that holds the version.
 	difference difference
 }
@@ -45,6 +47,7 @@ func (r replica) matches(chunk *pb.ChunkSpec) bool {
 func (r replica) awaitsDelete() bool { return r.state == stateDropping || r.state == stateCancelling }
 
 func (c *Core) setCharge(held *replica, charge int64) {
+	c.leaveLinkGroup(held)
 	c.usedBytes += charge - held.charge
 	held.charge = charge
 }

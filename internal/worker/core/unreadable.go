@@ -53,6 +53,7 @@ func (c *Core) CopyUnreadable(version uint64, now time.Duration) bool {
 		return false
 	}
 	c.contents.remove(held.fingerprint, version)
+	c.leaveLinkGroup(&held)
 	held.file = fileUnreadable
 	c.reconcile(version, held)
 	c.finishEvent(now)

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
@@ -40,6 +42,15 @@ func (s *Store) LinkCopy(ctx context.Context, build Build) error {
 		return err
 	}
 	return s.publishCopy(described, tree, func() error { return nil }, func(path string) error { return os.Link(pin.Path(), path) })
+}
+
+// GetSharedInode returns the inode of the version's file, or zero unless it is known to have several hard links.
+func (s *Store) GetSharedInode(version uint64) uint64 {
+	var status unix.Stat_t
+	if err := unix.Lstat(s.getPath(chunksDirectory, version), &status); err != nil || status.Nlink < 2 {
+		return 0
+	}
+	return status.Ino
 }
 
 // verifyOnDisk checks every block of the file that Path now names, past the page cache.
