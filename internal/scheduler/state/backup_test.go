@@ -86,11 +86,15 @@ func TestRetentionOfDiscardedCopiesStartsAtTheEndOfTheRestore(t *testing.T) {
 	f := newPopulatedFixture(t)
 	restoreAt(f, encodeBackup(t, f.State), 0)
 	worker := f.AddWorkers(1, 100)[0]
-	f.RunCycle(f.NewOperation(state.OpRecordUnknown, &state.Version{ID: 77, Size: 1}, worker))
-	f.SetSetting("pause_deletions", "false")
 	f.ExpiredNumber = f.Number()
+	for _, id := range []uint64{76, 77} {
+		f.RunCycle(f.NewOperation(state.OpRecordUnknown, &state.Version{ID: id, Size: 1}, worker))
+	}
+	f.SetSetting("pause_deletions", "false")
 	f.AdvanceWatermark()
-	assert.False(t, f.TryCycle(f.NewOperation(state.OpDrop, f.Version(77), worker)), "it is the last copy")
+	assert.False(t, f.TryCycle(f.NewOperation(state.OpDrop, f.Version(76), worker)), "the last snapshot is within its retention")
+	f.ExpiredNumber = f.Number()
+	assert.True(t, f.TryCycle(f.NewOperation(state.OpDrop, f.Version(76), worker)), "the floors may need its space")
 	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
 	assert.False(t, f.TryCycle(f.NewOperation(state.OpDrop, f.Version(77), worker)), "gateways read it until now")
 	f.ExpiredNumber = f.Number()
