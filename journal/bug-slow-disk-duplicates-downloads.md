@@ -6,10 +6,10 @@
 
 **Cause.** An idle worker was assumed to be on time.
 
-**Fix.** A replacement is expected to be late by twice the median overrun of the busy workers. An unfinished download counts up to the silence timeout, so a total stall beyond about three such timeouts still causes replacements. The five tests have their own cycle again.
+**Fix.** A replacement is expected to be late by twice the median overrun of the busy workers. An unfinished download counts up to `repair_delay`. It counts only up to the silence timeout for a last copy, after a reported error, under `origin_budget`, or once a download that was on time has shown that other workers are faster. The five tests have their own cycle again.
 
-**Cost.** If most busy workers hang together, their replacement starts up to 2.5 silence timeouts later: 15 s by default.
+**Cost.** If all busy workers hang together without an error, their replacement starts up to 2.5 repair delays later: 5 minutes by default. With the shorter limit, it is 15 s.
 
-**Tests.** `TestDownloadsThatAreAllLateAreNotReplaced`.
+**Tests.** `TestDownloadsThatAreAllLateAreNotReplaced`, `TestLongStallOfAllDisksDuplicatesNoDownload`.
 
-**Open.** `TestLongStallOfAllDisksDuplicatesNoDownload` is expected to fail. An idle worker shows a stall only once it gets a download, so without the limit, workers that hang together would never be replaced. Most real-time tests still keep their files in memory.
+**Open.** `TestStallOfAllDisksBeyondRepairDelaysDuplicatesNoDownload` is expected to fail. An idle worker's reports are the same whether or not its disk is slow, so without a limit, workers that hang together would never be replaced. A worker whose file operation hangs for 10 s reports a failed disk, and its downloads are replaced at once. A full fix needs a disk probe that the leader can request of an idle worker; it was not attempted.

@@ -115,11 +115,14 @@ func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
 func (p *Planner) serveDemands() {
 	p.balancer.largestBlockedSize = 0
 	for _, reason := range servingOrder {
-		isDeferred := p.step.MassFailure && slices.Contains([]pb.Reason{repair, drain, hot, balance}, reason)
-		if !isDeferred && (reason != balance || !p.settings.IsRebalancePaused()) {
+		if !p.isDeferred(reason) {
 			p.serveQueue(reason)
 		}
 	}
+}
+
+func (p *Planner) isDeferred(reason pb.Reason) bool {
+	return p.step.MassFailure && (reason == repair || reason == drain || reason == hot)
 }
 
 func (p *Planner) serveQueue(reason pb.Reason) {
@@ -233,8 +236,12 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason, freeSeconds float64)
 		if hasAssigned && p.canInterleave(version, reason, freeSeconds) {
 			return demandContinues
 		}
-		r := p.newRequest(task, &c, reason)
-		r.freeSeconds = freeSeconds
+		r := p.newRequest(task, &c, getDownloadReason(reason, &c, c.incoming))
+		r.freeSeconds, r.needsOtherOperator = freeSeconds, reason == operatorDeficit
+		if p.isDeferred(r.reason) {
+			p.backOff(task, "waiting for silent workers to return")
+			return demandEnded
+		}
 		outcome := p.placeReplica(task, &c, &r)
 		if outcome != demandContinues {
 			return outcome

@@ -14,6 +14,8 @@ type request struct {
 	reason            pb.Reason
 	excludedWorkers   []*state.Worker
 	excludedOperators []string
+	// needsOtherOperator means that a replica at one of excludedOperators would be useless.
+	needsOtherOperator bool
 	// Preferences, which hold while some worker meets them: the replica goes to
 	// requiredOperator, and if isHot, to a worker with query capacity left. Unless
 	// acceptsFailing, it goes to none of failedOn, and to no worker that has a penalty
@@ -77,10 +79,11 @@ func (r *request) allows(candidate *node) bool {
 // allowsWorker checks all of them but the disk space.
 func (r *request) allowsWorker(candidate *node) bool {
 	worker := candidate.worker
-	if slices.Contains(r.excludedOperators, worker.Operator) {
+	// A flapping worker's copy counts only until its change is visible.
+	if slices.Contains(r.excludedOperators, worker.Operator) || candidate.connection.isFlapping && r.version.Phase != state.Pending {
 		return false
 	}
-	isFailing := candidate.health.penalty > 0 || slices.Contains(r.failedOn, worker) || candidate.hasLost(r.version)
+	isFailing := candidate.health.penalty > 0 || candidate.connection.isFlapping || slices.Contains(r.failedOn, worker) || candidate.hasLost(r.version)
 	return r.version.FindReplica(worker) == nil && !slices.Contains(r.excludedWorkers, worker) && (r.acceptsFailing || !isFailing)
 }
 
@@ -118,7 +121,7 @@ func (p *Planner) relaxPlacement(r *request) bool {
 			r.requiredOperator = ""
 		case r.isHot:
 			r.isHot = false
-		case len(r.excludedOperators) > 0 && p.canRepeatOperator(r):
+		case len(r.excludedOperators) > 0 && !r.needsOtherOperator && p.canRepeatOperator(r):
 			r.excludedOperators = nil
 		default:
 			return false

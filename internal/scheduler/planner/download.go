@@ -226,6 +226,9 @@ func (p *Planner) pruneDownloads(current *node) {
 
 func (p *Planner) recordCompletion(entry *download) {
 	current := entry.destination
+	if task := p.tasks[entry.version]; task != nil && current.health.overrunSeconds == 0 {
+		p.onTimeSuccessAt, task.hasOnTimeCopy = p.now, true
+	}
 	current.health.recordSuccess(entry, p.now)
 	if entry.isFromOrigin() && (!entry.readsPeer || entry.lastError != "") {
 		p.recordOriginSuccess()

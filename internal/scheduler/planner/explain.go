@@ -65,6 +65,9 @@ func (p *Planner) ExplainWorker(worker *state.Worker) string {
 		if current.hasStartTimedOut && worker.Liveness == state.Alive {
 			return startTimeoutReason
 		}
+		if current.connection.isFlapping && worker.Liveness != state.Dead {
+			return flappingReason
+		}
 		return current.health.describeFailures()
 	}
 	return ""

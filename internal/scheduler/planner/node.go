@@ -46,6 +46,7 @@ type node struct {
 	// startDeadline is zero unless it has been alive since it was last connected; see start_timeout.go.
 	startDeadline    time.Duration
 	hasStartTimedOut bool
+	connection       connectionHistory
 	// hasDeferredAdoption means that a review passed over one of its copies because it lags.
 	hasDeferredAdoption bool
 	// delay is the highest recent Lag.Delay beyond a cycle, which holds until delayUntil.
@@ -130,11 +131,13 @@ func (n *node) updateLoads(model *costModel) {
 		n.loads[reason].aheadSeconds = aheadSeconds
 		aheadSeconds += n.loads[reason].ownSeconds
 	}
+	lowerCount := 0
 	for _, reason := range slices.Backward(servingOrder) {
 		n.loads[reason].delayWeight = delayWeight
-		if delayWeight == 0 {
+		if lowerCount == 0 {
 			n.preemptedSeconds[reason] = 0
 		}
+		lowerCount += n.loads[reason].ownCount
 		if n.loads[reason].ownCount > 0 {
 			delayWeight = max(delayWeight, policies[reason].delayWeight)
 		}
@@ -184,6 +187,7 @@ func (p *Planner) observeAssignment(delta state.WorkerAssignment) {
 		}
 	}
 	p.observeStart(current, 0)
+	p.observeConnection(current)
 	if updated := getCondition(worker); updated != current.condition {
 		current.condition, current.health.completedAt = updated, p.now
 		p.reviewDownloads(current)

@@ -71,7 +71,7 @@ func (p *Planner) isStalledRepair(r *request, cheapest *offer) bool {
 	return r.reason == repair && r.age > stalledRepairDelays*p.settings.RepairDelay.Seconds() && p.isBlocked(r, cheapest)
 }
 
-// findIdleOffer repeats an operator if it must, which a balance move later corrects. It
+// findIdleOffer repeats an operator if it must, which a later repair corrects. It
 // returns fallback if no idle worker can take the replica.
 func (p *Planner) findIdleOffer(r request, fallback offer) offer {
 	r.needsIdleWorker = true
@@ -80,6 +80,9 @@ func (p *Planner) findIdleOffer(r request, fallback offer) offer {
 		cheapest := p.findCheapestOffer(&r)
 		if cheapest.node != nil {
 			return cheapest
+		}
+		if r.needsOtherOperator {
+			break
 		}
 	}
 	return fallback

@@ -57,6 +57,10 @@ type Planner struct {
 	awaitingSpace priorityQueue[uint64, *task]
 	// startTimers holds the nodes by startDeadline.
 	startTimers timerQueue[*node]
+	// flappingTimers holds the flapping nodes by the time at which they would be stable.
+	flappingTimers timerQueue[*node]
+	// massFailureAt is the last step with MassFailure, or zero.
+	massFailureAt time.Duration
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
 	overdueChanges []*state.Worker
 	// confirming holds the replicas that the current step confirms, and adopting the
@@ -71,9 +75,10 @@ type Planner struct {
 	// originSuccessAt is when a download from the origin was last completed.
 	originSuccessAt time.Duration
 	originFailures  originFailures
-	// commonOverrun caches getCommonOverrun for the step commonOverrunStep.
-	commonOverrun     float64
-	commonOverrunStep uint64
+	// onTimeSuccessAt is when a download was last completed without overrun.
+	onTimeSuccessAt time.Duration
+	// commonOverruns caches getCommonOverrun for the current step.
+	commonOverruns map[time.Duration]float64
 	// drawCount seeds the pseudorandom choice of workers.
 	drawCount uint32
 
@@ -122,6 +127,8 @@ type task struct {
 	// replaceAfter delays the replacement of slow downloads, longer each time.
 	replaceAfter     time.Duration
 	replacementCount int
+	// hasOnTimeCopy means that a download of the version was completed without overrun.
+	hasOnTimeCopy bool
 	// shareReleaseCount counts toward maxShareReleases.
 	shareReleaseCount int
 	// moveSource is the worker that a balance move relieves.
@@ -143,9 +150,11 @@ func New(current *state.State, now time.Duration) *Planner {
 		state: current, settings: current.Settings(), now: now,
 		fleet: newFleet(), admission: newAdmission(), hotspots: newHotspots(), balancer: balancer{startedAt: now, inflowAt: now},
 		tasks: map[*state.Version]*task{}, confirming: map[replicaKey]bool{}, adopting: map[replicaKey]bool{},
+		commonOverruns: map[time.Duration]float64{},
 	}
 	for worker := range current.Workers() {
 		p.fleet.markStale(p.fleet.getNode(worker))
+		p.observeConnection(p.fleet.getNode(worker))
 		p.observeStart(p.fleet.getNode(worker), current.GetCommitAge(worker.Incarnation))
 	}
 	for change := range current.PendingChanges() {
@@ -214,6 +223,7 @@ func (p *Planner) ObserveCommit(result *state.Result, now time.Duration) {
 func (p *Planner) Plan(step *Step) {
 	p.step, p.now, p.settings = step, step.Now, p.state.Settings()
 	p.stepCount++
+	clear(p.commonOverruns)
 	p.visitsLeft = maxVisitsPerStep
 	freeBytes := p.fleet.operators.totalFree
 	p.refreshFleet()
@@ -223,6 +233,7 @@ func (p *Planner) Plan(step *Step) {
 	p.collectConfirmations()
 	p.collectLosses()
 	p.expireStarts()
+	p.expireFlapping()
 	if p.state.IsRestoring() {
 		p.reviewVersions()
 		if step.HasInventories && !p.settings.PauseDownloads {

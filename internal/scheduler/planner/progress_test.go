@@ -225,8 +225,12 @@ func TestDownloadsThatAreAllLateAreNotReplaced(t *testing.T) {
 }
 
 func TestLongStallOfAllDisksDuplicatesNoDownload(t *testing.T) {
-	testenv.ExpectFailure(t, "a stalled download was replaced")
 	assertNoReplacementDuringStall(t, 200)
+}
+
+func TestStallOfAllDisksBeyondRepairDelaysDuplicatesNoDownload(t *testing.T) {
+	testenv.ExpectFailure(t, "a stalled download was replaced")
+	assertNoReplacementDuringStall(t, 600)
 }
 
 func assertNoReplacementDuringStall(t *testing.T, cycleCount int) {
@@ -267,6 +271,55 @@ func TestDrainWaitsOneRepairDelayForALaggingOperator(t *testing.T) {
 				return version.FindReplica(sibling) != nil
 			})
 			assert.GreaterOrEqual(t, cycleCount, 10)
+		})
+	}
+}
+
+func TestBalanceMoveEndsUnderAStreamOfCorrections(t *testing.T) {
+	h := newHarness(t)
+	h.addChunks(40, h.AddWorkers(3, 1000*chunkSize))
+	joiner := h.AddWorkers(1, 1000*chunkSize)[0]
+	h.runUntil(200, func() bool { return len(joiner.Versions) > 0 })
+	moved := joiner.Versions[0]
+	for index := range int64(40) {
+		h.putChunks(1000+index, 1, chunkSize)
+		h.runCycles(5)
+	}
+	assert.Contains(t, listWorkers(moved, state.Listed), joiner)
+}
+
+func TestWorkerThatIsMostlyDownIsReplaced(t *testing.T) {
+	for name, test := range map[string]struct {
+		outageCount, upCycles     int
+		isMassFailure, isReplaced bool
+	}{
+		"crash loop":    {outageCount: 8, upCycles: 1, isReplaced: true},
+		"two restarts":  {outageCount: 2, upCycles: 1},
+		"mostly up":     {outageCount: 20, upCycles: 7},
+		"mass failures": {outageCount: 8, upCycles: 1, isMassFailure: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			workers := h.AddWorkers(4, 10*chunkSize)
+			version, restarting := h.addChunks(1, workers)[0], workers[0]
+			for range test.outageCount {
+				h.SetLiveness(restarting, state.Suspect)
+				h.massFailure = test.isMassFailure
+				h.runCycles(6)
+				h.massFailure = false
+				h.restartWithoutInventory(restarting)
+				h.Connect(restarting)
+				h.runCycles(test.upCycles)
+			}
+			if !test.isReplaced {
+				assert.Empty(t, h.assignedCount)
+				return
+			}
+			require.Equal(t, map[pb.Reason]int{pb.Reason_REASON_REPAIR: 1}, h.assignedCount)
+			assert.ElementsMatch(t, workers[1:], listWorkers(version, state.Listed))
+			assert.Contains(t, h.planner.ExplainWorker(restarting), "keeps restarting")
+			h.runCycles(20)
+			assert.Empty(t, h.planner.ExplainWorker(restarting))
 		})
 	}
 }

@@ -37,7 +37,7 @@ func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 func (p *Planner) findRelistingSource(version *state.Version, holders []*state.Worker, destination *node) (source *node) {
 	// The copies of a worker that was quarantined for wrong answers may be damaged.
 	isTrusted := destination.entry.isDestination && destination.worker.QuarantineCount == 0 && !destination.hasLost(version)
-	if !isTrusted || destination.entry.fill >= p.fleet.getMeanFill()*filledRatio {
+	if !isTrusted || destination.connection.isFlapping || destination.entry.fill >= p.fleet.getMeanFill()*filledRatio {
 		return nil
 	}
 	for _, worker := range holders {

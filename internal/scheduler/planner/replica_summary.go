@@ -91,6 +91,7 @@ func (p *Planner) addCopy(c *replicaSummary, version *state.Version, worker *sta
 		if isReporting && worker.IsEligible() {
 			c.holders = append(c.holders, worker)
 		}
+	case p.fleet.getNode(worker).connection.isFlapping:
 	case worker.IsMember():
 		c.holders = append(c.holders, worker)
 	default:
@@ -142,9 +143,26 @@ func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []*state.Wo
 	case count < getTarget(version):
 		return hot
 	case lacksOperators:
-		return balance
+		return operatorDeficit
 	}
 	return noReason
+}
+
+// operatorDeficit means that a version has its target, but repeats an operator. Its queue is served
+// last, because it can hold every chunk, without a destination, for as long as an operator is missing.
+const operatorDeficit = balance
+
+// getDownloadReason returns the priority of the download that meets a deficit. For
+// operatorDeficit, that is the priority which the version would have without its repeated copies.
+func getDownloadReason(deficit pb.Reason, c *replicaSummary, incoming []*state.Worker) pb.Reason {
+	if deficit != operatorDeficit {
+		return deficit
+	}
+	alive := slices.DeleteFunc(slices.Clone(c.holders), func(worker *state.Worker) bool { return worker.Liveness != state.Alive })
+	if len(listOperators(alive, incoming)) < 2 {
+		return lastCopy
+	}
+	return repair
 }
 
 // needsOnlySpare reports whether a pending version has all other replicas placed.

@@ -200,7 +200,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 		switch {
 		case reason == noReason:
 			return
-		case !isEmergency(reason) && (worker.Draining || !addsOperator):
+		case !isEmergency(reason) && (worker.Draining || !addsOperator || version.Phase == state.Visible && p.fleet.getNode(worker).connection.isFlapping):
 			continue
 		case reason != unavailable && p.prefersDownload(version, c, worker):
 			continue
@@ -240,7 +240,7 @@ func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 	// Each download meets the most urgent need that those before it leave.
 	counted := slices.Clone(task.planned)
 	for _, replica := range downloads {
-		if urgency := p.getDeficit(task, c, counted); urgency != noReason && nodeprotocol.Precedes(urgency, replica.Reason) {
+		if urgency := getDownloadReason(p.getDeficit(task, c, counted), c, counted); urgency != noReason && nodeprotocol.Precedes(urgency, replica.Reason) {
 			p.emit(task, state.OpAssign, replica.Worker, urgency).SourceWorker = replica.Source
 		}
 		counted = append(counted, replica.Worker)

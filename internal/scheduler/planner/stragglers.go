@@ -126,6 +126,7 @@ func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *dow
 	}
 	c.incoming = removeWorker(c.incoming, current.worker)
 	r := p.newRequest(task, &c, entry.reason)
+	r.needsOtherOperator = p.getDeficit(task, &c, c.incoming) == operatorDeficit
 	r.inheritsOriginShare = current.isUnderperforming() && p.canReleaseOriginShare(task, entry)
 	if current.health.penalty > 0 {
 		p.relaxPlacement(&r)
@@ -142,35 +143,47 @@ func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *dow
 	}
 	if current.health.overrunSeconds > 0 {
 		// An idle worker has shown no overrun only because it has had no download.
-		replacement.wait += overrunSpread * p.getCommonOverrun()
+		replacement.wait += overrunSpread * p.getCommonOverrun(p.getStallLimit(task, entry))
 	}
 	isSooner := minReplacementGain*replacement.getFinishTime()+model.slackSeconds < remainingSeconds
 	return isSooner && replacement.cost+wastePrice < remainingSeconds+p.getPlacementPrice(&r, current, entry.isLocal)
 }
 
+// getStallLimit returns how long a stall of the late download may be one of all workers. That is
+// repair_delay, unless a download without overrun has shown otherwise. A disk that hangs reports an error sooner.
+func (p *Planner) getStallLimit(task *task, entry *download) time.Duration {
+	lateAt := p.now - convertSeconds(entry.destination.health.overrunSeconds)
+	// Under origin_budget, it would keep its share from other downloads.
+	canWait := !isEmergency(entry.reason) && p.settings.OriginBudget == 0
+	if !canWait || entry.lastError != "" || task.hasOnTimeCopy || p.onTimeSuccessAt > lateAt {
+		return p.settings.SilenceTimeout()
+	}
+	return max(p.settings.SilenceTimeout(), p.settings.RepairDelay)
+}
+
 // getCommonOverrun returns the median overrun of the workers that have a download, or have just
 // completed one. It is positive if most are late, as on a shared disk or with a slow origin.
-// An unfinished download counts up to the silence timeout, so workers that hang together are replaced too.
-func (p *Planner) getCommonOverrun() float64 {
-	if p.commonOverrunStep == p.stepCount {
-		return p.commonOverrun
+// An unfinished download counts up to stallLimit, so workers that hang together are replaced too.
+func (p *Planner) getCommonOverrun(stallLimit time.Duration) float64 {
+	if cached, found := p.commonOverruns[stallLimit]; found {
+		return cached
 	}
 	timeout := p.settings.SilenceTimeout()
 	var overruns []float64
 	for _, current := range p.fleet.nodes {
 		h := &current.health
-		overrun := min(h.overrunSeconds, timeout.Seconds())
+		overrun := min(h.overrunSeconds, stallLimit.Seconds())
 		if h.succeededAt != 0 && p.now-h.succeededAt < timeout {
 			overruns = append(overruns, max(overrun, h.lastOverrunSeconds))
 		} else if overrun > 0 {
 			overruns = append(overruns, overrun)
 		}
 	}
-	p.commonOverrunStep, p.commonOverrun = p.stepCount, 0
+	p.commonOverruns[stallLimit] = 0
 	if slices.Sort(overruns); len(overruns) > 1 {
-		p.commonOverrun = overruns[(len(overruns)-1)/2]
+		p.commonOverruns[stallLimit] = overruns[(len(overruns)-1)/2]
 	}
-	return p.commonOverrun
+	return p.commonOverruns[stallLimit]
 }
 
 // cancelStragglers is called once their replacements are assigned. It keeps those that
