@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
 	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file tells the core which copies are missing, unreadable, or readable again.
@@ -88,7 +90,7 @@ func (w *worker) discardReplaceableCopies(unreadable []chunkstore.Verdict) {
 	w.sourcesCheckedAt = time.Now()
 }
 
-// isReplaceable reports whether the version has left the catalog, or has its floor on other workers.
+// isReplaceable reports whether the version has left the catalog, or has its floor on other, unquarantined workers.
 // The origin does not count, because only a download shows that its object is intact.
 // With isBlockingRepair, no download fits beside held, and this worker may be needed for the floor's last replica.
 func (f *fetcher) isReplaceable(ctx context.Context, held chunkstore.Copy, isBlockingRepair bool) bool {
@@ -100,5 +102,6 @@ func (f *fetcher) isReplaceable(ctx context.Context, held chunkstore.Copy, isBlo
 	if isBlockingRepair {
 		requiredCount--
 	}
-	return requiredCount > 0 && len(f.listPeers(holders)) >= requiredCount
+	trusted := slices.DeleteFunc(f.listPeers(holders), (*pb.RoutingWorker).GetQuarantined)
+	return requiredCount > 0 && len(trusted) >= requiredCount
 }

@@ -131,7 +131,9 @@ func TestUnreadableCopyIsDeletedOnlyAtItsFloor(t *testing.T) {
 	w.waitUntilAbsent(1)
 	isDeleted := func() bool { _, err := os.Lstat(w.getPath("chunks", 1)); return err != nil }
 	require.Never(t, isDeleted, 2*reviewInterval, 10*time.Millisecond)
-	f.scheduler.commitChange(func() { f.scheduler.replicaFloor = 1 })
+	f.scheduler.commitChange(func() { f.scheduler.replicaFloor, f.scheduler.quarantinedName = 1, "beta" })
+	require.Never(t, isDeleted, f.scheduler.settings.SilenceTimeout()+2*reviewInterval, 10*time.Millisecond, "the other holder is quarantined")
+	f.scheduler.commitChange(func() { f.scheduler.quarantinedName = "" })
 	w.waitUntil(isDeleted)
 }
 

@@ -46,6 +46,8 @@ type scriptedScheduler struct {
 	presignedURL string
 	sourcesError error
 	replicaFloor uint32
+	// quarantinedName is a worker that GetChunkSources lists as quarantined.
+	quarantinedName string
 	// isRegistrationBlocked withholds assignments, but not heartbeats.
 	isRegistrationBlocked bool
 }
@@ -174,7 +176,7 @@ func (s *scriptedScheduler) GetChunkSources(_ context.Context, request *pb.GetCh
 	response := &pb.GetChunkSourcesResponse{Url: cmp.Or(s.presignedURL, chunk.GetUrl()), PatchUrl: chunk.GetPatch().GetUrl(), ReplicaFloor: s.replicaFloor}
 	for name, record := range s.workers {
 		if record.entries[request.Version].GetState() == stateListed {
-			response.Peers = append(response.Peers, &pb.RoutingWorker{Name: name, Address: record.spec.Address})
+			response.Peers = append(response.Peers, &pb.RoutingWorker{Name: name, Address: record.spec.Address, Quarantined: name == s.quarantinedName})
 		}
 	}
 	return response, nil
