@@ -565,9 +565,11 @@ type Call struct {
 	// If not empty, another cluster refuses the command.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// If not zero, the command is refused unless this is GetSettingsResponse.last_call.
-	PreviousCall  uint64 `protobuf:"fixed64,5,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PreviousCall uint64 `protobuf:"fixed64,5,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
+	// If the cluster has had no change yet, its change IDs start above this one.
+	ChangeIdOffset uint64 `protobuf:"varint,6,opt,name=change_id_offset,json=changeIdOffset,proto3" json:"change_id_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -631,6 +633,13 @@ func (x *Call) GetClusterId() string {
 func (x *Call) GetPreviousCall() uint64 {
 	if x != nil {
 		return x.PreviousCall
+	}
+	return 0
+}
+
+func (x *Call) GetChangeIdOffset() uint64 {
+	if x != nil {
+		return x.ChangeIdOffset
 	}
 	return 0
 }
@@ -2063,7 +2072,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x121\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03B\x04\x88\xb5\x18\x02R\x10unixMilliseconds\x12-\n" +
 	"\x04call\x18\x14 \x01(\v2\x13.chunksched.v1.CallB\x04\x88\xb5\x18\x03R\x04callB\t\n" +
-	"\acommand\"\xa4\x01\n" +
+	"\acommand\"\xce\x01\n" +
 	"\x04Call\x12\x1f\n" +
 	"\vreceipt_key\x18\x01 \x01(\fR\n" +
 	"receiptKey\x12!\n" +
@@ -2071,7 +2080,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12#\n" +
-	"\rprevious_call\x18\x05 \x01(\x06R\fpreviousCall\"^\n" +
+	"\rprevious_call\x18\x05 \x01(\x06R\fpreviousCall\x12(\n" +
+	"\x10change_id_offset\x18\x06 \x01(\x04R\x0echangeIdOffset\"^\n" +
 	"\vCallOutcome\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12\x18\n" +

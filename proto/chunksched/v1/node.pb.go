@@ -3050,8 +3050,10 @@ type ObjectReport struct {
 	ContentsWrong bool `protobuf:"varint,6,opt,name=contents_wrong,json=contentsWrong,proto3" json:"contents_wrong,omitempty"`
 	// The check has included those that a worker makes of the format.
 	FormatValidated bool `protobuf:"varint,10,opt,name=format_validated,json=formatValidated,proto3" json:"format_validated,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The object seems to be missing, but no other object shows that its origin works.
+	Inconclusive  bool `protobuf:"varint,20,opt,name=inconclusive,proto3" json:"inconclusive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectReport) Reset() {
@@ -3129,6 +3131,13 @@ func (x *ObjectReport) GetContentsWrong() bool {
 func (x *ObjectReport) GetFormatValidated() bool {
 	if x != nil {
 		return x.FormatValidated
+	}
+	return false
+}
+
+func (x *ObjectReport) GetInconclusive() bool {
+	if x != nil {
+		return x.Inconclusive
 	}
 	return false
 }
@@ -3763,7 +3772,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x04 \x01(\bR\n" +
 	"overloaded\x125\n" +
-	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\x8a\x02\n" +
+	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xae\x02\n" +
 	"\fObjectReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\x12\x14\n" +
@@ -3772,7 +3781,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12%\n" +
 	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\x12)\n" +
 	"\x10format_validated\x18\n" +
-	" \x01(\bR\x0fformatValidated\"\xdf\x05\n" +
+	" \x01(\bR\x0fformatValidated\x12\"\n" +
+	"\finconclusive\x18\x14 \x01(\bR\finconclusive\"\xdf\x05\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
