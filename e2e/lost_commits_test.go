@@ -9,9 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOldSchedulerDisksStopPublicationUntilTheLossIsAccepted(t *testing.T) {
-	w := newWorkspace(t)
-	dev := w.startDev("--workers", "3", "--gateways", "1")
+// startWithOldDiskCopies publishes revision 0, and then copies the schedulers' disks.
+func (w workspace) startWithOldDiskCopies() (dev *devCluster, restoreOldDisks func()) {
+	t := w.t
+	dev = w.startDev("--workers", "3", "--gateways", "1")
 	w.runCommand("dataset create events")
 	w.putRows(1000, 0)
 	schedulers := dev.listNodes("scheduler")
@@ -28,11 +29,19 @@ func TestOldSchedulerDisksStopPublicationUntilTheLossIsAccepted(t *testing.T) {
 	restartSchedulers(func(directory string) {
 		require.NoError(t, exec.Command("cp", "-a", directory, directory+".old").Run())
 	})
+	return dev, func() {
+		restartSchedulers(func(directory string) {
+			require.NoError(t, os.RemoveAll(directory))
+			require.NoError(t, os.Rename(directory+".old", directory))
+		})
+	}
+}
+
+func TestOldSchedulerDisksStopPublicationUntilTheLossIsAccepted(t *testing.T) {
+	w := newWorkspace(t)
+	dev, restoreOldDisks := w.startWithOldDiskCopies()
 	lostSnapshot := w.putRows(1000, 1)
-	restartSchedulers(func(directory string) {
-		require.NoError(t, os.RemoveAll(directory))
-		require.NoError(t, os.Rename(directory+".old", directory))
-	})
+	restoreOldDisks()
 	waitUntil(t, "status names the loss", func() bool { return strings.Contains(w.runCommand("status"), "publication has stopped") })
 	require.Contains(t, w.runFailingCommand("dataset create other"), "accept the loss")
 	requireRevision(t, dev.listNodes("gateway")[0], 1)
@@ -42,4 +51,18 @@ func TestOldSchedulerDisksStopPublicationUntilTheLossIsAccepted(t *testing.T) {
 	waitUntil(t, "the restore ends", func() bool { return !w.getStatus().Restoring })
 	require.Greater(t, w.putRows(1000, 2), lostSnapshot)
 	requireRevision(t, dev.listNodes("gateway")[0], 2)
+}
+
+func TestOldSchedulerDisksReuseNoVersionIDWithoutAWitness(t *testing.T) {
+	w := newWorkspace(t)
+	dev, restoreOldDisks := w.startWithOldDiskCopies()
+	lostSnapshot, lostVersion := w.putRows(1000, 1), w.listChunks()[0].Version
+	gateway := dev.listNodes("gateway")[0]
+	killNode(t, gateway)
+	restoreOldDisks()
+	w.startNode(&gateway)
+	waitUntilNodeIsReady(t, gateway)
+	require.Greater(t, w.putRows(1000, 2), lostSnapshot)
+	require.NotEqual(t, lostVersion, w.listChunks()[0].Version)
+	requireRevision(t, gateway, 2)
 }

@@ -31,8 +31,12 @@ func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*stat
 	}
 	s.mutex.Lock()
 	s.stampCommand(command)
-	awaitsGateways := s.core.AwaitsGateways()
+	isLeader, awaitsGateways := s.leadership != nil, s.core.AwaitsGateways()
 	s.mutex.Unlock()
+	if !isLeader {
+		// The node accepts proposals just before the core learns of its term.
+		return nil, consensus.ErrNotLeader
+	}
 	if awaitsGateways && command.GetSubmitChanges() != nil {
 		return nil, state.Errorf(state.Unavailable, "after an outage, the leader is waiting for the gateways' reports")
 	}

@@ -194,7 +194,8 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.timeline.resetSamples(s.machine.State(), s.startTime)
 	s.core = schedulercore.New(schedulercore.Config{
 		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: time.Now,
-		HasSeenDivergence:       func() bool { return s.node.HasSeenDivergence() },
+		HasDifferingPeer:        func() bool { return s.node.HasDifferingPeer() },
+		MayHaveLostCommits:      func() bool { return s.node.MayHaveLostCommits() },
 		GetCommonCommandVersion: func() uint32 { return s.node.GetCommonCommandVersion() },
 	}, s.machine, s, 0)
 	return s, nil

@@ -54,7 +54,7 @@ type agreement struct {
 	disputedAt time.Time
 	// lastSettledDispute is the highest disputed index at which a peer has confirmed this node's state.
 	lastSettledDispute uint64
-	hasSeenMismatch    atomic.Bool
+	hasMismatch        atomic.Bool
 }
 
 func newAgreement(config *Config) *agreement {
@@ -88,12 +88,11 @@ func (n *Node) compareDigest(comparison *peerComparison, digest stateDigest) {
 		comparison.lastMatch, comparison.firstMismatch = max(comparison.lastMatch, digest.Index), 0
 	case own.Value != digest.Value && comparison.firstMismatch == 0:
 		comparison.lastMatch, comparison.firstMismatch = 0, digest.Index
-		n.agreement.hasSeenMismatch.Store(true)
 	}
 }
 
-// HasSeenDivergence reports whether a peer's state has differed from this node's since Open.
-func (n *Node) HasSeenDivergence() bool { return n.agreement.hasSeenMismatch.Load() }
+// HasDifferingPeer reports whether a peer's state differed from this node's at their last comparison.
+func (n *Node) HasDifferingPeer() bool { return n.agreement.hasMismatch.Load() }
 
 // hasIncomparableLeader reports whether the leader runs a release whose digest this node cannot use.
 func (n *Node) hasIncomparableLeader() bool {
@@ -145,6 +144,7 @@ func (n *Node) updateDivergence() {
 			mismatchCount++
 		}
 	}
+	a.hasMismatch.Store(mismatchCount > 0)
 	if leader := a.peers[a.differingLeader]; leader != nil && leader.lastMatch > a.differingIndex {
 		a.differingLeader = ""
 	}

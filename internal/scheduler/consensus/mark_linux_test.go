@@ -98,6 +98,22 @@ func TestRevertedMachineLosesNoEntry(t *testing.T) {
 	})
 }
 
+func TestCommitsMayBeLostOnlyAfterTwoUnprovenStarts(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, _, _ := c.startAllWithMarks()
+		require.False(t, leader.MayHaveLostCommits())
+		for rebootCount := range len(testNames) + 1 {
+			for _, name := range testNames[:rebootCount] {
+				c.reboot(name)
+			}
+			c.stop(testNames[:2]...)
+			c.start(testNames[:max(rebootCount, 2)]...)
+			time.Sleep(settleTime)
+			require.Equal(t, rebootCount >= 2, c.waitForLeader(testNames...).MayHaveLostCommits(), rebootCount)
+		}
+	})
+}
+
 func TestMarkIsVoidAfterTheNameRanOnAnotherDisk(t *testing.T) {
 	runCluster(t, func(_ *testing.T, c *testCluster) {
 		holder, moved, lagging := c.startAllWithMarks()

@@ -62,6 +62,8 @@ type recovery struct {
 	incarnation incarnation
 	// hasProof means that the disk has lost nothing: a peer confirmed the mark, or an administrator vouched.
 	hasProof bool
+	// isMarkConfirmed is the first kind of proof, which cannot be mistaken.
+	isMarkConfirmed bool
 	// positions holds the lowest position that each peer has reported. Any one
 	// answer is sufficient for safety, and a higher one may name entries that the
 	// peer has since lost, which no candidate could ever match.
@@ -119,6 +121,14 @@ func (r *recovery) isDiskProven() bool {
 	return r.hasProof
 }
 
+// mayHaveLostEntries is false after a confirmed mark, and at the bootstrap, when all logs had only the membership entry.
+func (r *recovery) mayHaveLostEntries() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	isBootstrap := isClosed(r.answered) && r.readyAfter.Index <= 1
+	return !r.isMarkConfirmed && !isBootstrap
+}
+
 // recordAnswer handles the answer to a query that announced the incarnation sent.
 func (r *recovery) recordAnswer(sent incarnation, answer *nodeStatus) {
 	r.mutex.Lock()
@@ -138,7 +148,7 @@ func (r *recovery) recordAnswer(sent incarnation, answer *nodeStatus) {
 	}
 	r.highestTerm = max(r.highestTerm, answer.Term, answer.Last.Term)
 	if r.incarnation.IsUnconfirmed && answer.confirmsIncarnation(r.name, sent.ID) {
-		r.incarnation.IsUnconfirmed, r.hasProof = false, true
+		r.incarnation.IsUnconfirmed, r.hasProof, r.isMarkConfirmed = false, true, true
 	}
 	haveBothAnswered := len(r.positions) == memberCount-1
 	switch {

@@ -62,6 +62,8 @@ type nodeStatus struct {
 	Remedy           string            `json:"remedy"`
 	NeedsBothPeers   bool              `json:"needs_both_peers"`
 	Digest           stateDigest       `json:"digest"`
+	// IsDiskComplete means that the process is known to have started with every entry that its name had stored.
+	IsDiskComplete bool `json:"is_disk_complete"`
 }
 
 // confirmsIncarnation reports whether id is the latest incarnation of name. A node that may
@@ -82,6 +84,7 @@ func (n *Node) buildStatus() *nodeStatus {
 	if n.agreement.getDifferingLeader() == "" {
 		status.Digest = n.agreement.getNewestDigest()
 	}
+	status.IsDiskComplete = !n.recovery.mayHaveLostEntries()
 	status.DiskLatency, _ = n.store.disk.getLatency()
 	_, status.CallLatency = n.calls.getLatencies()
 	return status
@@ -153,6 +156,15 @@ func (n *Node) GetCommonCommandVersion() uint32 {
 		version = min(version, p.commandVersion.Load())
 	}
 	return version
+}
+
+// MayHaveLostCommits reports whether two members may have started with empty or old disks, without a query.
+func (n *Node) MayHaveLostCommits() bool {
+	statuses := []*nodeStatus{n.buildStatus()}
+	for _, p := range n.peers {
+		statuses = append(statuses, p.getStatus())
+	}
+	return len(slices.DeleteFunc(statuses, func(status *nodeStatus) bool { return status != nil && status.IsDiskComplete })) > 1
 }
 
 func (n *Node) getState() MemberState {

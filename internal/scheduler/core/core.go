@@ -79,8 +79,11 @@ type Config struct {
 	// GetCommonCommandVersion returns the newest command version that every scheduler
 	// applies. Nil means that all run this release.
 	GetCommonCommandVersion func() uint32
-	// HasSeenDivergence reports whether a scheduler's state has differed from this one's. It may be nil.
-	HasSeenDivergence func() bool
+	// HasDifferingPeer reports whether another scheduler's state differs from this one's. It may be nil.
+	HasDifferingPeer func() bool
+	// MayHaveLostCommits reports whether two schedulers have started without proof of their disks.
+	// It may be nil, and otherwise needs ReadWallClock.
+	MayHaveLostCommits func() bool
 	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
 	ReadWallClock func() time.Time
 	// NewPlanner is called at the start of each term. Nil selects planner.New.
@@ -101,6 +104,8 @@ type Core struct {
 	timers *pb.LeaderTimers
 	// A term that starts after lossCheckDueAt follows an outage; see lost_commits.go.
 	lossCheckDueAt time.Duration
+	// isLossCheckRunning is awaits_gateways of the last barrier.
+	isLossCheckRunning bool
 
 	runningChecks     runningChecks
 	runningAuditCount int
@@ -144,6 +149,10 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 
 // Committed handles a command that the machine has just applied.
 func (c *Core) Committed(commit *Commit, now time.Duration) {
+	if barrier := commit.Command.GetBarrier(); barrier != nil {
+		c.isLossCheckRunning = barrier.GetAwaitsGateways()
+		c.discardDisputedChecksums()
+	}
 	if commit.Delta != nil {
 		c.commitTimes.Record(c.state.Number(), now)
 		// Workers need the ages up to the horizon of a workerapi.StaleQuery.

@@ -82,7 +82,7 @@ func (c *Core) synchronizeGateway(stream *gatewayStream) {
 	if c.state.IsRestoring() || c.state.HasLostCommits() || c.state.Number() < stream.applied || c.closeOutdatedGateway(stream) {
 		return
 	}
-	if c.isLostSnapshot(stream.applied, stream.appliedChecksum) {
+	if c.state.IsSkippedNumber(stream.applied) || c.isLostSnapshot(stream.applied, stream.appliedChecksum) {
 		return
 	}
 	stream.isSynchronized = true

@@ -25,6 +25,8 @@ type harness struct {
 	core    *schedulercore.Core
 	machine *schedulercore.Machine
 	now     time.Duration
+	// These are the answers of consensus after restartFromCheckpoint.
+	mayHaveLostCommits, hasDifferingPeer bool
 	// isPartitioned holds proposals back.
 	isPartitioned bool
 	proposals     []*pb.Command
@@ -139,7 +141,10 @@ func (h *harness) restartFromCheckpoint() {
 	restored, err := state.Decode(&content)
 	require.NoError(h.t, err)
 	h.machine, h.proposals, h.checks, h.audits = schedulercore.NewMachine(restored), nil, nil, nil
-	h.core = schedulercore.New(schedulercore.Config{Session: 1, ReadWallClock: h.readWallClock}, h.machine, h, h.now)
+	h.core = schedulercore.New(schedulercore.Config{
+		Session: 1, ReadWallClock: h.readWallClock,
+		MayHaveLostCommits: func() bool { return h.mayHaveLostCommits }, HasDifferingPeer: func() bool { return h.hasDifferingPeer },
+	}, h.machine, h, h.now)
 	h.core.BecomeLeader(1, h.now)
 	for index := range h.workers {
 		h.openWorkerStream(index)

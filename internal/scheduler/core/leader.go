@@ -143,8 +143,7 @@ func advanceDeadline(deadline, period, now time.Duration) time.Duration {
 
 func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 	barrier := &pb.Barrier{Periodic: isPeriodic, FirstOfTerm: l.barrierCount == 0}
-	barrier.AwaitsGateways, barrier.GatewayNumber, barrier.GatewayDiffers = l.loss.awaitsGateways, l.loss.gatewayNumber, l.loss.gatewayDiffers
-	l.loss.gatewayNumber, l.loss.gatewayDiffers = 0, false
+	l.commitLossCheck(barrier)
 	l.barrierCount++
 	l.extraBarrierAt = timeline.Never
 	if isPeriodic {

@@ -1,13 +1,14 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -86,8 +87,54 @@ func TestLateGatewayRevealsALostCommitByItsChecksum(t *testing.T) {
 }
 
 func TestNoVersionIDIsReusedWhileTheOnlyWitnessIsAbsent(t *testing.T) {
-	testenv.ExpectFailure(t, "the leader accepts changes")
-	h, _ := restartWithStartingGateway(t)
-	h.runFor(time.Minute)
-	assert.True(t, h.core.AwaitsGateways(), "the leader accepts changes")
+	const lostCount = 1_000_000
+	for _, commandVersion := range []uint32{2, 3} {
+		h := newHarnessAtVersion(t, 3, &commandVersion)
+		keptNumber := h.commitNumber()
+		h.reportFromGateway(gatewayStream, "running", keptNumber)
+		h.mayHaveLostCommits, h.workers[0].applied, h.workers[0].lastAssignment = true, keptNumber+1, nil
+		h.restartFromCheckpoint()
+		h.runFor(2 * time.Second)
+		require.True(t, h.core.AwaitsGateways())
+		require.Nil(t, h.workers[0].lastAssignment, "a gateway may route by the lost assignment")
+		h.runFor(time.Minute)
+		require.False(t, h.core.AwaitsGateways())
+		require.NotNil(t, h.workers[0].lastAssignment)
+		assert.Greater(t, h.machine.State().LastVersion(), uint64(lostCount))
+		assert.Greater(t, h.machine.State().Number(), keptNumber+lostCount)
+
+		// The witness needs no checksum, and may return after another restart.
+		h.restartFromCheckpoint()
+		h.reportFromGateway(gatewayStream+1, "lagging", keptNumber)
+		require.Empty(t, h.getStatus().GetLostCommits())
+		h.fullSnapshots = nil
+		h.reportFromGateway(gatewayStream, "running", keptNumber+1)
+		assert.NotEmpty(t, h.getStatus().GetLostCommits())
+		assert.Empty(t, h.fullSnapshots)
+	}
+}
+
+func TestSkippedNumbersDoNotHideALostRestore(t *testing.T) {
+	h := newHarness(t, 3)
+	h.apply(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{SkipUnixMilliseconds: restoreTime.Add(time.Hour).UnixMilli()}}})
+	h.reportFromGateway(gatewayStream, "running", 1<<nodeprotocol.EpochShift+nodeprotocol.ComputeRestoredCounter(restoreTime.UnixMilli()))
+	assert.NotEmpty(t, h.getStatus().GetLostCommits())
+}
+
+func TestDivergenceExcusesOnlyTheSnapshotsBeforeItsEnd(t *testing.T) {
+	h := newHarness(t, 3)
+	h.restartFromCheckpoint()
+	h.hasDifferingPeer = true
+	disputedNumber := h.commitNumber()
+	h.runFor(5 * time.Second)
+	h.hasDifferingPeer = false
+	for index, number := range []uint64{disputedNumber, h.commitNumber()} {
+		stream := schedulercore.StreamID(gatewayStream + index)
+		require.NoError(t, h.core.OpenGatewayStream(stream, fmt.Sprint("gateway-", index), newHello(number), h.now))
+		for sequence := range uint64(3) {
+			h.core.ReceiveGatewayReport(stream, &pb.GatewayReport{Sequence: sequence, Applied: number, AppliedChecksum: 1}, h.now)
+			h.runFor(2 * time.Second)
+		}
+		assert.Equal(t, number != disputedNumber, h.getStatus().GetLostCommits() != "")
+	}
 }

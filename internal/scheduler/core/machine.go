@@ -106,7 +106,10 @@ func (m *Machine) advance(delta *pb.SnapshotDelta) {
 		panic(fmt.Sprintf("commit %d gives an invalid routing snapshot: %v", delta.GetNumber(), err))
 	}
 	m.routing = next
-	m.checksums[next.Number()%checksumCount] = numberedChecksum{next.Number(), next.Checksum()}
+	// Before version 3, a gateway can get its snapshot from a scheduler that has diverged unnoticed.
+	if m.state.HasVersion3() {
+		m.checksums[next.Number()%checksumCount] = numberedChecksum{next.Number(), next.Checksum()}
+	}
 }
 
 // findDeltas returns the deltas that follow number, if they are all kept.

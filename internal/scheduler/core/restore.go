@@ -76,7 +76,7 @@ func (l *leader) observeAbandonedWorker(report *pb.WorkerReport) {
 }
 
 func (l *leader) isAbandoned(number uint64) bool {
-	return l.state.HasVersion3() && nodeprotocol.IsAbandoned(number, l.state.Number()) && nodeprotocol.GetEpoch(number) < l.restore.firstEpoch+maxEpochIncrease
+	return l.state.HasVersion3() && l.state.IsAbandonedNumber(number) && nodeprotocol.GetEpoch(number) < l.restore.firstEpoch+maxEpochIncrease
 }
 
 // getMinWitnessCount is lower only in a fleet of one operator.

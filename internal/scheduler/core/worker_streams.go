@@ -107,7 +107,7 @@ func validateWorkerReport(report *pb.WorkerReport) error {
 // registered, or tells the worker that it no longer is.
 func (c *Core) synchronizeWorker(stream *workerStream, now time.Duration) {
 	stream.isSynchronized = false
-	if stream.session == 0 || stream.isUnregistered || c.state.Number() < max(stream.applied, stream.incarnation) {
+	if stream.session == 0 || stream.isUnregistered || c.state.Number() < max(stream.applied, stream.incarnation) || c.mayServeLostSnapshot(stream.applied) {
 		return
 	}
 	worker := c.state.WorkerByName(stream.name)

@@ -138,6 +138,9 @@ func (s *State) applyBarrier(barrier *pb.Barrier) {
 	if barrier.GetGateways() != nil {
 		s.setGateways(barrier.GetGateways().GetNames())
 	}
+	if barrier.GetSkipUnixMilliseconds() != 0 {
+		s.skipNumbers(barrier.GetSkipUnixMilliseconds())
+	}
 }
 
 func (s *State) applyUpdateSettings(values *pb.Settings) error {

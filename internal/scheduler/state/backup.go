@@ -63,7 +63,7 @@ func (s *State) markMissingObjects(missingVersions []uint64) {
 // raiseEpoch moves above a number that a node has from another history.
 func (s *State) raiseEpoch(reported uint64) bool {
 	epoch, number := nodeprotocol.GetEpoch(reported)+1, s.transaction.number
-	isAllowed := s.restoring || s.HasVersion3() && nodeprotocol.IsAbandoned(reported, number)
+	isAllowed := s.restoring || s.HasVersion3() && s.IsAbandonedNumber(reported)
 	if !isAllowed || epoch <= nodeprotocol.GetEpoch(number) || epoch > maxEpoch {
 		return false
 	}

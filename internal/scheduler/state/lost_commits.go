@@ -2,7 +2,9 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -25,11 +27,49 @@ func (s *State) DescribeLostCommits() string {
 // checkLostCommits records the evidence of a barrier, and then refuses every command but a revocation.
 // A staged change is refused at its last entry, which has the key of its receipt.
 func (s *State) checkLostCommits(command *pb.Command) error {
-	if number := command.GetBarrier().GetGatewayNumber(); (number > s.number || command.GetBarrier().GetGatewayDiffers()) && !s.restoring {
+	if number := command.GetBarrier().GetGatewayNumber(); (number > s.number || s.IsSkippedNumber(number) || command.GetBarrier().GetGatewayDiffers()) && !s.restoring {
 		s.lostNumber = max(s.lostNumber, number)
 	}
 	if s.HasLostCommits() && command.GetRevokeNode() == nil && command.GetBarrier() == nil && command.GetStageChunks() == nil {
 		return Errorf(Conflict, "%s", s.DescribeLostCommits())
 	}
 	return nil
+}
+
+// skipNumbers continues above every number and ID that lost commits can have used. Unlike
+// a restore it keeps the epoch and the history, because usually nothing is lost.
+func (s *State) skipNumbers(unixMilliseconds int64) {
+	first := nodeprotocol.GetEpoch(s.number)<<epochShift + nodeprotocol.ComputeRestoredCounter(unixMilliseconds)
+	if first <= s.number {
+		return
+	}
+	s.recordEpochChange(first)
+	s.lastVersion, s.lastChange = max(s.lastVersion, first), max(s.lastChange, first)
+	s.transaction.number, s.transaction.numbered = first, true
+}
+
+// listSkips returns the results of skipNumbers since the last restore.
+func (s *State) listSkips() []*pb.EpochChange {
+	for index, change := range s.epochChanges {
+		if nodeprotocol.GetEpoch(change.GetPreviousNumber()) == nodeprotocol.GetEpoch(s.number) {
+			return s.epochChanges[index:]
+		}
+	}
+	return nil
+}
+
+// IsSkippedNumber reports whether only a lost commit can have had number.
+func (s *State) IsSkippedNumber(number uint64) bool {
+	return slices.ContainsFunc(s.listSkips(), func(skip *pb.EpochChange) bool {
+		return skip.GetPreviousNumber() < number && number < skip.GetFirstNumber()
+	})
+}
+
+// IsAbandonedNumber is nodeprotocol.IsAbandoned for this history. A skip is no restore, so it abandons nothing.
+func (s *State) IsAbandonedNumber(number uint64) bool {
+	current := s.number
+	if skips := s.listSkips(); len(skips) > 0 {
+		current = skips[0].GetPreviousNumber()
+	}
+	return nodeprotocol.IsAbandoned(number, current)
 }
