@@ -105,11 +105,16 @@ type server struct {
 
 // Run runs a scheduler until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) error {
-	listener, err := net.Listen("tcp", config.ListenAddress)
-	if err != nil {
-		return err
+	for {
+		listener, err := net.Listen("tcp", config.ListenAddress)
+		if err != nil {
+			return err
+		}
+		if err = Serve(ctx, listener, config); !errors.Is(err, consensus.ErrReverted) {
+			return err
+		}
+		cmp.Or(config.Logger, slog.Default()).Error("starting again, to recover as from an old disk", "cause", err)
 	}
-	return Serve(ctx, listener, config)
 }
 
 // Serve is Run on an open listener, which it closes.

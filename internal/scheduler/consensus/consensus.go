@@ -120,6 +120,9 @@ type Config struct {
 	SnapshotByteCount int64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+
+	// measureClockOffset replaces the function of that name in tests.
+	measureClockOffset func() time.Duration
 }
 
 func (c *Config) validate() error {

@@ -18,7 +18,7 @@ const (
 )
 
 // database is a Bolt file in the layout of hashicorp/raft-boltdb, which older releases used.
-// Each transaction also stores a checksum as its bucket's sequence number, which that library
+// Each transaction also stores its ID and a checksum as its bucket's sequence number, which that library
 // cannot. Without it, one flipped bit of a page number can select a valid, older copy of the page.
 type database struct{ bolt *bbolt.DB }
 
@@ -31,7 +31,9 @@ func openDatabase(path string) (*database, error) {
 	err = bolt.Update(func(transaction *bbolt.Tx) error {
 		firstName, _ := transaction.Cursor().First()
 		isNew := firstName == nil
-		return errors.Join(openBucket(transaction, entryBucket, isNew), openBucket(transaction, valueBucket, isNew))
+		// Older releases update no sequence number, also when they run after this one.
+		hasChecksums := wasWrittenLast(transaction, entryBucket) || wasWrittenLast(transaction, valueBucket)
+		return errors.Join(openBucket(transaction, entryBucket, isNew, hasChecksums), openBucket(transaction, valueBucket, isNew, hasChecksums))
 	})
 	if err != nil {
 		return nil, errors.Join(err, bolt.Close())
@@ -39,7 +41,17 @@ func openDatabase(path string) (*database, error) {
 	return &database{bolt: bolt}, nil
 }
 
-func openBucket(transaction *bbolt.Tx, name string, isNew bool) error {
+// wasWrittenLast reports whether the previous transaction stored the bucket's checksum.
+func wasWrittenLast(transaction *bbolt.Tx, name string) bool {
+	bucket := transaction.Bucket([]byte(name))
+	return bucket != nil && uint32(bucket.Sequence()>>32) == uint32(transaction.ID()-1)
+}
+
+func storeBucketChecksum(name string, bucket *bbolt.Bucket) error {
+	return bucket.SetSequence(uint64(bucket.Tx().ID())<<32 | uint64(computeBucketChecksum(name, bucket)))
+}
+
+func openBucket(transaction *bbolt.Tx, name string, isNew, hasChecksum bool) error {
 	if isNew {
 		if _, err := transaction.CreateBucket([]byte(name)); err != nil {
 			return err
@@ -49,16 +61,14 @@ func openBucket(transaction *bbolt.Tx, name string, isNew bool) error {
 	if bucket == nil {
 		return fmt.Errorf("%s lacks the bucket %q", logFileName, name)
 	}
-	// Older releases left the sequence number at 0.
-	checksum := computeBucketChecksum(name, bucket)
-	if bucket.Sequence() != 0 && bucket.Sequence() != checksum {
+	if hasChecksum && uint32(bucket.Sequence()) != computeBucketChecksum(name, bucket) {
 		return fmt.Errorf("the bucket %q of %s has a wrong checksum", name, logFileName)
 	}
-	return bucket.SetSequence(checksum)
+	return storeBucketChecksum(name, bucket)
 }
 
 // computeBucketChecksum covers all values, but only the last entry: verifyLog checks those before it.
-func computeBucketChecksum(name string, bucket *bbolt.Bucket) uint64 {
+func computeBucketChecksum(name string, bucket *bbolt.Bucket) uint32 {
 	hash, cursor := crc32.New(checksumTable), bucket.Cursor()
 	key, value := cursor.First()
 	// Last does not return if the transaction has emptied a bucket of several pages.
@@ -69,7 +79,7 @@ func computeBucketChecksum(name string, bucket *bbolt.Bucket) uint64 {
 		hash.Write(key)
 		hash.Write(value)
 	}
-	return uint64(hash.Sum32())
+	return hash.Sum32()
 }
 
 func (d *database) Close() error { return d.bolt.Close() }
@@ -88,7 +98,7 @@ func (d *database) updateBucket(name string, update func(*bbolt.Bucket) error) e
 		if err := update(bucket); err != nil {
 			return err
 		}
-		return bucket.SetSequence(computeBucketChecksum(name, bucket))
+		return storeBucketChecksum(name, bucket)
 	})
 }
 

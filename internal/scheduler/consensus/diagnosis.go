@@ -24,6 +24,8 @@ func (n *Node) DescribeProblem() string {
 		return "it is recovering, and compares its state with that of the leader, which runs an earlier release"
 	case n.isStalled():
 		return "it is blocked or overloaded, and applies no commits"
+	case n.mayBeReverted():
+		return "it takes no part in elections, because " + errClockStepped.Error()
 	}
 	return ""
 }
@@ -39,6 +41,8 @@ func (n *Node) describeRemedy() string {
 		return fmt.Sprintf("repair the disk of %s, or move its data directory to another disk", n.config.Name)
 	case n.isStalled():
 		return "restart " + n.config.Name
+	case n.mayBeReverted():
+		return fmt.Sprintf("restart %s, unless its machine was reverted to a snapshot", n.config.Name)
 	case needsProof && !n.recovery.getEvidence().showsLostData():
 		return fmt.Sprintf("if %s last served from this very disk, and not on a copy, run 'chunksched scheduler vouch --data-dir %s' on its machine", n.config.Name, n.config.Directory)
 	}

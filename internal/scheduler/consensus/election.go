@@ -93,7 +93,7 @@ func (n *Node) answerPreVote(request *raft.RequestPreVoteRequest) *raft.RequestP
 	isEligible := request.Term >= term && !last.isBefore(n.store.getLastPosition()) && n.recovery.allowsCandidate(last)
 	n.election.mutex.Lock()
 	defer n.election.mutex.Unlock()
-	isGranted := isEligible && !n.hasDiskFailed.Load() && n.needsElection()
+	isGranted := isEligible && !n.hasDiskFailed.Load() && !n.mayBeReverted() && n.needsElection()
 	if isGranted && string(request.ID) < n.config.Name {
 		n.election.yieldedAt = time.Now()
 	}
@@ -122,10 +122,16 @@ func (n *Node) requestPreVotes(instance *raft.Raft, voter *peer) {
 // RequestPreVote starts the election itself, because one grant is a majority. From its own requests, Raft only learns newer terms.
 func (t *transport) RequestPreVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
 	sentAt := time.Now()
+	// A status query shows whether either node was reverted, which the next poll could show too late.
+	queryResult := make(chan error, 1)
+	go func() {
+		_, err := t.node.queryPeer(t.node.ctx, t.node.peers[string(id)], t.node.getAddress(string(id)))
+		queryResult <- err
+	}()
 	err := t.campaign(position{Term: request.LastLogTerm, Index: request.LastLogIndex}, func() error {
 		return t.NetworkTransport.RequestPreVote(id, target, request, response)
 	})
-	if err == nil && response.Granted && t.node.claimElection(request.Term, sentAt) {
+	if err == nil && response.Granted && <-queryResult == nil && t.node.claimElection(request.Term, sentAt) {
 		t.becomeCandidate()
 	}
 	response.Granted = false

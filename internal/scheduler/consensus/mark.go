@@ -43,6 +43,9 @@ type mark struct {
 	PeerIncarnations map[string]string `json:"peer_incarnations"`
 	Term             uint64            `json:"term"`
 	Last             position          `json:"last"`
+	// UpdateCount is the number of updates of Term and Last, and Observations has each peer's; see revert.go.
+	UpdateCount  uint64                 `json:"update_count"`
+	Observations map[string]observation `json:"observations"`
 }
 
 // markFile stores a mark in memory that outlives the process, but not the boot.
@@ -57,10 +60,16 @@ type markFile struct {
 	// path is empty until activate.
 	path     string
 	isStored bool
+	// storedUpdateCount follows content once the file has it, and content follows observations at each update.
+	storedUpdateCount uint64
+	observations      map[string]observation
+	// endedIncarnations holds those after which a peer has answered with another.
+	endedIncarnations map[string]bool
 }
 
 func openMarkFile(config *Config, logger *slog.Logger) *markFile {
 	file := &markFile{name: config.Name, logger: logger, content: mark{FormatVersion: markFormatVersion, PeerIncarnations: map[string]string{}}}
+	file.observations, file.endedIncarnations = map[string]observation{}, map[string]bool{}
 	if config.MarkDirectory == "" {
 		return file
 	}
@@ -131,6 +140,15 @@ func (f *markFile) load(historyID string) *mark {
 	return &stored
 }
 
+// inheritContent continues what an earlier process stored.
+func (f *markFile) inheritContent(stored *mark) error {
+	return f.update(func(content *mark) {
+		content.UpdateCount = stored.UpdateCount
+		maps.Copy(content.PeerIncarnations, stored.PeerIncarnations)
+		maps.Copy(f.observations, stored.Observations)
+	})
+}
+
 // activate creates the file. The disk must hold all that this name has promised.
 func (f *markFile) activate(historyID, incarnation string) error {
 	return f.update(func(content *mark) {
@@ -156,7 +174,19 @@ func (f *markFile) update(change func(*mark)) error {
 	defer f.writeMutex.Unlock()
 	f.mutex.Lock()
 	change(&f.content)
+	f.content.Observations = maps.Clone(f.observations)
 	f.mutex.Unlock()
+	if err := f.storeContent(); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.storedUpdateCount = f.content.UpdateCount
+	return nil
+}
+
+// storeContent requires writeMutex, and removes a file that it cannot write.
+func (f *markFile) storeContent() error {
 	if f.path == "" {
 		return nil
 	}

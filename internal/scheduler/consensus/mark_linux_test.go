@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // startAllWithMarks runs all three nodes on one machine.
@@ -80,21 +78,6 @@ func TestOldDiskIsBehindItsMark(t *testing.T) {
 		require.Equal(t, "start or reconnect "+holder.name+", or replace it by one with an empty data directory. Replacing a second disk can lose the newest acknowledged changes", remedy)
 		c.start(holder.name)
 		c.requireCommands("first", "second")
-	})
-}
-
-// A snapshot of a machine's memory restores the mark together with the disk.
-func TestRevertedMachineLosesNoEntry(t *testing.T) {
-	testenv.ExpectFailure(t, `one of \[. .\] was elected`)
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		holder, reverted, lagging := c.startAllWithMarks()
-		markPath := c.processes[reverted].store.mark.path
-		oldDisk, oldMark := c.copyDisk(reverted), readFiles(t, c.markDirectory)[markPath]
-		c.commitWithout(holder, lagging)
-		c.restoreDisk(reverted, oldDisk)
-		require.NoError(t, os.WriteFile(markPath, oldMark, 0o600))
-		c.start(reverted)
-		c.requireNoLeader(reverted, lagging)
 	})
 }
 

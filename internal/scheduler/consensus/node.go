@@ -65,6 +65,9 @@ func Open(config Config) (*Node, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	if config.measureClockOffset == nil {
+		config.measureClockOffset = measureClockOffset
+	}
 	n := &Node{
 		config:      config,
 		processID:   rand.Text(),

@@ -21,6 +21,8 @@ type peer struct {
 	connections *connectionSet
 	// commandVersion is the one that the peer last announced.
 	commandVersion atomic.Uint32
+	// clockOffset is this node's at the start of the last answered query; see revert.go.
+	clockOffset atomic.Int64
 	// supersededIncarnations is guarded by the mutex of the mark.
 	supersededIncarnations map[string]bool
 
@@ -44,7 +46,7 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 		defer cancel()
 		return n.config.Dial(ctx, name, address)
 	}
-	return &peer{
+	p := &peer{
 		name:        name,
 		addresses:   newAddressBook(configuredAddress, stored, save),
 		client:      &http.Client{Transport: &http.Transport{DialContext: dial}},
@@ -52,7 +54,9 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 		connections: &connectionSet{members: map[*peerConnection]struct{}{}, maxIdleTime: n.timeouts.query},
 
 		supersededIncarnations: map[string]bool{},
-	}, nil
+	}
+	p.clockOffset.Store(int64(n.config.measureClockOffset()))
+	return p, nil
 }
 
 // pollPeer queries a peer until Close. The answers feed the recovery rule, and

@@ -3,7 +3,6 @@ package consensus
 import (
 	"crypto/rand"
 	"fmt"
-	"maps"
 	"sync"
 )
 
@@ -97,7 +96,7 @@ func newRecovery(name, historyID string, s *store) (*recovery, error) {
 		return r, nil
 	}
 	r.incarnation = incarnation{ID: stored.Incarnation, IsUnconfirmed: true}
-	if err := s.mark.update(func(content *mark) { maps.Copy(content.PeerIncarnations, stored.PeerIncarnations) }); err != nil {
+	if err := s.mark.inheritContent(stored); err != nil {
 		return nil, err
 	}
 	return r, s.mark.activate(historyID, stored.Incarnation)

@@ -62,6 +62,9 @@ type nodeStatus struct {
 	Remedy           string            `json:"remedy"`
 	NeedsBothPeers   bool              `json:"needs_both_peers"`
 	Digest           stateDigest       `json:"digest"`
+	// UpdateCount is that of the mark, and MinUpdateCount the one that the sender of the query must have.
+	UpdateCount    uint64 `json:"update_count"`
+	MinUpdateCount uint64 `json:"min_update_count"`
 	// IsDiskComplete means that the process is known to have started with every entry that its name had stored.
 	IsDiskComplete bool `json:"is_disk_complete"`
 }
@@ -77,7 +80,7 @@ func (n *Node) buildStatus() *nodeStatus {
 	status := &nodeStatus{
 		Name: n.config.Name, Address: n.config.AdvertiseAddress, ProcessID: n.processID, State: n.getState(),
 		Last: n.store.getLastPosition(), Term: n.store.getTerm(), CommandVersion: n.config.CommandVersion,
-		Incarnation: n.recovery.getIncarnation(), Problem: n.DescribeProblem(), Remedy: n.describeRemedy(),
+		UpdateCount: n.store.mark.getUpdateCount(), Incarnation: n.recovery.getIncarnation(), Problem: n.DescribeProblem(), Remedy: n.describeRemedy(),
 		NeedsBothPeers: !isClosed(n.recovery.answered) && n.recovery.getEvidence().showsLostData(),
 	}
 	status.MarkIncarnation, status.PeerIncarnations = n.store.mark.getIncarnations()
@@ -186,6 +189,7 @@ func (n *Node) getState() MemberState {
 func (n *Node) queryPeer(ctx context.Context, p *peer, address string) (*nodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.timeouts.query)
 	defer cancel()
+	sent, observed, clockOffset := n.recovery.getIncarnation(), n.store.mark.getObservation(p.name), n.config.measureClockOffset()
 	request, err := n.buildRequest(ctx, address, statusPath)
 	if err != nil {
 		return nil, err
@@ -205,6 +209,10 @@ func (n *Node) queryPeer(ctx context.Context, p *peer, address string) (*nodeSta
 	if status.Name != p.name {
 		return nil, fmt.Errorf("the scheduler at %s is %q, expected %q", address, status.Name, p.name)
 	}
+	if err := n.checkReverts(sent, observed, &status); err != nil {
+		return nil, err
+	}
+	p.clockOffset.Store(int64(clockOffset))
 	p.commandVersion.Store(status.CommandVersion)
 	return &status, nil
 }
@@ -218,6 +226,7 @@ func (n *Node) serveStatus(writer http.ResponseWriter, _ *http.Request, sender *
 		return
 	}
 	status := n.buildStatus()
+	status.MinUpdateCount = n.store.mark.getMinUpdateCount(n.store.mark.getObservation(sender.name), hello.Incarnation)
 	// On an idle log nothing else would make the sender ready.
 	if hello.Awaited != nil && !hello.Awaited.isBefore(status.Last) {
 		n.proposeBarrier()

@@ -134,7 +134,10 @@ func (s *store) GetLog(index uint64, entry *raft.Log) error {
 // precedes the vote or acknowledgement that depends on it.
 func (s *store) updateMark() error {
 	return s.disk.runOperation("writing the recovery mark", func() error {
-		return s.mark.update(func(content *mark) { content.Term, content.Last = s.getTerm(), s.getLastPosition() })
+		return s.mark.update(func(content *mark) {
+			content.Term, content.Last = s.getTerm(), s.getLastPosition()
+			content.UpdateCount++
+		})
 	})
 }
 

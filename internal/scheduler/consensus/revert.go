@@ -1,0 +1,94 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+)
+
+// This file notices a machine that was reverted to a snapshot of its memory. That restores
+// the process, the mark and the disk together, so only a peer or the wall clock can tell.
+
+// ErrReverted stops a node that has forgotten votes or entries. After the next Open, it recovers as from an old disk.
+var ErrReverted = errors.New("the machine was reverted to an earlier state")
+
+var errClockStepped = errors.New("the wall clock has stepped forward, and not both other schedulers have answered since")
+
+// observation is the newest state in which a peer has answered.
+type observation struct {
+	Incarnation string `json:"incarnation"`
+	UpdateCount uint64 `json:"update_count"`
+}
+
+func (f *markFile) getUpdateCount() uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.storedUpdateCount
+}
+
+func (f *markFile) getObservation(name string) observation {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.observations[name]
+}
+
+// getMinUpdateCount returns the count below which a peer that announces an incarnation after observed has been reverted.
+func (f *markFile) getMinUpdateCount(observed observation, announced incarnation) uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case f.endedIncarnations[announced.ID] && !announced.IsUnconfirmed:
+		return math.MaxUint64
+	case announced.ID == observed.Incarnation:
+		return observed.UpdateCount
+	}
+	return 0
+}
+
+// recordObservation handles the answer to a query that was sent after previous was recorded.
+func (f *markFile) recordObservation(previous observation, answer *nodeStatus) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if answer.Incarnation.IsUnconfirmed {
+		return
+	}
+	if previous.Incarnation != answer.Incarnation.ID && previous.UpdateCount != 0 {
+		f.endedIncarnations[previous.Incarnation] = true
+	}
+	f.observations[answer.Name] = observation{answer.Incarnation.ID, answer.UpdateCount}
+}
+
+// checkReverts compares both nodes with what the other has observed. The query announced the incarnation sent.
+func (n *Node) checkReverts(sent incarnation, previous observation, answer *nodeStatus) error {
+	mark := n.store.mark
+	if mark.getUpdateCount() < answer.MinUpdateCount && sent.ID == n.recovery.getIncarnation().ID {
+		n.fail(errors.Join(fmt.Errorf("%w, as %q has observed", ErrReverted, answer.Name), n.store.recordDataLoss()))
+		return ErrReverted
+	}
+	// An earlier release sends no count.
+	if answer.UpdateCount != 0 && answer.UpdateCount < mark.getMinUpdateCount(previous, answer.Incarnation) {
+		return ErrReverted
+	}
+	mark.recordObservation(previous, answer)
+	return nil
+}
+
+var processStartedAt = time.Now()
+
+// measureClockOffset returns the wall time that the monotonic clock has omitted, as it does in a suspended or reverted machine.
+func measureClockOffset() time.Duration {
+	now := time.Now()
+	// Round removes the monotonic reading.
+	return now.Round(0).Sub(processStartedAt.Round(0)) - now.Sub(processStartedAt)
+}
+
+// mayBeReverted reports whether a peer that could reveal a revert has not answered since a step of the wall clock.
+func (n *Node) mayBeReverted() bool {
+	for _, p := range n.peers {
+		if n.config.measureClockOffset()-time.Duration(p.clockOffset.Load()) > n.timeouts.minDisk {
+			return true
+		}
+	}
+	return false
+}
