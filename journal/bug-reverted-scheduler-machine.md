@@ -6,6 +6,12 @@
 
 **Cause.** The snapshot restores the disk, the mark and the process together.
 
-**Not fixed.** Take the same history without the correction, and with F merely paused since the snapshot. F and G have the same memory and disks, and receive the same messages, in both. In that one they must elect a leader, because two intact schedulers suffice. So no rule of theirs prevents the loss. Treating every pause as a restart would not either: a revert can preserve the clocks. Only a third party can notice the loss afterwards: a gateway with a higher number, or the former leader with its other state. Both do: on real processes, publication stopped, the former leader showed `diverged`, and the gateway returned no old row.
+**Fix.** The mark counts its updates, one for each vote and acknowledgement. Peers keep the last count that they saw, in their own marks too, and the incarnations that have ended. A scheduler that learns of a higher count marks its disk as incomplete and starts again. A pre-vote counts only together with a status query, because the next poll could be too late. A step of the wall clock against the monotonic one keeps a scheduler out of elections until both peers have answered. The tester's case now keeps the correction.
 
-**Test.** `TestRevertedMachineLosesNoEntry`, expected to fail.
+Comparing files with memory shows nothing, because the page cache is reverted too. Treating every pause as a revert was rejected: a pause with one scheduler down would need an operator, and a revert can preserve the monotonic clock anyway.
+
+**Cost.** After a clock step while one scheduler is down, the next election needs a restart of the stepped one.
+
+**What no rule can fix.** Let G have heard nothing from F since the snapshot, and let the revert preserve F's clocks. Take the same history without the correction, with F's machine merely suspended since the snapshot. F and G have the same memory, disks and clocks, and receive the same messages, in both. In that one they must elect a leader, because two intact schedulers suffice. A reverted leader whose term G still shares needs no election, so the clock does not stop it either. Only a third party notices the loss afterwards: a gateway with a lost snapshot, or the former leader with its other state.
+
+**Tests.** `TestRevertThatAPeerCanObserveLosesNoEntry`, `TestRevertToAnEndedIncarnationIsObserved`, `TestClockStepExcludesANodeFromElectionsUntilBothPeersAnswer`. `TestRevertedMachineLosesNoEntry` is the remaining case, and is expected to fail.
