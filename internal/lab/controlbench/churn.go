@@ -65,7 +65,7 @@ func (r *run) submitChanges(ctx context.Context, event scenario.Event) error {
 	}
 	for _, change := range changes {
 		request := change.BuildRequest(r.describeChunk)
-		if _, err := r.client.Submit(ctx, request.Dataset, request.Add, client.ChangeOptions{IdempotencyKey: request.IdempotencyKey}); err != nil {
+		if _, err := r.client.Submit(ctx, request.Dataset, request.Add, client.ChangeOptions{IdempotencyKey: request.IdempotencyKey, AllowShrink: request.AllowShrink}); err != nil {
 			return fmt.Errorf("submit change %s: %w", request.IdempotencyKey, err)
 		}
 		r.changeCount.Add(1)

@@ -38,7 +38,8 @@ func (c *Change) BuildRevertRequest(revertedID uint64) *pb.ChangeRequest {
 // BuildRequest returns a change other than a revert as an API request. describe
 // sets the URL, the SHA-256 and the format of each added chunk.
 func (c *Change) BuildRequest(describe func(chunk Chunk, spec *pb.ChunkSpec)) *pb.ChangeRequest {
-	request := &pb.ChangeRequest{Dataset: c.Dataset, IdempotencyKey: c.IdempotencyKey}
+	// Generated sizes are random, and never truncated.
+	request := &pb.ChangeRequest{Dataset: c.Dataset, IdempotencyKey: c.IdempotencyKey, AllowShrink: true}
 	for _, chunk := range c.Add {
 		spec := &pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: chunk.Size}
 		describe(chunk, spec)

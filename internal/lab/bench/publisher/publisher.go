@@ -134,7 +134,7 @@ func (j *job) submitObjects(ctx context.Context) error {
 	if err := j.waitForPredecessors(ctx); err != nil {
 		return err
 	}
-	options := client.ChangeOptions{IdempotencyKey: request.IdempotencyKey, Replace: request.Replace}
+	options := client.ChangeOptions{IdempotencyKey: request.IdempotencyKey, Replace: request.Replace, AllowShrink: request.AllowShrink}
 	return j.submit(ctx, func() (*pb.Change, error) { return j.config.Client.Submit(ctx, request.Dataset, request.Add, options) })
 }
 
