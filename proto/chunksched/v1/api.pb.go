@@ -1355,7 +1355,9 @@ type SubmitChangesRequest struct {
 	// If not empty, another cluster refuses the call. See Change.cluster_id.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Sets ChangeRequest.allow_shrink, which 673dc45 refuses, whereas it ignores this field.
-	AllowShrink   bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
+	AllowShrink bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
+	// Sets ChangeRequest.import_hash in the same way.
+	ImportHash    uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1423,6 +1425,13 @@ func (x *SubmitChangesRequest) GetAllowShrink() bool {
 		return x.AllowShrink
 	}
 	return false
+}
+
+func (x *SubmitChangesRequest) GetImportHash() uint64 {
+	if x != nil {
+		return x.ImportHash
+	}
+	return 0
 }
 
 type SubmitChangesResponse struct {
@@ -4447,14 +4456,16 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
 	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\"E\n" +
 	"\x14SubmitChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xc2\x01\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xe3\x01\n" +
 	"\x14SubmitChangesRequest\x126\n" +
 	"\achanges\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\achanges\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
 	"\acall_id\x18\x03 \x01(\tR\x06callId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
-	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\"N\n" +
+	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12\x1f\n" +
+	"\vimport_hash\x18\x06 \x01(\x06R\n" +
+	"importHash\"N\n" +
 	"\x15SubmitChangesResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.chunksched.v1.SubmitResultR\aresults\"S\n" +
 	"\fSubmitResult\x12-\n" +

@@ -1079,6 +1079,7 @@ type ChangeRequest struct {
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The idempotency key of an import of several changes, and a hash of all its chunks.
 	// A request is refused if the key was used with another hash, or by a single change.
+	// With the hash, an addition is outdated by any change that follows the import's first one.
 	ImportKey  string `protobuf:"bytes,20,opt,name=import_key,json=importKey,proto3" json:"import_key,omitempty"`
 	ImportHash uint64 `protobuf:"fixed64,21,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
 	// The formats of the additions were detected, and not stated by the publisher. The
