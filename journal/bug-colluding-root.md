@@ -6,10 +6,10 @@
 
 **Cause.** Two agreeing votes were enough.
 
-**Fix.** A pending version's root needs the votes of its whole floor, and of three operators outside a migration. Otherwise the leader hashes the object. Every check of the contents now verifies the root too, so `status` reports a false one after a failed repair.
+**Fix.** Requiring the votes of the whole floor still let three operators set a false root. Now the leader hashes each pending object without a publisher's root, once its floor is complete. Votes decide only in a migration and for versions that are already visible. Such a root is committed together with a background check, which replaces a false one. A dissenting holder or a failed repair moves that check ahead of the others.
 
-**Cost.** With fewer than three replicas, the leader reads each object that is imported without a root. A whole floor that colludes can still set one; a publisher prevents that by supplying it.
+**Cost.** The leader reads every object that is imported without `blake3` before it becomes visible, eight at a time. A large import then runs at the leader's bandwidth, unless its manifest has that field.
 
-**Tests.** `TestOriginDecidesARootWithoutAgreement`.
+**Tests.** `TestOriginDecidesARootWithoutAgreement`, `TestColludingFloorSetsNoFalseRoot`, `TestBackgroundHashReplacesAFalseRoot`.
 
-**Open.** `TestColludingFloorSetsNoFalseRoot` is expected to fail. A root cannot be replaced once gateways rely on it, so a fix must hash each such object before visibility: 9 days for an import of 100 TB at 125 MB/s. It was not attempted.
+**Open.** `TestMigrationPublishesNoFalseRoot` is expected to fail. A SHA-256 cannot be checked without all bytes, so until a scheduler has read them, an honest floor and a colluding one are indistinguishable. A migration must become visible without that read of 100 TB. `blake3` in the manifest closes the window.

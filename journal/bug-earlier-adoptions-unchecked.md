@@ -6,10 +6,8 @@
 
 **Cause.** Earlier releases stored an adoption like a download.
 
-**Fix.** The raise to command version 3 schedules a background hash of each visible import that a worker with `--adopt` holds.
+**Fix.** The raise to command version 3 schedules a background hash of each import that has a copy. A first fix covered only those that a worker with `--adopt` held, and missed the rest. These checks have their own queue, so that an object that a worker finds wrong does not wait behind them.
 
-**Cost.** The leader reads those objects once, at 125 MB/s.
+**Cost.** The leader reads every imported object once, at 125 MB/s, even in a cluster that never migrated: 9 days for 100 TB.
 
-**Open.** A version without such a holder, as after the restore of an earlier backup, is missed. Covering it means reading the whole origin at every upgrade, even in a cluster that never migrated.
-
-**Tests.** `TestUpgradeChecksTheVisibleObjectsOfAdoptingWorkers`. `TestUpgradeChecksAnAdoptedObjectWithoutAnAdoptingHolder` is expected to fail.
+**Tests.** `TestUpgradeChecksTheVisibleObjectsOfAdoptingWorkers`, `TestUpgradeChecksAnAdoptedObjectWithoutAnAdoptingHolder`, `TestSuspectObjectDoesNotQueueBehindTheChecksOfAnUpgrade`.

@@ -55,6 +55,8 @@ func (s *server) logCommit(commit *schedulercore.Commit) {
 		switch {
 		case operation.GetKind() == state.OpRequireProofs:
 			addEvent(slog.LevelInfo, "proofs are now required")
+		case operation.GetKind() == state.OpReplaceRoot:
+			addEvent(slog.LevelError, "a false root was replaced: the version's first holders may have served wrong bytes", "version", operation.GetVersion())
 		case operation.GetObjectState() == state.ObjectWrong:
 			addEvent(slog.LevelError, "the origin's object of a visible version is missing or wrong", "version", operation.GetVersion())
 		}

@@ -160,7 +160,8 @@ func verifyContents(object originObject, check schedulercore.ObjectCheck, progre
 		return fmt.Errorf("%w: the SHA-256 of %s is %s, expected %s", errOtherContents, spec.GetUrl(), actual, spec.GetSha256())
 	}
 	root, _ := tree.Finish()
-	if spec.GetRoot() != "" && root.String() != spec.GetRoot() {
+	// The core replaces a visible version's false root by that of the report.
+	if !check.IsBackground && spec.GetRoot() != "" && root.String() != spec.GetRoot() {
 		return fmt.Errorf("%w: the root of %s is %s, expected %s", errOtherContents, spec.GetUrl(), root, spec.GetRoot())
 	}
 	if isDescribed {

@@ -25,6 +25,8 @@ func hashObject(object uint64) [sha256.Size]byte {
 func (r *run) describeChunk(chunk scenario.Chunk, spec *pb.ChunkSpec) {
 	hash := hashObject(chunk.Object)
 	spec.Sha256, spec.Format = hex.EncodeToString(hash[:]), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
+	// Without a root, the leader would read the object.
+	spec.Root = spec.Sha256
 	spec.Url = r.originURL + "/" + r.scenario.Datasets[chunk.Dataset].Name + "/" + spec.Sha256
 }
 

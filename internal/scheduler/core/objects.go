@@ -14,7 +14,7 @@ import (
 
 // This file schedules the leader's own reads of the origin: for an object that no worker
 // may ever read because they patch, link or adopt its version, for one that workers are refused or
-// find wrong, and for a root on which the holders do not agree. A new leader finds the unchecked
+// find wrong, and for a root that no publisher has supplied. A new leader finds the unchecked
 // objects in the state. A check outlives the term that started it, and its result goes to the
 // current leader, so that frequent failovers cannot starve a long one.
 
@@ -26,6 +26,8 @@ const (
 	checkPendingContents
 	checkBulkContents
 	checkVisibleContents
+	// checkUnsuspectedContents can take days after a migration or an upgrade, so no other check queues behind it.
+	checkUnsuspectedContents
 	// checkSlowContents has no queue; see DemoteObjectCheck.
 	checkSlowContents
 	checkNothing
@@ -33,7 +35,9 @@ const (
 
 // maxRunningChecks limits each kind. A check of the size costs one round trip, and one of
 // the contents up to a core. The driver also limits the bandwidth of background checks.
-var maxRunningChecks = [checkNothing]int{checkSize: 64, checkPendingContents: 8, checkBulkContents: 8, checkVisibleContents: 4, checkSlowContents: 64}
+var maxRunningChecks = [checkNothing]int{
+	checkSize: 64, checkPendingContents: 8, checkBulkContents: 8, checkVisibleContents: 4, checkUnsuspectedContents: 4, checkSlowContents: 64,
+}
 
 // maxRecheckDelays is the longest time between two checks of a visible version's wrong
 // object, in multiples of repair_delay.
@@ -59,8 +63,9 @@ type objectTable struct {
 }
 
 type objectTask struct {
-	version           *state.Version
-	isDirty, isQueued bool
+	version  *state.Version
+	isDirty  bool
+	isQueued [checkNothing]bool
 	// isRootRequested means that the holders cannot supply the root.
 	isRootRequested bool
 	// isReportedWrong means that a worker has found a visible version's object missing or
@@ -93,6 +98,11 @@ func (t *objectTable) markDirty(task *objectTask) {
 	}
 }
 
+func (t *objectTable) hasVerifiedReport(version *state.Version) bool {
+	task := t.tasks[version]
+	return task != nil && task.report != nil && task.report.GetState() == state.ObjectVerified
+}
+
 // popTask alternates between the ends of a queue, so that a large import neither
 // delays a later correction nor starves.
 func (t *objectTable) popTask(kind checkKind) (task *objectTask) {
@@ -102,7 +112,7 @@ func (t *objectTable) popTask(kind checkKind) (task *objectTask) {
 	} else {
 		task, queue[0], t.queues[kind] = queue[0], nil, queue[1:]
 	}
-	task.isQueued, t.takesNewest[kind] = false, !t.takesNewest[kind]
+	task.isQueued[kind], t.takesNewest[kind] = false, !t.takesNewest[kind]
 	return task
 }
 
@@ -170,7 +180,6 @@ func (t *objectTask) isWidelyRefused() bool {
 func (l *leader) getNeededCheck(task *objectTask) checkKind {
 	version := task.version
 	needsRoot := task.isRootRequested && l.state.NeedsRoot(version)
-	isUnverified := task.isReportedWrong || version.Object != state.ObjectVerified
 	needsContents := version.Phase == state.Pending && (needsRoot || l.state.NeedsObjectHash(version))
 	switch {
 	case needsContents && version.Change.IsBulk():
@@ -179,8 +188,10 @@ func (l *leader) getNeededCheck(task *objectTask) checkKind {
 		return checkPendingContents
 	case version.Phase == state.Pending && (version.AwaitsObjectCheck() || task.isWidelyRefused()):
 		return checkSize
-	case version.Phase == state.Visible && (needsRoot || isUnverified):
+	case version.Phase == state.Visible && (needsRoot || task.isReportedWrong || version.Object == state.ObjectWrong):
 		return checkVisibleContents
+	case version.Phase == state.Visible && version.Object != state.ObjectVerified:
+		return checkUnsuspectedContents
 	}
 	return checkNothing
 }
@@ -205,8 +216,8 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 			}
 		case task.report != nil || step.Now < task.retryAt:
 			t.markDirty(task)
-		case !task.isQueued:
-			task.isQueued, t.queues[kind] = true, append(t.queues[kind], task)
+		case !task.isQueued[kind]:
+			task.isQueued[kind], t.queues[kind] = true, append(t.queues[kind], task)
 		}
 	}
 	l.startObjectChecks()
@@ -215,7 +226,12 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 // addObjectResult reports whether the report is still needed, because the step may be fenced.
 func (l *leader) addObjectResult(step *planner.Step, version *state.Version, report *pb.ObjectReport) bool {
 	result := report.GetState()
-	if result == state.ObjectVerified && l.state.NeedsRoot(version) && !l.addRoot(step, version, proof.Root(report.GetRoot()), report.GetFormat()) {
+	if result == state.ObjectVerified && l.state.HasVersion3() && version.HasOtherRoot(report.GetRoot()) {
+		step.Add(&pb.Operation{Kind: state.OpReplaceRoot, Version: version.ID, Root: report.GetRoot()})
+	}
+	// During an upgrade, an unrequested root could make a version unreadable that only outdated workers hold.
+	needsRoot := result == state.ObjectVerified && l.state.NeedsRoot(version) && (version.Phase == state.Pending || l.objects.tasks[version].isRootRequested)
+	if needsRoot && !l.addRoot(step, version, proof.Root(report.GetRoot()), report.GetFormat(), result) {
 		return true
 	}
 	switch {
@@ -247,7 +263,7 @@ func (l *leader) startObjectChecks() {
 			running.byVersion[task.version.ID] = kind
 			running.counts[kind]++
 			l.core.output.CheckObject(ObjectCheck{
-				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, IsBackground: kind == checkVisibleContents,
+				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, IsBackground: task.version.Phase == state.Visible,
 				ValidatesFormat: task.version.Object == state.ObjectUnvalidated, NeedsRows: task.version.NeedsRows(),
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 			})

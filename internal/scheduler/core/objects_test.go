@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -36,7 +35,7 @@ func TestWrongHashFailsAPatchedChangeAtOnce(t *testing.T) {
 func TestAdoptedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
 	for _, isOffered := range []bool{true, false} {
 		h := newHarness(t, 4)
-		h.submitChunk(3, nil)
+		h.submitChunkWithRoot(3, nil, trueRoot)
 		fingerprint := nodeprotocol.ComputeFingerprint(h.getVersion().ToSpec().GetSha256())
 		for _, worker := range h.workers {
 			if isOffered {
@@ -70,7 +69,7 @@ func TestAdoptionDuringAnUpgradeWaitsForItsCheck(t *testing.T) {
 	commandVersion := uint32(2)
 	h := newHarnessAtVersion(t, 0, &commandVersion)
 	h.addWorkers(3, false)
-	h.submitChunk(3, nil)
+	h.submitChunkWithRoot(3, nil, trueRoot)
 	for _, worker := range h.workers {
 		worker.session, worker.incarnation, worker.findings.Spec = 2, 0, &pb.WorkerSpec{Adopts: true}
 	}
@@ -118,7 +117,7 @@ func TestCheckOfAPatchedObjectSuppliesItsRoot(t *testing.T) {
 
 func TestObjectThatARepairHasAvoidedIsChecked(t *testing.T) {
 	h := newHarness(t, 3)
-	h.submitChunk(3, nil)
+	h.submitChunkWithRoot(3, nil, trueRoot)
 	h.completeChunk(trueRoot, trueRoot, trueRoot)
 	h.workers[0].findings.SuspectObjects = []uint64{1, 99}
 	h.runFor(3 * time.Second)
@@ -133,7 +132,6 @@ func TestUpgradeChecksTheVisibleObjectsOfAdoptingWorkers(t *testing.T) {
 }
 
 func TestUpgradeChecksAnAdoptedObjectWithoutAnAdoptingHolder(t *testing.T) {
-	testenv.ExpectFailure(t, "the adopted object is not checked")
 	assertObjectCheckAfterUpgrade(t, false)
 }
 
@@ -143,7 +141,7 @@ func assertObjectCheckAfterUpgrade(t *testing.T, holderAdopts bool) {
 	commandVersion := uint32(2)
 	h := newHarnessAtVersion(t, 0, &commandVersion)
 	h.addWorkers(3, false)
-	h.submitChunk(3, nil)
+	h.submitChunkWithRoot(3, nil, trueRoot)
 	h.completeChunk(trueRoot, trueRoot, trueRoot)
 	if holder := h.workers[0]; holderAdopts {
 		holder.session, holder.incarnation, holder.findings.Spec = 2, 0, &pb.WorkerSpec{Adopts: true}
@@ -185,4 +183,29 @@ func TestFinishedCheckIsNotRepeatedBeforeItsReportArrives(t *testing.T) {
 	h.runFor(time.Second)
 	assert.Equal(t, state.Visible, h.getVersion().Phase)
 	assert.Len(t, h.checks, slotCount)
+}
+
+func TestSuspectObjectDoesNotQueueBehindTheChecksOfAnUpgrade(t *testing.T) {
+	const versionCount, suspectVersion = 20, 10
+	commandVersion := uint32(2)
+	h := newHarnessAtVersion(t, 0, &commandVersion)
+	h.addWorkers(3, false)
+	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events", Replicas: 3}}})
+	for key := range int64(versionCount) {
+		digest := fmt.Sprintf("%064x", key+1)
+		chunk := &pb.ChunkSpec{Start: key, End: key + 1, Url: "http://origin.test/" + digest, Size: 10, Sha256: digest, Root: digest, Format: jsonLines}
+		h.apply(state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+		h.runFor(100 * time.Millisecond)
+		for _, worker := range h.workers {
+			worker.findings.Complete = append(worker.findings.Complete, uint64(key+1))
+		}
+		h.sendReports()
+	}
+	commandVersion = state.CommandVersion
+	h.runFor(3 * time.Second)
+	require.NotEmpty(t, h.checks)
+	h.checks, h.workers[0].findings.SuspectObjects = nil, []uint64{suspectVersion}
+	h.sendReports()
+	h.runFor(2 * time.Second)
+	assert.EqualValues(t, suspectVersion, h.answerCheck(state.ObjectWrong, wrongHashMessage).Version)
 }

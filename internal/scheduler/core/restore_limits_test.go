@@ -16,7 +16,7 @@ import (
 // startRestoreOfDroppedChunk restores one chunk of 10 bytes. The four workers never complete a download.
 func startRestoreOfDroppedChunk(t *testing.T, isForced bool) *harness {
 	h := newHarness(t, 3)
-	h.submitChunk(3, nil)
+	h.submitChunkWithRoot(3, nil, trueRoot)
 	h.completeChunk(trueRoot, trueRoot, trueRoot)
 	h.addWorkers(1, false)
 	h.restoreBackup(h.encodeBackup(), h.machine.State(), &pb.RestoreOptions{UnixMilliseconds: restoreTime.UnixMilli(), Force: isForced})

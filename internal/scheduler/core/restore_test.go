@@ -247,7 +247,7 @@ func TestRestoreRecoversTheRevocationsThatMostNodesKnow(t *testing.T) {
 
 func TestRestoreWithoutWorkersEndsOnlyByAnOperator(t *testing.T) {
 	h := newHarness(t, 3)
-	h.submitChunk(3, nil)
+	h.submitChunkWithRoot(3, nil, trueRoot)
 	h.completeChunk(trueRoot, trueRoot, trueRoot)
 	require.Equal(t, state.Visible, h.getVersion().Phase)
 	h.restoreOnEmptySchedulers()

@@ -11,15 +11,15 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file finds the root and the format of a version whose publisher named none. They
-// are committed once holders of enough operators agree and none disagrees. Otherwise the
-// origin's object decides; see objects.go. Holders repeat their votes in every report,
+// This file finds the root and the format of a version whose publisher named none. The
+// origin's object decides; see objects.go. A migration or an upgrade cannot wait for a read of
+// the whole origin, so there they are committed once holders of enough operators agree and none
+// disagrees, and the object is hashed afterwards. Holders repeat their votes in every report,
 // so a failover or a rejected cycle loses none.
 
 const (
 	minAgreeingOperators = 2
-	// minVotersForPublication applies outside a migration, which cannot wait for the origin.
-	// A false root makes a version unreadable, so two operators are not enough.
+	// minVotersForPublication applies to the format of a version whose publisher has supplied its root.
 	minVotersForPublication = 3
 )
 
@@ -104,6 +104,10 @@ func (l *leader) receiveRoots(worker *state.Worker, messages []*pb.CopyRoot) {
 		switch {
 		case version.HasRoot() && vote.root != version.Root:
 			l.reportFalseRoot(worker, version)
+			if version.Object == state.ObjectPresent {
+				// The earlier voters may be the ones that lied.
+				l.objects.recordSuspicion(version)
+			}
 		case l.state.NeedsRoot(version):
 			l.roots.markDirty(version).recordVote(vote)
 		}
@@ -165,11 +169,15 @@ func (l *leader) reviewTally(step *planner.Step, tally *rootTally) {
 			quorum = max(quorum, minVotersForPublication)
 		}
 	}
+	needsHash := version.Phase == state.Pending && !version.HasRoot() && !l.state.IsAdoptionOnly(version.Change)
 	switch {
-	case tally.hasConflict() || version.CountOperators(canVote) < quorum:
+	case l.objects.hasVerifiedReport(version):
+		// The votes must not precede that report's root.
+		l.roots.markDirty(version)
+	case needsHash || tally.hasConflict() || version.CountOperators(canVote) < quorum:
 		l.requestRoot(version)
 	case version.CountOperators(tally.hasVoted) >= quorum:
-		if !l.addRoot(step, version, tally.votes[0].root, tally.votes[0].format) {
+		if !l.addRoot(step, version, tally.votes[0].root, tally.votes[0].format, state.ObjectPresent) {
 			l.roots.markDirty(version)
 		}
 	case version.Phase != state.Pending || !l.state.AreProofsRequired():
@@ -184,8 +192,9 @@ func (l *leader) reviewTally(step *planner.Step, tally *rootTally) {
 	}
 }
 
-// addRoot returns false if the call has to be repeated in a later cycle.
-func (l *leader) addRoot(step *planner.Step, version *state.Version, root proof.Root, format pb.ChunkFormat) bool {
+// addRoot returns false if the call has to be repeated in a later cycle. objectState is
+// ObjectVerified if root comes from the object, and ObjectPresent if it comes from votes.
+func (l *leader) addRoot(step *planner.Step, version *state.Version, root proof.Root, format pb.ChunkFormat, objectState pb.ObjectState) bool {
 	if format == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE {
 		if first := l.state.FindUndetectedFirstVersion(version); first != nil {
 			// No worker reads first if it cannot fit. A request in every cycle would keep its task dirty, and its check from starting.
@@ -195,7 +204,7 @@ func (l *leader) addRoot(step *planner.Step, version *state.Version, root proof.
 			return false
 		}
 	}
-	step.Add(&pb.Operation{Kind: state.OpSetRoot, Version: version.ID, Root: root[:], Format: format})
+	step.Add(&pb.Operation{Kind: state.OpSetRoot, Version: version.ID, Root: root[:], Format: format, ObjectState: objectState})
 	tally := l.roots.tallies[version]
 	if tally == nil {
 		return true

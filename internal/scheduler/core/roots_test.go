@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"bytes"
+	"encoding/hex"
 	"strings"
 	"testing"
 	"time"
@@ -23,7 +24,11 @@ var trueRoot, falseRoot = bytes.Repeat([]byte{1}, 32), bytes.Repeat([]byte{2}, 3
 
 // submitChunk submits version 1, and runs until it is assigned.
 func (h *harness) submitChunk(floor uint32, patch *pb.Patch) {
-	chunk := &pb.ChunkSpec{End: 1, Url: "http://origin.test/1", Size: 10, Sha256: strings.Repeat("a", 64), Patch: patch}
+	h.submitChunkWithRoot(floor, patch, nil)
+}
+
+func (h *harness) submitChunkWithRoot(floor uint32, patch *pb.Patch, root []byte) {
+	chunk := &pb.ChunkSpec{End: 1, Url: "http://origin.test/1", Size: 10, Sha256: strings.Repeat("a", 64), Patch: patch, Root: hex.EncodeToString(root)}
 	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events", Replicas: floor}}})
 	h.apply(state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
 	h.runFor(50 * time.Millisecond)
@@ -55,14 +60,14 @@ func (h *harness) answerCheck(result pb.ObjectState, message string) schedulerco
 	return check
 }
 
-func TestAgreedRootIsCommittedWithTheConfirmations(t *testing.T) {
+func TestAgreedFormatIsCommittedWithTheConfirmations(t *testing.T) {
 	h := newHarness(t, 3)
 	require.True(t, h.getStatus().GetProofsRequired())
-	h.submitChunk(3, nil)
+	h.submitChunkWithRoot(3, nil, trueRoot)
 	number := h.machine.State().Number()
 	h.completeChunk(trueRoot, trueRoot, trueRoot)
 	assert.Equal(t, number+1, h.getVersion().VisibleFrom)
-	assert.Equal(t, trueRoot, h.getVersion().Root[:])
+	assert.Equal(t, jsonLines, h.getVersion().Format)
 	assert.Empty(t, h.checks)
 }
 
@@ -79,7 +84,7 @@ func TestOriginDecidesARootWithoutAgreement(t *testing.T) {
 			h := newHarness(t, len(roots))
 			h.submitChunk(uint32(len(roots)), nil)
 			h.completeChunk(roots...)
-			assert.Equal(t, roots[len(roots)-1] != nil, len(h.checks) == 1, "only a missing vote is worth a wait")
+			assert.Equal(t, roots[0] != nil, len(h.checks) == 1, "the first vote must start the check")
 			h.restartFromCheckpoint()
 			h.runFor(4 * time.Second)
 			require.Equal(t, state.Pending, h.getVersion().Phase)
@@ -121,10 +126,41 @@ func (h *harness) getChange() *pb.Change {
 }
 
 func TestColludingFloorSetsNoFalseRoot(t *testing.T) {
-	testenv.ExpectFailure(t, "the version has the false root")
 	h := newHarness(t, 3)
 	h.submitChunk(3, nil)
 	h.completeChunk(falseRoot, falseRoot, falseRoot)
+	h.runFor(time.Minute)
+	require.Equal(t, state.Pending, h.getVersion().Phase)
 	h.answerChecksFor(time.Minute, state.ObjectVerified, "")
-	assert.NotEqual(t, falseRoot, h.getVersion().Root[:], "the version has the false root")
+	assert.Equal(t, trueRoot, h.getVersion().Root[:])
+	assert.True(t, h.getRecord(0).IsQuarantined())
+}
+
+// migrateWithFalseRoot runs until the object's size is checked.
+func migrateWithFalseRoot(t *testing.T) *harness {
+	h := newHarness(t, 3)
+	h.submitChunk(3, nil)
+	h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{"migrating": "true"}}}})
+	h.completeChunk(falseRoot, falseRoot, falseRoot)
+	h.runFor(2 * time.Second)
+	h.answerCheck(state.ObjectPresent, "")
+	h.runFor(2 * time.Second)
+	return h
+}
+
+func TestBackgroundHashReplacesAFalseRoot(t *testing.T) {
+	h := migrateWithFalseRoot(t)
+	require.Equal(t, state.Visible, h.getVersion().Phase)
+	h.restartFromCheckpoint()
+	h.runFor(2 * time.Second)
+	assert.True(t, h.answerCheck(state.ObjectVerified, "").IsBackground)
+	h.runFor(5 * time.Second)
+	assert.Equal(t, trueRoot, h.machine.Snapshot().Version(1).Root[:])
+	assert.Equal(t, state.ObjectVerified, h.getVersion().Object)
+}
+
+func TestMigrationPublishesNoFalseRoot(t *testing.T) {
+	testenv.ExpectFailure(t, "the visible version has the false root")
+	version := migrateWithFalseRoot(t).getVersion()
+	assert.False(t, version.Phase == state.Visible && version.HasOtherRoot(trueRoot), "the visible version has the false root")
 }

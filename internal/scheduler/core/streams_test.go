@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -173,6 +172,5 @@ func TestCommitAgesCoverTheHorizonOfAStaleQuery(t *testing.T) {
 }
 
 func TestCommitAgesCoverTheHorizonAfterARestart(t *testing.T) {
-	testenv.ExpectFailure(t, "the ages end before a stale query's horizon")
 	checkCommitAgesCoverTheHorizon(t, true)
 }

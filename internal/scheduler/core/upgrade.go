@@ -167,7 +167,7 @@ func (l *leader) requestMissingRoots() {
 	requestCount := 0
 	for version := range l.state.Versions() {
 		isMissing := version.Phase == state.Visible && !version.HasRoot()
-		if isMissing && l.objects.tasks[version] == nil && version.CountEligible(state.Listed) > 0 {
+		if task := l.objects.tasks[version]; isMissing && (task == nil || !task.isRootRequested) && version.CountEligible(state.Listed) > 0 {
 			l.requestRoot(version)
 			requestCount++
 		}

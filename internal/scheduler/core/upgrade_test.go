@@ -20,6 +20,8 @@ func newUpgradedHarness(t *testing.T) *harness {
 	h.completeChunk(nil, nil, nil)
 	commandVersion = state.CommandVersion
 	h.runFor(5 * time.Second)
+	h.answerCheck(state.ObjectVerified, "")
+	h.runFor(2 * time.Second)
 	require.EqualValues(t, 1, h.getStatus().GetVersionsWithoutRoot())
 	return h
 }
@@ -42,7 +44,8 @@ func TestProofsAreRequiredOnceTheFleetHasUpgraded(t *testing.T) {
 	h.completeChunk(trueRoot, trueRoot)
 	h.runFor(time.Second)
 	assert.Zero(t, h.getStatus().GetVersionsWithoutRoot())
-	assert.Empty(t, h.checks)
+	h.runFor(time.Second)
+	assert.True(t, h.answerCheck(state.ObjectVerified, "").IsBackground, "a voted root must be checked")
 	h.restartWorker(2, true)
 	h.answerAudits(schedulercore.AuditPassed, 5*time.Minute)
 	assert.Contains(t, h.getRecord(2).QuarantineReason, "upgrade it")

@@ -30,6 +30,11 @@ func (s *State) AreProofsRequired() bool { return s.proofsRequired }
 // HasRoot reports whether reads of the version can be verified.
 func (v *Version) HasRoot() bool { return v.Root != [len(v.Root)]byte{} }
 
+// HasOtherRoot reports whether both the version's root and root are known, and differ.
+func (v *Version) HasOtherRoot(root []byte) bool {
+	return v.HasRoot() && len(root) == len(v.Root) && [len(v.Root)]byte(root) != [len(v.Root)]byte{} && !slices.Equal(root, v.Root[:])
+}
+
 // NeedsRoot reports whether the version awaits OpSetRoot, for its root or its format.
 func (s *State) NeedsRoot(version *Version) bool {
 	return s.HasVersion2() && version.Phase != Expired && (!version.HasRoot() || version.Format == formatUnknown)
@@ -50,20 +55,20 @@ func (s *State) ExplainUnverified(version *Version) string {
 	return ""
 }
 
-// setRoot never replaces a root or a format, because gateways may have relied on it.
-func (s *State) setRoot(version *Version, root []byte, format pb.ChunkFormat) bool {
+// setRoot never replaces a root or a format. isVoted means that no scheduler has computed root.
+func (s *State) setRoot(version *Version, root []byte, format pb.ChunkFormat, isVoted bool) bool {
 	if !s.NeedsRoot(version) || len(root) != len(version.Root) || format == formatUnknown {
 		return false
 	}
-	s.touchVersion(version)
-	for _, replica := range version.Replicas {
-		s.touchEntry(version, replica.Worker)
-	}
+	s.touchDescription(version)
 	dataset := version.Dataset
 	if !version.HasRoot() {
 		copy(version.Root[:], root)
 		if version.Phase == Visible && version.HasRoot() {
 			dataset.ChunksWithoutRoot--
+		}
+		if isVoted && s.HasVersion3() {
+			s.requireBackgroundHash(version)
 		}
 	}
 	if version.Format != formatUnknown {
@@ -79,6 +84,23 @@ func (s *State) setRoot(version *Version, root []byte, format pb.ChunkFormat) bo
 		s.failVersion(version, version.describeFormatMismatch())
 	}
 	return true
+}
+
+func (s *State) replaceRoot(version *Version, root []byte) bool {
+	if !version.IsLive() || !version.HasOtherRoot(root) {
+		return false
+	}
+	s.touchDescription(version)
+	copy(version.Root[:], root)
+	return true
+}
+
+// touchDescription precedes a change of the root or the format, which the holders' entries depend on.
+func (s *State) touchDescription(version *Version) {
+	s.touchVersion(version)
+	for _, replica := range version.Replicas {
+		s.touchEntry(version, replica.Worker)
+	}
 }
 
 // requireObjectCheck makes the schedulers check the object of a new version that workers
@@ -112,11 +134,11 @@ func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
 		return false
 	}
 	s.touchVersion(version)
-	version.Object = next
-	if next == ObjectPresent && s.wasObjectVerified(version) {
-		// The bytes of a URL never change.
-		version.Object = ObjectVerified
+	if next == ObjectPresent && version.Object != ObjectAdopted && s.wasObjectVerified(version) {
+		// The bytes of a URL never change. An adopted version's root still needs its check.
+		next = ObjectVerified
 	}
+	version.Object = next
 	if next == ObjectWrong && version.Phase == Pending {
 		s.failVersion(version,
 			fmt.Sprintf("chunk %d:%d: the object %s is missing, or has another size or SHA-256", version.Start, version.End, version.URL))

@@ -34,6 +34,7 @@ const (
 	OpRaiseEpoch       = pb.OperationKind_OPERATION_KIND_RAISE_EPOCH
 	OpEndRestore       = pb.OperationKind_OPERATION_KIND_END_RESTORE
 	OpSetRoot          = pb.OperationKind_OPERATION_KIND_SET_ROOT
+	OpReplaceRoot      = pb.OperationKind_OPERATION_KIND_REPLACE_ROOT
 	OpSetObjectState   = pb.OperationKind_OPERATION_KIND_SET_OBJECT_STATE
 	OpSetQuarantine    = pb.OperationKind_OPERATION_KIND_SET_QUARANTINE
 	OpRequireProofs    = pb.OperationKind_OPERATION_KIND_REQUIRE_PROOFS
@@ -117,7 +118,9 @@ func (s *State) applyVersionOperation(operation *pb.Operation, version *Version,
 		s.touchVersion(version)
 		version.ExtraReplicas = uint16(amount)
 	case kind == OpSetRoot:
-		return s.setRoot(version, operation.GetRoot(), operation.GetFormat())
+		return s.setRoot(version, operation.GetRoot(), operation.GetFormat(), operation.GetObjectState() != ObjectVerified)
+	case kind == OpReplaceRoot:
+		return s.replaceRoot(version, operation.GetRoot())
 	case kind == OpSetObjectState:
 		return s.setObjectState(version, operation.GetObjectState())
 	default:

@@ -20,7 +20,7 @@ func (s *State) Elapsed() time.Duration { return s.elapsed }
 
 // GetExpiredNumber returns the highest number that is known to be older than the retention.
 func (s *State) GetExpiredNumber() uint64 {
-	if count := s.countExpiredCommitTimes(); count > 0 {
+	if count := s.countExpiredCommitTimes(s.Retention()); count > 0 {
 		return s.commitTimes[count-1].GetNumber()
 	}
 	return 0
@@ -31,16 +31,16 @@ func (s *State) ListCommitAges() (ages []*pb.CommitAge) {
 	const samplesPerRetention = 64
 	width := max(int64(s.Retention()/samplesPerRetention), 1)
 	for index, sample := range s.commitTimes {
-		// The last sample of each interval covers the numbers of the others.
-		if index+1 == len(s.commitTimes) || s.commitTimes[index+1].GetElapsedNanoseconds()/width > sample.GetElapsedNanoseconds()/width {
+		// The last sample of each interval covers the numbers of the others. Only the first is beyond every horizon.
+		if index == 0 || index+1 == len(s.commitTimes) || s.commitTimes[index+1].GetElapsedNanoseconds()/width > sample.GetElapsedNanoseconds()/width {
 			ages = append(ages, &pb.CommitAge{Number: sample.GetNumber(), AgeNanoseconds: int64(s.elapsed) - sample.GetElapsedNanoseconds()})
 		}
 	}
 	return ages
 }
 
-func (s *State) countExpiredCommitTimes() int {
-	limit := int64(s.elapsed - s.Retention())
+func (s *State) countExpiredCommitTimes(maxAge time.Duration) int {
+	limit := int64(s.elapsed - maxAge)
 	return sort.Search(len(s.commitTimes), func(i int) bool { return s.commitTimes[i].GetElapsedNanoseconds() > limit })
 }
 
@@ -51,7 +51,12 @@ func (s *State) addElapsedTime(interval time.Duration, since uint64) {
 	}
 	s.recordCommitTime(min(since, s.number))
 	s.elapsed += interval
-	s.commitTimes = s.commitTimes[max(s.countExpiredCommitTimes()-1, 0):]
+	maxAge := s.Retention()
+	if s.HasVersion3() {
+		// ListCommitAges must cover the horizon of a stale query.
+		maxAge += s.settings.AttemptTimeout()
+	}
+	s.commitTimes = s.commitTimes[max(s.countExpiredCommitTimes(maxAge)-1, 0):]
 	for worker := range s.suspects {
 		if worker.suspectSince <= since {
 			worker.SuspectDuration += interval

@@ -22,35 +22,20 @@ func (s *State) beginFirstMigration() {
 
 // ExplainUncheckedAdoption returns why the leader withholds a version that the state would publish, or "".
 func (s *State) ExplainUncheckedAdoption(version *Version) string {
-	if !s.HasVersion3() && s.mayBeAdopted(version) {
+	isAdopting := func(replica *Replica) bool { return replica.Worker.Spec.GetAdopts() }
+	if !s.HasVersion3() && s.needsObjectRead(version) && !version.Change.NewObjects && version.count(isAdopting) > 0 {
 		return "the object of an adopted file is checked only once every scheduler is upgraded"
 	}
 	return ""
 }
 
-func (s *State) mayBeAdopted(version *Version) bool {
-	return s.needsObjectRead(version) && !version.Change.NewObjects && version.hasAdoptingHolder()
-}
-
-func (v *Version) hasAdoptingHolder() bool {
-	return v.count(func(replica *Replica) bool { return replica.Worker.Spec.GetAdopts() }) > 0
-}
-
-// migrateAdoptions follows the raise to command version 3. Earlier releases recorded no
-// adoption, so it schedules a check of each version that an adopting worker holds.
+// migrateAdoptions follows the raise to command version 3. Earlier releases recorded neither an
+// adoption nor a vote on a root, so it schedules a check of each import that has had a copy.
 func (s *State) migrateAdoptions() {
+	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed }
 	for _, version := range s.versions.ordered.Values() {
-		if version.Phase == Visible && version.Object == ObjectVerified && !s.isOwnUpload(version.URL) && version.hasAdoptingHolder() {
-			s.touchVersion(version)
-			version.Object = ObjectPresent
-		}
-	}
-	for change := range s.PendingChanges() {
-		for _, version := range change.Adds {
-			if s.mayBeAdopted(version) {
-				s.touchVersion(version)
-				version.Object = ObjectAdopted
-			}
+		if (version.Phase == Visible || version.count(isConfirmed) > 0) && !s.isOwnUpload(version.URL) {
+			s.requireBackgroundHash(version)
 		}
 	}
 }

@@ -30,7 +30,7 @@ type workerDelta struct {
 type routingDigest struct {
 	phase    Phase
 	replicas []uint32
-	hasRoot  bool
+	root     [32]byte
 	format   pb.ChunkFormat
 }
 
@@ -48,7 +48,7 @@ func (s *State) touchVersion(version *Version) {
 		checkpoint.preserveVersion(version)
 	}
 	s.transaction.result.Versions = append(s.transaction.result.Versions, version)
-	s.transaction.routed = append(s.transaction.routed, routingDigest{version.Phase, version.listRoutingReplicas(), version.HasRoot(), version.Format})
+	s.transaction.routed = append(s.transaction.routed, routingDigest{version.Phase, version.listRoutingReplicas(), version.Root, version.Format})
 }
 
 func (s *State) touchWorker(worker *Worker) *workerDelta {

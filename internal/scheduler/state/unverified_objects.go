@@ -57,7 +57,18 @@ func (s *State) recordUnvalidatedCopy(version *Version, worker *Worker) {
 func (s *State) recordAdoption(version *Version) {
 	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed }
 	if s.HasVersion3() && s.needsObjectRead(version) && version.count(isConfirmed) == 0 {
-		s.touchVersion(version)
+		s.requireBackgroundHash(version)
+	}
+}
+
+// requireBackgroundHash has a live version's object hashed once the version is visible, unless another check is due.
+func (s *State) requireBackgroundHash(version *Version) {
+	if !version.IsLive() || version.Object != ObjectVerified {
+		return
+	}
+	s.touchVersion(version)
+	version.Object = ObjectPresent
+	if version.Phase == Pending {
 		version.Object = ObjectAdopted
 	}
 }

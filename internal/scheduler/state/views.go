@@ -70,7 +70,7 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 		before := s.transaction.routed[i]
 		if version.isRouted() {
 			chunk := version.toRouting()
-			isDescribedAnew := version.HasRoot() != before.hasRoot || version.Format != before.format
+			isDescribedAnew := version.Root != before.root || version.Format != before.format
 			if isDescribedAnew || version.Phase != before.phase || !slices.Equal(chunk.GetReplicas(), before.replicas) {
 				delta.Chunks = append(delta.Chunks, chunk)
 			}
