@@ -2,13 +2,18 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 )
@@ -94,4 +99,36 @@ func TestClientRenewsDuringATransfer(t *testing.T) {
 		}))
 		assert.Greater(t, client.config.credentials.ExpiresAt().Sub(firstExpiry), 55*time.Minute)
 	})
+}
+
+func TestTransferOutlastsTheCertificateThatBeganIt(t *testing.T) {
+	t.Parallel()
+	const lifetime = 9 * time.Second
+	mux := http.NewServeMux()
+	schedulerServer := httptest.NewUnstartedServer(mux)
+	schedulerAddress := schedulerServer.Listener.Addr().String()
+	cluster := pkitest.New(t, schedulerAddress)
+	scheduler := cluster.Issue(pki.RoleScheduler, "s1")
+	scheduler.MountIdentityService(mux)
+	schedulerServer.Listener = tls.NewListener(schedulerServer.Listener, scheduler.PublicServerTLS())
+	schedulerServer.Start()
+	t.Cleanup(schedulerServer.Close)
+	server := cluster.Issue(pki.RoleOrigin, "origin")
+	target := "https://" + pkitest.Serve(t, server.ServerTLS(), server.Require(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			time.Sleep(lifetime + 2*time.Second)
+			assert.NoError(t, context.Cause(request.Context()))
+		}
+	})))
+	cluster.Authority.CertificateLifetime = lifetime
+	client := newTestClient(t, Config{Schedulers: []string{schedulerAddress}})
+	client.config.credentials = cluster.Issue(pki.RoleAdmin, "admin")
+	client.originHTTP = origin.NewHTTPClient(client.config.credentials)
+	assert.NoError(t, client.retryOrigin(t.Context(), target, func(ctx context.Context, _ func()) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPut, target, nil)
+		require.NoError(t, err)
+		response, err := client.originHTTP.Do(request)
+		require.NoError(t, err)
+		return response.Body.Close()
+	}))
 }

@@ -152,7 +152,7 @@ func (c *Client) retryOrigin(ctx context.Context, target string, attempt func(ct
 	if err != nil {
 		return errors.New("the scheduler returned an invalid origin URL")
 	}
-	defer c.StartRenewal(ctx)()
+	defer c.startOriginRenewal(ctx, parsed)()
 	// Listing the host twice gives a second attempt to a transfer that failed after
 	// more than Config.RetryTimeout.
 	return c.retry(ctx, []string{parsed.Host, parsed.Host}, new(atomic.Int64), func(_ int, timeout time.Duration) error {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
@@ -67,7 +66,6 @@ func TestDevReopensWithARevokedGateway(t *testing.T) {
 }
 
 func TestWorkerRefusesANodeWithASchedulersName(t *testing.T) {
-	testenv.ExpectFailure(t, "the worker accepted the handshake")
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "3", "--gateways", "1")
 	w.runCommand("dataset create events")

@@ -17,7 +17,8 @@ var (
 	ErrUnavailable = errors.New("no replica could serve the chunk")
 	// ErrOverloaded means that every replica that answered was at its query capacity.
 	ErrOverloaded = errors.New("the chunk's replicas are overloaded")
-	// ErrReplaced means that the query is stale and a worker knows the version to be replaced.
+	// ErrReplaced means that the query is stale and a worker knows the version to be replaced. If the
+	// router alone is cut off, it also comes from a worker that may have missed a replacement.
 	ErrReplaced = errors.New("the gateway's snapshot is stale and the version has been replaced")
 	// ErrNotRows means that the chunk is not in the JSON Lines format.
 	ErrNotRows = errors.New("the chunk has no rows")

@@ -27,3 +27,18 @@ func TestOnlyAnIsolatedRouterIsUnready(t *testing.T) {
 	r.cluster.Silent.Store(false)
 	waitForState(nil, false)
 }
+
+func TestDisconnectedHoldersServeOnlyWhileTheSchedulersAreDown(t *testing.T) {
+	r := startRouter(t, map[string]string{"grace_window": "2s"}, router.Config{})
+	waitForResult := func(expectedErr error) {
+		require.Eventually(t, func() bool { return errors.Is(r.readRows(r.pinNewest()), expectedErr) }, waitTimeout, pollInterval)
+	}
+	for _, worker := range r.cluster.Workers {
+		worker.IsDisconnected.Store(true)
+	}
+	waitForResult(nil)
+	r.cluster.CutOff.Store(true)
+	waitForResult(router.ErrReplaced)
+	r.cluster.Silent.Store(true)
+	waitForResult(nil)
+}

@@ -72,7 +72,9 @@ func (q *Query) Snapshot() *Snapshot { return q.snapshot }
 func (q *Query) IsStale() bool { return q.stale }
 
 func (q *Query) describeStaleness() workerapi.StaleQuery {
-	return workerapi.NewStaleQuery(q.snapshot.Number(), q.snapshot.Settings(), q.router.getTime()-q.pinnedAt)
+	query := workerapi.NewStaleQuery(q.snapshot.Number(), q.snapshot.Settings(), q.router.getTime()-q.pinnedAt)
+	query.IsIsolated = q.router.published.Load().IsIsolatedBeyondGraceWindow(q.pinnedAt)
+	return query
 }
 
 // Deadline returns the query's start plus max_query_duration. Reads then fail with ErrQueryTimeout.

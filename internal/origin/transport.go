@@ -107,6 +107,10 @@ func requestTunnel(connection net.Conn, proxy *url.URL, address string) error {
 // the server before it asks for the client's certificate.
 func addClusterTrust(config *tls.Config, credentials *pki.Credentials) {
 	cluster, isClusterOrigin := credentials.ClientTLS(pki.RoleOrigin, ""), false
+	if role := credentials.Identity().Role; role == pki.RoleAdmin || role == pki.RolePublisher {
+		// A resumed session keeps the certificate of its first handshake, whose --ttl may have ended.
+		config.ClientSessionCache = nil
+	}
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		leaf := state.PeerCertificates[0]

@@ -112,16 +112,14 @@ func (s *server) newRateMonitor(version uint64, interval time.Duration) io.Write
 
 // readObject fills in report, unless it fails.
 func (s *server) readObject(check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
-	ctx, cancel := context.WithCancelCause(s.ctx)
-	defer cancel(nil)
 	timeout := stallTimeoutFactor * s.getTimeout()
-	stallTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the origin has sent nothing for %s", timeout)) })
-	defer stallTimer.Stop()
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
 	url, err := s.origins.ResolveURL(ctx, check.Spec.GetUrl())
 	if err != nil {
 		return err
 	}
-	object := originObject{ctx: ctx, client: s.originClient, url: url, size: check.Spec.GetSize()}
+	object := originObject{ctx: s.ctx, stallTimeout: timeout, client: s.originClient, url: url, size: check.Spec.GetSize()}
 	if !check.ReadsContents {
 		// The answer to a ranged request states the object's size.
 		report.State = state.ObjectPresent
@@ -129,11 +127,10 @@ func (s *server) readObject(check schedulercore.ObjectCheck, report *pb.ObjectRe
 	}
 	progress := writerFunc(func(data []byte) (int, error) {
 		s.metrics.objectCheckBytes.Add(float64(len(data)))
-		stallTimer.Reset(timeout)
 		if !check.IsBackground {
 			return len(data), nil
 		}
-		return len(data), s.backgroundReads.WaitN(ctx, len(data))
+		return len(data), s.backgroundReads.WaitN(s.ctx, len(data))
 	})
 	if check.Version == 0 {
 		// The core has not started this check, so it holds no slot.
@@ -191,11 +188,13 @@ type originObject struct {
 	client *origin.Client
 	url    string
 	size   int64
+	// stallTimeout ends a response that sends nothing.
+	stallTimeout time.Duration
 	// progress receives the bytes of ReadAt.
 	progress io.Writer
 }
 
-// copyRange resumes a response that is interrupted after some progress, because a proxy
+// copyRange resumes a response that is interrupted or stalls after some progress, because a proxy
 // may limit the size or the duration of every response.
 func (o originObject) copyRange(output io.Writer, offset, length int64) error {
 	var outputErr error
@@ -214,12 +213,21 @@ func (o originObject) copyRange(output io.Writer, offset, length int64) error {
 }
 
 func (o originObject) copyResponse(output io.Writer, offset, length int64) error {
-	body, err := o.client.OpenRange(o.ctx, o.url, origin.Range{Offset: offset, Length: length, ObjectSize: o.size})
+	ctx, cancel := context.WithCancelCause(o.ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(o.stallTimeout, func() { cancel(fmt.Errorf("the origin has sent nothing for %s", o.stallTimeout)) })
+	defer stallTimer.Stop()
+	body, err := o.client.OpenRange(ctx, o.url, origin.Range{Offset: offset, Length: length, ObjectSize: o.size})
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	_, err = io.CopyBuffer(output, body, make([]byte, min(length+1, objectBufferBytes)))
+	timedOutput := writerFunc(func(data []byte) (int, error) {
+		stallTimer.Stop()
+		defer stallTimer.Reset(o.stallTimeout)
+		return output.Write(data)
+	})
+	_, err = io.CopyBuffer(timedOutput, body, make([]byte, min(length+1, objectBufferBytes)))
 	return err
 }
 

@@ -181,7 +181,21 @@ func TestTricklingObjectsDoNotBlockOtherChecks(t *testing.T) {
 
 func TestInterruptedObjectCheckResumes(t *testing.T) {
 	t.Parallel()
-	c, object := newCluster(t, "20s"), buildRow(1)
+	assertObjectCheckResumes(t, false)
+}
+
+func TestStalledObjectCheckResumes(t *testing.T) {
+	t.Parallel()
+	assertObjectCheckResumes(t, true)
+}
+
+func assertObjectCheckResumes(t *testing.T, stalls bool) {
+	heartbeatInterval := "20s"
+	if stalls {
+		// The stall timeout is six intervals.
+		heartbeatInterval = "1s"
+	}
+	c, object := newCluster(t, heartbeatInterval), buildRow(1)
 	c.interceptOrigin = func(writer http.ResponseWriter, request *http.Request) bool {
 		var first, last int
 		if _, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last); err != nil {
@@ -192,6 +206,10 @@ func TestInterruptedObjectCheckResumes(t *testing.T) {
 		writer.Header().Set("Content-Length", fmt.Sprint(last+1-first))
 		writer.WriteHeader(http.StatusPartialContent)
 		_, _ = writer.Write([]byte(object[first:min(first+4, last+1)]))
+		if stalls && first == 0 {
+			_ = http.NewResponseController(writer).Flush()
+			<-request.Context().Done()
+		}
 		return true
 	}
 	c.startMembers(c.members...)

@@ -61,6 +61,9 @@ func (s nodeService) StreamWorker(ctx context.Context, stream chunkschedv1connec
 		},
 		emit: func(ctx context.Context, update queuedUpdate, send func(*pb.WorkerUpdate) error) error {
 			s.workerGate.wait(messageCost)
+			if welcome := update.worker.GetWelcome(); welcome != nil {
+				welcome.SchedulerNames = s.memberNames
+			}
 			return send(s.attachSources(ctx, update.worker))
 		},
 		open: func(id schedulercore.StreamID, hello *pb.Hello, now time.Duration) error {

@@ -191,3 +191,22 @@ func TestUnreadableCopyIsRepairedWithoutSpaceForTwoFiles(t *testing.T) {
 	w.placeReplica(1)
 	w.requireServes(1, data)
 }
+
+func TestRestartResumesTheRepairOfAnUnreadableCopy(t *testing.T) {
+	f := newFixture(t)
+	w, data := f.createWorker("alpha").startProcess(), f.addObject(1, 300_000)
+	w.placeReplica(1)
+	obstructFile(t, w.getPath("chunks", 1))
+	w.stop()
+	f.interceptOrigin(stallAfterFirstRange)
+	w.startProcess().waitUntilAbsent(1)
+	w.setState(1, stateAssigned)
+	received := w.waitUntilStalled()
+	w.stop()
+	f.interceptOrigin(nil)
+	f.takeRequests()
+	w.startProcess().waitUntilComplete(1)
+	assert.Equal(t, received, f.takeLowestOffset())
+	w.requireServes(1, data)
+	w.waitForStatus(func(status *Status) bool { return status.UsedBytes == int64(len(data)) })
+}

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/base/enumname"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/origin"
@@ -94,10 +93,23 @@ func classifyFetchError(result *workercore.FetchResult, err error, source pb.Tra
 // fetchRange sets the fields of result that do not describe an error.
 func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore.FetchRequest, result *workercore.FetchResult) (err error) {
 	sentAt := time.Now()
-	tracedContext := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
-		w.waitForPredecessor(ctx)
-		sentAt = time.Now()
-	}})
+	var address string
+	// progressedAt is zero until the request has a connection.
+	var progressedAt time.Time
+	tracedContext := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(hostPort string) { address = hostPort },
+		GotConn: func(httptrace.GotConnInfo) {
+			linkResumeAt := w.recordLinkConnection()
+			w.waitForStalledSource(ctx, address, linkResumeAt)
+			sentAt, progressedAt = time.Now(), time.Now()
+		},
+	})
+	defer func() {
+		failure, isOriginError := errors.AsType[*origin.Error](err)
+		if err != nil && !progressedAt.IsZero() && (!isOriginError || !failure.Rejected) {
+			w.detectStalledSource(address, request.Length-result.Received, time.Since(progressedAt))
+		}
+	}()
 	var body io.ReadCloser
 	if request.Source == sourcePeer {
 		body, result.PeerID, err = w.fetcher.openPeerRange(tracedContext, &t.sources, request)
@@ -114,7 +126,7 @@ func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore
 	if err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}
-	result.Received, err = w.storeRange(destination, body, request)
+	result.Received, err = w.storeRange(destination, body, request, &progressedAt)
 	return err
 }
 
@@ -128,23 +140,22 @@ func (w *worker) detectStalledLink(requestedAt time.Duration) {
 	}
 }
 
-// waitForPredecessor covers the interrupted ranges of this or an earlier process, which a stalled link
-// can deliver at any time until a new connection has crossed it. They may use the cycle that follows.
-func (w *worker) waitForPredecessor(ctx context.Context) {
+// recordLinkConnection covers the interrupted ranges of this or an earlier process, which a stalled link
+// can deliver at any time until a new connection has crossed it. They may use the cycle that follows, whose end it returns.
+func (w *worker) recordLinkConnection() time.Time {
 	resumeAt := new(time.Now().Add(w.settings.Load().Cycle))
 	w.resumeAt.CompareAndSwap(nil, resumeAt)
-	if delay := time.Until(*cmp.Or(w.resumeAt.Load(), resumeAt)); delay > 0 {
-		ctxtime.Sleep(ctx, delay)
-	}
+	return *cmp.Or(w.resumeAt.Load(), resumeAt)
 }
 
-func (w *worker) storeRange(destination io.WriterAt, body io.Reader, request workercore.FetchRequest) (received int64, err error) {
+func (w *worker) storeRange(destination io.WriterAt, body io.Reader, request workercore.FetchRequest, progressedAt *time.Time) (received int64, err error) {
 	buffer := fetchBuffers.Get().(*[fetchBufferSize]byte)
 	defer fetchBuffers.Put(buffer)
 	for {
 		byteCount, readErr := body.Read(buffer[:])
 		if byteCount > 0 {
-			w.lastReceivedAt.Store(int64(time.Since(w.startedAt)))
+			*progressedAt = time.Now()
+			w.lastReceivedAt.Store(int64(progressedAt.Sub(w.startedAt)))
 		}
 		if _, err := destination.WriteAt(buffer[:byteCount], request.Offset+received); err != nil {
 			return received, fmt.Errorf("%w: %w", errDisk, err)

@@ -6,17 +6,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestRangeAfterAStallOfOneSourceWaitsOneCycle(t *testing.T) {
-	testenv.ExpectFailure(t, "a range shares its cycle with the bytes of a stalled one")
 	f := newFixture(t)
-	const cycle, stallCount = time.Second, 4
+	const cycle, stallCount = time.Second, 3
 	f.scheduler.commitChange(func() { f.scheduler.settings.Cycle, f.scheduler.settings.HeartbeatInterval = cycle, cycle })
 	// The healthy origin delivers this object throughout the test.
 	f.addObject(2, 8<<20)
@@ -47,4 +45,16 @@ func TestRangeAfterAStallOfOneSourceWaitsOneCycle(t *testing.T) {
 			require.Greater(t, delay, cycle/2, "a range shares its cycle with the bytes of a stalled one")
 		}
 	}
+}
+
+func TestLateConnectionChargesTheBytesOfAStallOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sources := stalledSources{byAddress: map[string]sourceStall{"stalled:443": {byteCount: 1000, failedAt: time.Now()}}}
+		time.Sleep(time.Minute)
+		for _, expectedCount := range []int64{1000, 0} {
+			byteCount, resumeAt := sources.recordConnection("stalled:443", time.Second)
+			require.Equal(t, expectedCount, byteCount)
+			require.Equal(t, time.Second, time.Until(resumeAt))
+		}
+	})
 }

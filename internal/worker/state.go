@@ -29,9 +29,10 @@ type storedState struct {
 	Format int    `json:"format"`
 	Epoch  uint64 `json:"epoch"`
 	// Number is the first applied in Epoch. Earlier releases did not store it.
-	Number       uint64   `json:"number,omitempty"`
-	Leaving      bool     `json:"leaving"`
-	RevokedNodes []string `json:"revoked_nodes"`
+	Number         uint64   `json:"number,omitempty"`
+	Leaving        bool     `json:"leaving"`
+	RevokedNodes   []string `json:"revoked_nodes"`
+	SchedulerNames []string `json:"scheduler_names,omitempty"`
 	// Refusals is nil while no copy is replaced.
 	Refusals *storedRefusals `json:"refusals,omitempty"`
 	// Limits are in force, and Configured are those of the last Config.
@@ -148,7 +149,7 @@ func (w *worker) requestSave() {
 func (w *worker) saveStateChanges() {
 	saveState := func() error {
 		return w.state.updateState(func(state *storedState) {
-			state.RevokedNodes, state.Refusals = *w.revokedNodes.Load(), w.refusals.Load()
+			state.RevokedNodes, state.SchedulerNames, state.Refusals = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames(), w.refusals.Load()
 		})
 	}
 	for isRunning := true; w.retryFileOperation("store the worker's state", saveState) && isRunning; {

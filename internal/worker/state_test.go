@@ -88,6 +88,13 @@ func TestStaleQueryWaitsForTheFirstAssignment(t *testing.T) {
 }
 
 func TestIsolatedWorkerRefusesAVersionReplacedDuringItsDowntime(t *testing.T) {
+	w, request := restartAfterCorrection(t, func(s *scriptedScheduler) { s.unavailable = true })
+	request.Header.Set(workerapi.RefuseReplacedHeader, workerapi.StaleQuery{Horizon: time.Hour, IsIsolated: true}.String())
+	status, _ := sendRequest(w.gateway, request)
+	assert.Equal(t, workerapi.StatusReplaced, status)
+}
+
+func TestMissedCorrectionIsRefusedWhileNoSchedulerIsReachable(t *testing.T) {
 	testenv.ExpectFailure(t, "the worker serves the replaced version")
 	w, request := restartAfterCorrection(t, func(s *scriptedScheduler) { s.unavailable = true })
 	status, _ := sendRequest(w.gateway, request)

@@ -55,10 +55,11 @@ type worker struct {
 	saveRequests chan struct{}
 	// sourcesCheckedAt belongs to inspectCopies.
 	sourcesCheckedAt time.Time
-	// No range is requested before resumeAt. It is nil while a link may hold interrupted ranges; see waitForPredecessor.
+	// No range is requested before resumeAt. It is nil while a link may hold interrupted ranges; see recordLinkConnection.
 	resumeAt atomic.Pointer[time.Time]
 	// lastReceivedAt is when a range last received a byte, on the core's clock.
 	lastReceivedAt atomic.Int64
+	stalledSources stalledSources
 	// fetchLog and diskLog limit the log during an outage of the origin or the disk.
 	fetchLog, diskLog rate.Sometimes
 
@@ -104,6 +105,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 		loggedProblem: startingProblem,
 	}
 	close(w.clusterSaved)
+	w.stalledSources.byAddress = map[string]sourceStall{}
 	var err error
 	if w.state, err = openStateFile(store, config.DataDirectory, config.getLimits()); err != nil {
 		return nil, err
@@ -112,6 +114,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	w.revokedNodes.Store(&state.RevokedNodes)
 	w.refusals.Store(state.Refusals)
 	credentials.SetRevokedNames(state.RevokedNodes)
+	credentials.SetSchedulerNames(state.SchedulerNames)
 	if err := w.createQueryServer(state.Limits.UploadLimit); err != nil {
 		return nil, err
 	}
@@ -130,7 +133,8 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	}
 	w.core = workercore.New(coreConfig, w, 0)
 	for _, held := range coreConfig.Copies {
-		if store.IsUnreadable(held.Version) && w.core.CopyUnreadable(held.Version, 0) {
+		if held.IsUnreadable {
+			w.core.CopyUnreadable(held.Version, 0)
 			w.logger.Error("cannot open a copy, which does not count as a replica", "version", held.Version)
 		}
 	}
@@ -146,7 +150,9 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 		ClusterID: w.store.ClusterID(), Number: max(state.Number, state.Epoch<<nodeprotocol.EpochShift), RevokedNodes: state.RevokedNodes, Leaving: state.Leaving,
 	}
 	for _, held := range w.store.ListCopies() {
-		config.Copies = append(config.Copies, w.describeCopy(held))
+		described := w.describeCopy(held)
+		described.IsUnreadable = w.store.IsUnreadable(held.Version)
+		config.Copies = append(config.Copies, described)
 	}
 	if stored := state.Refusals; stored != nil {
 		config.Refusals, config.RefusalsAge = stored.Refusals, max(0, time.Since(stored.TakenAt))
@@ -254,6 +260,10 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 		}
 		w.logCondition()
 	})
+	if names := update.GetWelcome().GetSchedulerNames(); len(names) > 0 {
+		w.credentials.SetSchedulerNames(slices.Sorted(slices.Values(names)))
+		w.requestSave()
+	}
 	if hasRevoked && !slices.Equal(revoked, *w.revokedNodes.Load()) {
 		w.revokedNodes.Store(&revoked)
 		w.credentials.SetRevokedNames(revoked)

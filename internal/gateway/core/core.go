@@ -72,10 +72,17 @@ type View struct {
 	FreshUntil time.Duration
 	// Isolated means that workers are in contact with the schedulers, and the gateway is not.
 	Isolated bool
+	// CutOffAt is the last contact of an isolated gateway.
+	CutOffAt time.Duration
 }
 
 // IsStale reports whether a query that starts at now is stale.
 func (v View) IsStale(now time.Duration) bool { return now > v.FreshUntil }
+
+// IsIsolatedBeyondGraceWindow gives workerapi.StaleQuery.IsIsolated for a query that starts at now.
+func (v View) IsIsolatedBeyondGraceWindow(now time.Duration) bool {
+	return v.Isolated && now > v.CutOffAt+v.Snapshot.Settings().GraceWindow
+}
 
 // Core is the state machine of a gateway's control stream.
 type Core struct {
@@ -140,7 +147,7 @@ func (c *Core) View() View {
 		return View{FreshUntil: unknownTime}
 	}
 	if c.isolation.isOutdated {
-		return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: unknownTime, Isolated: c.isolation.isIsolated()}
+		return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: unknownTime, Isolated: c.isolation.isIsolated(), CutOffAt: c.contactAt}
 	}
 	return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: c.freshness.newestAt + c.current.Settings().GraceWindow}
 }

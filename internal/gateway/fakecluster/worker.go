@@ -48,6 +48,8 @@ type Worker struct {
 	ReadCount atomic.Int64
 	// Replaced holds the versions that the worker knows to be replaced, as uint64 keys.
 	Replaced sync.Map
+	// IsDisconnected makes the worker refuse an isolated gateway.
+	IsDisconnected atomic.Bool
 
 	cluster     *Cluster
 	chooseFault atomic.Pointer[func(version uint64) Fault]
@@ -96,12 +98,13 @@ func (w *Worker) serveRead(writer http.ResponseWriter, request *http.Request) {
 	}
 	chunk := w.cluster.Snapshot().Version(version)
 	_, isReplaced := w.Replaced.Load(version)
+	staleQuery, parseErr := workerapi.ParseStaleQuery(request.Header.Get(workerapi.RefuseReplacedHeader))
 	switch {
 	case fault.Status != 0:
 		http.Error(writer, "injected fault", fault.Status)
 	case chunk == nil:
 		http.Error(writer, "not held", workerapi.StatusNotHeld)
-	case isReplaced && request.Header.Get(workerapi.RefuseReplacedHeader) != "":
+	case isReplaced && parseErr == nil, staleQuery.IsIsolated && w.IsDisconnected.Load():
 		http.Error(writer, "replaced", workerapi.StatusReplaced)
 	default:
 		w.serveChunk(&faultyWriter{writer, request, fault}, request, chunk, body)

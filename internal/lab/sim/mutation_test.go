@@ -307,15 +307,18 @@ func TestStalledWorkViolatesP11(t *testing.T) {
 
 func TestFalseRootViolatesP10(t *testing.T) {
 	t.Parallel()
-	collude := editMessages(func(_ string, message *pb.WorkerReport) {
-		for _, root := range message.Roots {
-			root.Root = encodeRoot(forgedObject)
+	forgeRoots := editCommands(func(command *pb.Command) {
+		for _, operation := range command.GetCycle().GetOperations() {
+			if operation.Root != nil {
+				operation.Root = encodeRoot(forgedObject)
+			}
 		}
 	})
+	forgeRoots.Scale, forgeRoots.OmitsRoots = ScaleLarge, true
 	spec := buildScenario(t, "correct_chunks, count: 48")
 	spec.Events = append(spec.Events, buildScenario(t, "forge_answers, count: 2, select: hottest, duration: 10s").Events...)
 	spec.Events[1].At = 25 * time.Second
-	_, mutated := runMutation(t, spec, Options{Scale: ScaleLarge, OmitsRoots: true, InterceptMessage: collude})
+	_, mutated := runMutation(t, spec, forgeRoots)
 	assert.Positive(t, *mutated.Violations["P10"])
 	assert.Positive(t, mutated.Queries.Wrong)
 }

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
@@ -66,23 +67,36 @@ const RefuseReplacedHeader = "Chunksched-Refuse-Replaced"
 type StaleQuery struct {
 	Snapshot uint64
 	Horizon  time.Duration
+	// IsIsolated means that the gateway has been cut off for a grace window, from schedulers that most
+	// workers reach. A worker then also refuses if it cannot tell, having had no assignment within Horizon.
+	IsIsolated bool
 }
 
 // NewStaleQuery describes a query that started queryAge ago. The worker counts
 // back from the request's arrival, so the horizon includes the longest transit
 // after which the gateway still takes the answer.
 func NewStaleQuery(snapshot uint64, current settings.Settings, queryAge time.Duration) StaleQuery {
-	return StaleQuery{snapshot, queryAge + current.GraceWindow + current.AttemptTimeout()}
+	return StaleQuery{Snapshot: snapshot, Horizon: queryAge + current.GraceWindow + current.AttemptTimeout()}
 }
 
-const staleQueryFormat = "snapshot=%d horizon-ns=%d"
+const (
+	staleQueryFormat = "snapshot=%d horizon-ns=%d"
+	// Earlier releases ignore isolatedSuffix.
+	isolatedSuffix = " isolated"
+)
 
 // String returns the value of RefuseReplacedHeader.
-func (q StaleQuery) String() string { return fmt.Sprintf(staleQueryFormat, q.Snapshot, q.Horizon) }
+func (q StaleQuery) String() string {
+	value := fmt.Sprintf(staleQueryFormat, q.Snapshot, q.Horizon)
+	if q.IsIsolated {
+		value += isolatedSuffix
+	}
+	return value
+}
 
 // ParseStaleQuery is the inverse of String.
 func ParseStaleQuery(value string) (StaleQuery, error) {
-	var query StaleQuery
+	query := StaleQuery{IsIsolated: strings.HasSuffix(value, isolatedSuffix)}
 	if _, err := fmt.Sscanf(value, staleQueryFormat, &query.Snapshot, &query.Horizon); err != nil {
 		return StaleQuery{}, fmt.Errorf("invalid %s header %.100q: %w", RefuseReplacedHeader, value, err)
 	}

@@ -40,6 +40,8 @@ type Credentials struct {
 	sessions     sessionCache
 	isRevoked    atomic.Pointer[func(name string) bool]
 	requests     requestSet
+	// receivedAt is when this machine got the certificate, by its own clock.
+	receivedAt atomic.Pointer[time.Time]
 	// renewalClaimedAt is the time at which ClaimRenewal last returned true.
 	renewalClaimedAt atomic.Pointer[time.Time]
 	// revokedList and schedulerNames are nil until SetRevokedNames and SetSchedulerNames.
@@ -91,6 +93,7 @@ func (c *Credentials) installKeyPair(keyPair *tls.Certificate) {
 		// A joining node knows only the CA's fingerprint.
 		keyPair.Certificate = append(keyPair.Certificate, c.ca.Raw)
 	}
+	c.receivedAt.Store(new(time.Now()))
 	c.certificate.Store(keyPair)
 	// A resumed session keeps the client certificate of its first handshake.
 	c.sessions.entries.Purge()

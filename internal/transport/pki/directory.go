@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 )
@@ -60,6 +61,9 @@ func readCredentials(directory string) (*Credentials, error) {
 	credentials, err := newCredentials(ca, keyPair, metadata.Schedulers, directory)
 	if err != nil {
 		return nil, err
+	}
+	if info, err := os.Stat(filepath.Join(directory, NodeFile)); err == nil && info.ModTime().Before(time.Now()) {
+		credentials.receivedAt.Store(new(info.ModTime()))
 	}
 	if credentials.identity.Role == RoleScheduler {
 		if credentials.authority, err = readAuthority(directory); err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -43,15 +42,9 @@ func (c *Credentials) Require(next http.Handler, roles ...Role) http.Handler {
 			writeRefusal(errorWriter, writer, request, err)
 			return
 		}
-		if identity.Role.isClient() {
-			expiry := time.AfterFunc(time.Until(getLifetimeEnd(active.certificate)), func() {
-				c.requests.abort(active, checkClientLifetime(identity, active.certificate))
-			})
-			defer expiry.Stop()
-			if isRenewalDue(active.certificate) {
-				// A connection keeps the certificate of its handshake.
-				writer.Header().Set("Connection", "close")
-			}
+		if identity.Role.isClient() && isRenewalDue(active.certificate) {
+			// A connection keeps the certificate of its handshake.
+			writer.Header().Set("Connection", "close")
 		}
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, identityKey{}, active)))
 	})

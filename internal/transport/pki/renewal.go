@@ -26,7 +26,12 @@ const (
 
 // IsRenewalDue reports whether a third of the certificate's lifetime has passed, or its
 // validity has not begun. The other two thirds are the time that a node may stay offline.
-func (c *Credentials) IsRenewalDue() bool { return isRenewalDue(c.certificate.Load().Leaf) }
+func (c *Credentials) IsRenewalDue() bool {
+	leaf := c.certificate.Load().Leaf
+	_, lifetime := getLifetime(leaf)
+	// A local clock that is behind understates the time since the issue, but not that since the receipt.
+	return isRenewalDue(leaf) || c.identity.Role.isClient() && time.Since(*c.receivedAt.Load()) > lifetime/3
+}
 
 // ClaimRenewal reports whether the caller should call Renew now. While the certificate
 // is valid, it does so at most once in each renewal interval.

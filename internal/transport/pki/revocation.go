@@ -19,6 +19,10 @@ import (
 // handshake and request, and by SetRevoked itself.
 func (c *Credentials) SetRevoked(isRevoked func(name string) bool) {
 	c.isRevoked.Store(&isRevoked)
+	c.abortRevokedRequests()
+}
+
+func (c *Credentials) abortRevokedRequests() {
 	for _, request := range c.requests.list() {
 		if err := c.checkRevocation(request.identity); err != nil {
 			c.requests.abort(request, err)
@@ -41,9 +45,13 @@ func (c *Credentials) SetRevokedNames(names []string) {
 }
 
 // SetSchedulerNames refuses these names in every other role, since they cannot be revoked.
-func (c *Credentials) SetSchedulerNames(names []string) { c.schedulerNames.Store(&names) }
+func (c *Credentials) SetSchedulerNames(names []string) {
+	c.schedulerNames.Store(&names)
+	c.abortRevokedRequests()
+}
 
-func (c *Credentials) getSchedulerNames() []string {
+// GetSchedulerNames returns the argument of SetSchedulerNames, which must not be modified.
+func (c *Credentials) GetSchedulerNames() []string {
 	if names := c.schedulerNames.Load(); names != nil {
 		return *names
 	}
@@ -60,7 +68,7 @@ func (c *Credentials) checkRevocation(identity Identity) error {
 	if c.IsRevoked(identity.Name) {
 		return fmt.Errorf("%s %w", identity, ErrRevoked)
 	}
-	if identity.Role != RoleScheduler && slices.Contains(c.getSchedulerNames(), identity.Name) {
+	if identity.Role != RoleScheduler && slices.Contains(c.GetSchedulerNames(), identity.Name) {
 		return fmt.Errorf("%s %w", identity, ErrSchedulerName)
 	}
 	return nil
@@ -71,27 +79,55 @@ type activeRequest struct {
 	identity    Identity
 	writer      http.ResponseWriter
 	cancel      context.CancelCauseFunc
+	// expiry aborts a client's request at expiresAt. It is nil for a node. requestSet.mutex guards both.
+	expiry    *time.Timer
+	expiresAt time.Time
 }
 
 // requestSet holds the requests whose handlers have not returned.
 type requestSet struct {
 	mutex    sync.Mutex
 	requests map[*activeRequest]struct{}
+	// clientRequests is the subset that has an expiry.
+	clientRequests map[*activeRequest]struct{}
 }
 
 func (s *requestSet) add(request *activeRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.requests == nil {
-		s.requests = map[*activeRequest]struct{}{}
+		s.requests, s.clientRequests = map[*activeRequest]struct{}{}, map[*activeRequest]struct{}{}
 	}
 	s.requests[request] = struct{}{}
+	if request.identity.Role.isClient() {
+		s.scheduleExpiry(request)
+	}
+}
+
+// scheduleExpiry also extends the client's other requests, because a connection cannot
+// present a renewed certificate. The caller holds the mutex.
+func (s *requestSet) scheduleExpiry(request *activeRequest) {
+	request.expiresAt = getLifetimeEnd(request.certificate)
+	request.expiry = time.AfterFunc(time.Until(request.expiresAt), func() {
+		s.abort(request, checkClientLifetime(request.identity, request.certificate))
+	})
+	for other := range s.clientRequests {
+		if other.expiresAt.Before(request.expiresAt) && other.identity.equal(request.identity) {
+			other.expiresAt = request.expiresAt
+			other.expiry.Reset(time.Until(other.expiresAt))
+		}
+	}
+	s.clientRequests[request] = struct{}{}
 }
 
 func (s *requestSet) remove(request *activeRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.requests, request)
+	if request.expiry != nil {
+		request.expiry.Stop()
+		delete(s.clientRequests, request)
+	}
 }
 
 func (s *requestSet) list() []*activeRequest {

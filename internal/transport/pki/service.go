@@ -75,7 +75,7 @@ func (s identityService) Renew(ctx context.Context, request *pb.RenewRequest) (*
 }
 
 func (s identityService) FindRevoked(_ context.Context, request *pb.FindRevokedRequest) (*pb.FindRevokedResponse, error) {
-	response := &pb.FindRevokedResponse{SchedulerNames: s.credentials.getSchedulerNames()}
+	response := &pb.FindRevokedResponse{SchedulerNames: s.credentials.GetSchedulerNames()}
 	for _, name := range request.Names {
 		if s.credentials.IsRevoked(name) {
 			response.Names = append(response.Names, name)

@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -202,7 +201,6 @@ func TestClientCredentialsEndWithTheirLifetime(t *testing.T) {
 }
 
 func TestClientWithASlowClockRenewsBeforeItsExpiry(t *testing.T) {
-	testenv.ExpectFailure(t, "no renewal is due")
 	synctest.Test(t, func(t *testing.T) {
 		authority := newTestAuthority(t, time.Hour)
 		admin := issueCredentials(t, authority, adminIdentity)
@@ -213,7 +211,6 @@ func TestClientWithASlowClockRenewsBeforeItsExpiry(t *testing.T) {
 }
 
 func TestUploadOfARenewedClientOutlastsItsFirstCertificate(t *testing.T) {
-	testenv.ExpectFailure(t, "the upload was aborted")
 	synctest.Test(t, func(t *testing.T) {
 		authority := newTestAuthority(t, time.Hour)
 		server := issueCredentials(t, authority, schedulerIdentity)
@@ -222,6 +219,9 @@ func TestUploadOfARenewedClientOutlastsItsFirstCertificate(t *testing.T) {
 			serveRequest(server, issueCredentials(t, authority, adminIdentity), func(http.ResponseWriter, *http.Request) {})
 			time.Sleep(40 * time.Minute)
 			assert.NoError(t, upload.Context().Err(), "the upload was aborted")
+			serveRequest(server, issueCredentials(t, authority, Identity{Role: RoleAdmin, Name: "other"}), func(http.ResponseWriter, *http.Request) {})
+			time.Sleep(21 * time.Minute)
+			assert.Error(t, upload.Context().Err(), "the upload must end with the client's last certificate")
 		})
 	})
 }

@@ -206,3 +206,10 @@ func (c *Core) FinishUpload(byteCount int64, now time.Duration) {
 	c.budget.uploads.settle(byteCount, c.getBucketWidth(), now)
 	c.scheduleDownloads(now)
 }
+
+// ChargeLateBytes counts the bytes of interrupted ranges again, because they may be arriving only now.
+func (c *Core) ChargeLateBytes(byteCount int64, now time.Duration) {
+	c.budget.downloads.outstanding += byteCount
+	c.budget.downloads.settle(byteCount, c.getBucketWidth(), now)
+	c.scheduleDownloads(now)
+}

@@ -55,6 +55,8 @@ type Copy struct {
 	SHA256  string
 	// SharedInode is that of the file if it has several hard links, and otherwise zero.
 	SharedInode uint64
+	// IsUnreadable lets a Partial of the same version resume.
+	IsUnreadable bool
 }
 
 // Partial is an unfinished download on disk.
@@ -94,6 +96,8 @@ type Core struct {
 	appliedTimes timeline.Timeline
 	// commitTimes holds the Assignment.commit_ages received.
 	commitTimes timeline.Timeline
+	// synchronizedAt is when the assignment was last known to be current, or Never.
+	synchronizedAt time.Duration
 	// haveRefusalsChanged is cleared by TakeRefusals.
 	haveRefusalsChanged bool
 	stream              streamState
@@ -173,6 +177,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		originDelays:     map[string]sourceDelays{},
 		slowUntil:        map[sourceKey]time.Duration{},
 		scheduleAt:       timeline.Never,
+		synchronizedAt:   timeline.Never,
 	}
 	c.reporter.phase = c.random.Float64()
 	for _, partial := range config.Partials {
@@ -184,6 +189,11 @@ func New(config Config, output Output, now time.Duration) *Core {
 		}
 	}
 	for _, held := range config.Copies {
+		if partial, found := c.replicas[held.Version]; found && held.IsUnreadable {
+			partial.shadowed = shadowedCopy{held.Size, fileUnreadable}
+			c.replicas[held.Version] = partial
+			continue
+		}
 		fingerprint := nodeprotocol.ComputeFingerprint(held.SHA256)
 		c.replicas[held.Version] = replica{file: fileComplete, charge: held.Size, fingerprint: fingerprint}
 		c.contents = append(c.contents, contentKey{fingerprint, held.Version})
@@ -191,7 +201,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 	}
 	slices.SortFunc(c.contents, compareContentKeys)
 	for _, held := range c.replicas {
-		c.usedBytes += held.charge
+		c.usedBytes += held.charge + held.shadowed.charge
 	}
 	c.loadLinkGroups(config.Copies)
 	c.loadRefusals(config.Refusals, now-config.RefusalsAge)

@@ -28,6 +28,9 @@ type AppliedSample struct {
 
 // IsRefused reports whether a stale query must not read a version; see workerapi.StaleQuery.
 func (c *Core) IsRefused(version uint64, query workerapi.StaleQuery, now time.Duration) bool {
+	if query.IsIsolated && (c.synchronizedAt == timeline.Never || now-c.synchronizedAt > query.Horizon) {
+		return true
+	}
 	superseding := c.appliedTimes.GetNumberAt(now - query.Horizon)
 	// A commit of a later epoch may be that of a restore that was still unfinished.
 	if committed := c.commitTimes.GetNumberAt(now - query.Horizon); nodeprotocol.GetEpoch(committed) == nodeprotocol.GetEpoch(query.Snapshot) {

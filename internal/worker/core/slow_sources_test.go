@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -68,4 +69,25 @@ func TestSlowOriginCompletesAChunkWithoutPeers(t *testing.T) {
 	order := newOrder(1, testRate, pb.Reason_REASON_UNAVAILABLE)
 	order.Published = true
 	assert.Less(t, h.measureDownload(1, order), 110*time.Second)
+}
+
+func TestLateBytesTakeTheBudgetOfOneCycle(t *testing.T) {
+	h := startIdleWorker(t)
+	budget := h.core.getCycleBudget()
+	h.core.ChargeLateBytes(budget/4, h.now)
+	assert.Equal(t, budget-budget/4, h.uploadBytes(budget))
+	h.advanceTime(h.settings.Cycle + 1)
+	assert.Equal(t, budget, h.uploadBytes(budget))
+}
+
+func TestBudgetCoversAnAbandonedRangeAtAnyLaterTime(t *testing.T) {
+	testenv.ExpectFailure(t, "no budget is left for the abandoned range")
+	h := startIdleWorker(t)
+	h.getFetchFault = func(FetchRequest) Fault { return faultHang }
+	h.assignVersion(1, 1000, reasonChange)
+	h.advanceTime(h.settings.Cycle)
+	h.setState(1, stateCancelling)
+	h.advanceTime(time.Minute)
+	budget := h.core.getCycleBudget()
+	assert.LessOrEqual(t, h.uploadBytes(budget), budget-1000, "no budget is left for the abandoned range")
 }

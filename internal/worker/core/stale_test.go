@@ -91,3 +91,15 @@ func TestCopyWithoutAnEntryIsRefusedOutsideTheGraceWindow(t *testing.T) {
 	h.setState(1, stateRetired)
 	assert.False(t, h.core.IsRefused(1, query, h.now), "the entry says that the version is not replaced")
 }
+
+func TestDisconnectedWorkerRefusesOnlyAnIsolatedGateway(t *testing.T) {
+	h := newHarness(t, 1000, 1000)
+	h.addCopy(1, 10)
+	h.startWorker().setState(1, stateListed)
+	query := workerapi.NewStaleQuery(h.number, h.settings, 0)
+	h.advanceTime(2 * query.Horizon)
+	assert.False(t, h.core.IsRefused(1, query, h.now+2*query.Horizon), "reads continue while the schedulers are down")
+	query.IsIsolated = true
+	assert.False(t, h.core.IsRefused(1, query, h.now+query.Horizon/2))
+	assert.True(t, h.core.IsRefused(1, query, h.now+query.Horizon+1))
+}

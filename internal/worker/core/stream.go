@@ -129,8 +129,11 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 		c.setRestoring(heartbeat.Restoring)
 	}
 	c.extendContact(now)
-	if c.stream.synchronized && c.stream.firstPage == nil && heartbeat.Number > c.session.applied {
-		c.setApplied(heartbeat.Number, now)
+	if c.stream.synchronized && c.stream.firstPage == nil {
+		c.synchronizedAt = now
+		if heartbeat.Number > c.session.applied {
+			c.setApplied(heartbeat.Number, now)
+		}
 	}
 	// The last number of a burst needs a sample too, even if no other follows.
 	c.sampleApplied(now)

@@ -33,7 +33,8 @@ func (s *Store) loadInventory() error {
 	if err := errors.Join(s.removeVersions(metadataDirectory, hasNoCopy), s.removeVersions(treesDirectory, hasNoCopy)); err != nil {
 		return err
 	}
-	if err := s.removeVersions(partialDirectory, s.HasCopy); err != nil {
+	hasReadableCopy := func(version uint64) bool { return s.HasCopy(version) && !s.IsUnreadable(version) }
+	if err := s.removeVersions(partialDirectory, hasReadableCopy); err != nil {
 		return err
 	}
 	partials, err := s.listVersions(partialDirectory)

@@ -231,8 +231,10 @@ type Welcome struct {
 	Settings *Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Gateways only: the cluster is empty and refuses the nodes of another, so its snapshot must not be served.
 	AwaitsRestore bool `protobuf:"varint,10,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Workers only: the names that they must refuse in every other role.
+	SchedulerNames []string `protobuf:"bytes,14,rep,name=scheduler_names,json=schedulerNames,proto3" json:"scheduler_names,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -291,6 +293,13 @@ func (x *Welcome) GetAwaitsRestore() bool {
 		return x.AwaitsRestore
 	}
 	return false
+}
+
+func (x *Welcome) GetSchedulerNames() []string {
+	if x != nil {
+		return x.SchedulerNames
+	}
+	return nil
 }
 
 // SchedulerAddresses follows the Welcome, and is repeated when it changes.
@@ -3530,14 +3539,15 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x12\"\n" +
 	"\rhas_no_chunks\x18\x06 \x01(\bR\vhasNoChunks\x12)\n" +
 	"\x10applied_checksum\x18\n" +
-	" \x01(\x06R\x0fappliedChecksumJ\x04\b\x04\x10\x05\"\xaf\x01\n" +
+	" \x01(\x06R\x0fappliedChecksumJ\x04\b\x04\x10\x05\"\xd8\x01\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x123\n" +
 	"\bsettings\x18\x03 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12%\n" +
 	"\x0eawaits_restore\x18\n" +
-	" \x01(\bR\rawaitsRestore\"2\n" +
+	" \x01(\bR\rawaitsRestore\x12'\n" +
+	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x95\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
