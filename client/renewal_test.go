@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -92,6 +93,7 @@ func TestClientRenewsDuringATransfer(t *testing.T) {
 		client := newTestClient(t, Config{Schedulers: []string{"scheduler"}})
 		// This role renews without a network.
 		client.config.credentials = cluster.Issue(pki.RoleScheduler, "s1")
+		client.originHTTP.Transport = &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }}
 		firstExpiry := client.config.credentials.ExpiresAt()
 		assert.NoError(t, client.retryOrigin(t.Context(), "https://origin", func(_ context.Context, _ func()) error {
 			time.Sleep(time.Hour)

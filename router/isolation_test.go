@@ -29,7 +29,7 @@ func TestOnlyAnIsolatedRouterIsUnready(t *testing.T) {
 }
 
 func TestDisconnectedHoldersServeOnlyWhileTheSchedulersAreDown(t *testing.T) {
-	r := startRouter(t, map[string]string{"grace_window": "2s"}, router.Config{})
+	r := startRouter(t, map[string]string{"grace_window": "3s"}, router.Config{})
 	waitForResult := func(expectedErr error) {
 		require.Eventually(t, func() bool { return errors.Is(r.readRows(r.pinNewest()), expectedErr) }, waitTimeout, pollInterval)
 	}

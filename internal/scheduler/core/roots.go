@@ -12,27 +12,32 @@ import (
 )
 
 // This file finds the root and the format of a version whose publisher named none. The
-// origin's object decides; see objects.go. A migration or an upgrade cannot wait for a read of
-// the whole origin, so there they are committed once holders of enough operators agree and none
+// origin's object decides; see objects.go. A migration, an upgrade or a large import cannot wait for
+// the leader's read of every object, so there they are committed once holders of enough operators agree and none
 // disagrees, and the object is hashed afterwards. Holders repeat their votes in every report,
 // so a failover or a rejected cycle loses none.
 
 const (
 	minAgreeingOperators = 2
-	// minVotersForPublication applies to the format of a version whose publisher has supplied its root.
+	// minVotersForPublication applies outside a migration.
 	minVotersForPublication = 3
+	// maxAwaitedHashBytes limits the pending objects that wait for their hash although their
+	// holders may agree. The leader reads them in about 30 s.
+	maxAwaitedHashBytes = 4e9
 )
 
 type rootTable struct {
 	tallies map[*state.Version]*rootTally
 	// dirty holds the tallies to review in the next cycle.
 	dirty []*rootTally
+	// awaitedHashBytes is the size of the versions whose tally has awaitsHash.
+	awaitedHashBytes int64
 }
 
 type rootTally struct {
-	version *state.Version
-	votes   []rootVote
-	isDirty bool
+	version             *state.Version
+	votes               []rootVote
+	isDirty, awaitsHash bool
 	// deadline ends the wait of a pending version for its missing votes. It is zero before the wait.
 	deadline time.Duration
 }
@@ -120,6 +125,10 @@ func (l *leader) reportFalseRoot(worker *state.Worker, version *state.Version) {
 
 // observeRoot follows every change of a version. It covers holders that confirm without voting.
 func (l *leader) observeRoot(version *state.Version) {
+	if tally := l.roots.tallies[version]; tally != nil && tally.awaitsHash && (version.Phase != state.Pending || version.HasRoot()) {
+		tally.awaitsHash = false
+		l.roots.awaitedHashBytes -= version.Size
+	}
 	switch {
 	case !l.state.NeedsRoot(version):
 		delete(l.roots.tallies, version)
@@ -170,11 +179,15 @@ func (l *leader) reviewTally(step *planner.Step, tally *rootTally) {
 		}
 	}
 	needsHash := version.Phase == state.Pending && !version.HasRoot() && !l.state.IsAdoptionOnly(version.Change)
+	if needsHash && !tally.awaitsHash && l.roots.awaitedHashBytes < maxAwaitedHashBytes {
+		tally.awaitsHash = true
+		l.roots.awaitedHashBytes += version.Size
+	}
 	switch {
 	case l.objects.hasVerifiedReport(version):
 		// The votes must not precede that report's root.
 		l.roots.markDirty(version)
-	case needsHash || tally.hasConflict() || version.CountOperators(canVote) < quorum:
+	case tally.awaitsHash || tally.hasConflict() || version.CountOperators(canVote) < quorum:
 		l.requestRoot(version)
 	case version.CountOperators(tally.hasVoted) >= quorum:
 		if !l.addRoot(step, version, tally.votes[0].root, tally.votes[0].format, state.ObjectPresent) {

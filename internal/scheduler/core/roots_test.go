@@ -3,6 +3,7 @@ package core_test
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -163,4 +164,35 @@ func TestMigrationPublishesNoFalseRoot(t *testing.T) {
 	testenv.ExpectFailure(t, "the visible version has the false root")
 	version := migrateWithFalseRoot(t).getVersion()
 	assert.False(t, version.Phase == state.Visible && version.HasOtherRoot(trueRoot), "the visible version has the false root")
+}
+
+func TestLargeImportDoesNotWaitForEveryHash(t *testing.T) {
+	const versionCount, awaitedCount = 12, 8
+	h := newHarness(t, 3)
+	for _, worker := range h.workers {
+		worker.session, worker.incarnation, worker.findings.Spec = 2, 0, &pb.WorkerSpec{Capacity: 1e12, DownloadBudget: 1e10}
+	}
+	h.runFor(5 * time.Second)
+	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events", Replicas: 3}}})
+	for key := range int64(versionCount) {
+		chunk := &pb.ChunkSpec{Start: key, End: key + 1, Url: fmt.Sprint("http://origin.test/", key), Size: 500e6, Sha256: fmt.Sprintf("%064x", key)}
+		h.apply(state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+	}
+	h.runFor(2 * time.Second)
+	for id := uint64(1); id <= versionCount; id++ {
+		for _, worker := range h.workers {
+			worker.findings.Complete = append(worker.findings.Complete, id)
+			worker.findings.Roots = append(worker.findings.Roots, &pb.CopyRoot{Version: id, Root: trueRoot, Format: jsonLines})
+		}
+	}
+	h.runFor(4 * time.Second)
+	for _, check := range h.checks {
+		if !check.ReadsContents {
+			h.core.ObjectChecked(&pb.ObjectReport{Version: check.Version, State: state.ObjectPresent}, h.now)
+		}
+	}
+	h.checks = nil
+	h.runFor(3 * time.Second)
+	assert.Len(t, h.checks, versionCount-awaitedCount, "each voted root must be checked")
+	assert.EqualValues(t, versionCount-awaitedCount, h.getVersion().Dataset.VisibleChunks)
 }

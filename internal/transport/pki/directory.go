@@ -62,8 +62,9 @@ func readCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info, err := os.Stat(filepath.Join(directory, NodeFile)); err == nil && info.ModTime().Before(time.Now()) {
-		credentials.receivedAt.Store(new(info.ModTime()))
+	if info, err := os.Stat(filepath.Join(directory, NodeFile)); err == nil {
+		// The sum keeps the monotonic reading, so that a later step of the clock has no effect.
+		credentials.receivedAt.Store(new(time.Now().Add(min(time.Until(info.ModTime()), 0))))
 	}
 	if credentials.identity.Role == RoleScheduler {
 		if credentials.authority, err = readAuthority(directory); err != nil {
