@@ -45,7 +45,7 @@ func (c *Core) loadLinkGroups(copies []Copy) {
 		if base, found := bases[key]; found {
 			c.joinLinkGroup(&held, base)
 			c.replicas[loaded.Version] = held
-		} else if key.inode != 0 {
+		} else if key.inode != 0 && held.file == fileComplete {
 			bases[key] = loaded.Version
 		}
 	}
