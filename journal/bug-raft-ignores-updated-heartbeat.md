@@ -6,6 +6,8 @@
 
 **Cause.** The timeouts are derived before the log is opened, and the setting is in the log.
 
-**Open.** The library cannot reload its lease, so a fix must restart Raft, or store the value beside the log for the next start. It was not attempted.
+**Fix.** Elections are started outside the library, so their timeouts now follow the committed value at once. After a decrease the leader sends extra heartbeats. The library cannot reload its lease, so the value is also stored beside the log, for the next start.
 
-**Test.** `TestUpdatedHeartbeatIntervalAppliesToElections` is expected to fail.
+**Cost.** Until that start, an unanswered leader steps down by the former value. No read relies on the lease.
+
+**Tests.** `TestUpdatedHeartbeatIntervalAppliesToElections`, `TestLoweredIntervalKeepsTheLeaderAndOutlastsARestart`.

@@ -340,7 +340,6 @@ func TestConcurrentAdministrativeCallsSucceed(t *testing.T) {
 }
 
 func TestUpdatedHeartbeatIntervalAppliesToElections(t *testing.T) {
-	testenv.ExpectFailure(t, "the former heartbeat_interval still applies")
 	c := newCluster(t, "40s") // Its lease is 5 s, and that of the new value 1 s.
 	c.startMembers(c.members...)
 	leader, follower := c.findLeader()

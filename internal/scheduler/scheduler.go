@@ -59,7 +59,6 @@ type Config struct {
 	Origins []string
 	S3      origin.S3Config
 	// InitialSettings, in the syntax of `config set`, apply if the cluster is new.
-	// Raft's timeouts derive from this heartbeat_interval at every start.
 	InitialSettings map[string]string
 	// Logger may be nil, for slog.Default.
 	Logger *slog.Logger

@@ -85,6 +85,7 @@ func (m stateMachine) ContradictsLeader() bool { return m.machine.State().Contra
 func (m stateMachine) publishSettings() {
 	if current := m.machine.State(); current.ClusterID() != "" {
 		m.settings.Store(new(current.Settings()))
+		m.node.SetHeartbeatInterval(current.Settings().HeartbeatInterval)
 		m.credentials.SetRevokedNames(current.RevokedNodes())
 		m.isInitialized.Store(true)
 	}

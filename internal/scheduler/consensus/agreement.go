@@ -160,7 +160,7 @@ func (n *Node) updateDivergence() {
 	} else if a.disputedAt.IsZero() {
 		a.disputedAt = time.Now()
 	}
-	hasDiverged := a.differingLeader != "" || isDisputed && (mismatchCount == len(a.peers) || time.Since(a.disputedAt) >= n.timeouts.query)
+	hasDiverged := a.differingLeader != "" || isDisputed && (mismatchCount == len(a.peers) || time.Since(a.disputedAt) >= n.getTimeouts().query)
 	if n.hasDiverged.Swap(hasDiverged) != hasDiverged {
 		n.diskChanged.notify()
 		n.logger.Error("the comparison of the schedulers' states has a new result", "has_diverged", hasDiverged, "index", disputedIndex)
@@ -170,7 +170,7 @@ func (n *Node) updateDivergence() {
 // replaceDivergedLeader runs until Close. While no peer can lead, this node keeps Raft's
 // role, because the peers need its log to compare their states.
 func (n *Node) replaceDivergedLeader(instance *raft.Raft) {
-	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
+	for ctxtime.Sleep(n.ctx, n.getTimeouts().election) {
 		for _, p := range n.peers {
 			status := p.getStatus()
 			// A recovering peer waits for an entry, which this node does not propose.

@@ -94,7 +94,7 @@ func (n *Node) runCompaction(instance *raft.Raft) {
 				// A follower waits for a checkpoint, which another leader may have. A failure is repeated.
 				_ = n.TransferLeadership(n.ctx, "")
 			}
-			if err != nil && !ctxtime.Sleep(n.ctx, n.timeouts.query) {
+			if err != nil && !ctxtime.Sleep(n.ctx, n.getTimeouts().query) {
 				return
 			}
 		}

@@ -112,6 +112,7 @@ type Config struct {
 	// ProbeProposer is optional. It is called periodically, and blocks for as long as the caller cannot propose.
 	ProbeProposer func()
 	// HeartbeatInterval is the cluster's heartbeat_interval, from which all timeouts derive.
+	// A stored value of Node.SetHeartbeatInterval replaces it.
 	HeartbeatInterval time.Duration
 	// SnapshotEntryCount is the number of entries after which the log is compacted. The default is 8192.
 	SnapshotEntryCount int

@@ -14,7 +14,7 @@ func (n *Node) DescribeProblem() string {
 		return "its disk has failed: " + diskDescription
 	case n.hasDiverged.Load():
 		return "its state differs from another scheduler's, and none confirms it: " + n.describeRemedy()
-	case latency > n.timeouts.minDisk:
+	case latency > n.getTimeouts().minDisk:
 		return "its disk is slow or failing: " + diskDescription
 	case !isClosed(n.recovery.answered):
 		return "it is recovering, and waits for both other schedulers, because " + string(n.recovery.getEvidence())
@@ -37,7 +37,7 @@ func (n *Node) describeRemedy() string {
 	switch {
 	case n.hasDiverged.Load():
 		return fmt.Sprintf("restart %s while both other schedulers run, even if one has diverged too; if it still differs, restart it with an empty data directory %s", n.config.Name, n.config.Directory)
-	case latency > n.timeouts.minDisk:
+	case latency > n.getTimeouts().minDisk:
 		return fmt.Sprintf("repair the disk of %s, or move its data directory to another disk", n.config.Name)
 	case n.isStalled():
 		return "restart " + n.config.Name

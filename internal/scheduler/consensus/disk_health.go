@@ -27,15 +27,15 @@ var errDiskFailed = errors.New("this scheduler's disk has failed")
 // getDiskTimeout returns the latency above which this node leaves the cluster to its
 // peers. That gains nothing unless both serve, with faster disks.
 func (n *Node) getDiskTimeout() time.Duration {
-	timeout := n.timeouts.minDisk
+	timeout := n.getTimeouts().minDisk
 	for _, p := range n.peers {
 		status := p.getStatus()
 		if status == nil || !status.State.isServing() {
-			return n.timeouts.maxDisk
+			return n.getTimeouts().maxDisk
 		}
 		timeout = max(timeout, diskLatencyRatio*status.DiskLatency)
 	}
-	return min(timeout, n.timeouts.maxDisk)
+	return min(timeout, n.getTimeouts().maxDisk)
 }
 
 // GetDiskLatency returns the latency of the slowest disk that has not failed, without a query.
@@ -53,7 +53,7 @@ func (n *Node) GetDiskLatency() (latency time.Duration) {
 
 // watchDisk maintains hasDiskFailed until Close.
 func (n *Node) watchDisk() {
-	for ctxtime.Sleep(n.ctx, n.timeouts.election/2) {
+	for ctxtime.Sleep(n.ctx, n.getTimeouts().election/2) {
 		latency, description := n.store.disk.getLatency()
 		hadFailed := n.hasDiskFailed.Load()
 		hasFailed := latency > n.getDiskTimeout()
@@ -74,7 +74,7 @@ func (n *Node) watchDisk() {
 // commit waits for the leader's write, but only for the faster follower's.
 func (n *Node) findFasterFollower() *nodeStatus {
 	latency := n.store.disk.getSustainedLatency()
-	if n.getState() != StateLeader || latency <= n.timeouts.slowDisk {
+	if n.getState() != StateLeader || latency <= n.getTimeouts().slowDisk {
 		return nil
 	}
 	var fastest *nodeStatus
@@ -93,7 +93,7 @@ func (n *Node) findFasterFollower() *nodeStatus {
 // replaceSlowLeader runs until Close. Unlike TransferLeadership it commits no barrier
 // first, which would wait behind every queued write.
 func (n *Node) replaceSlowLeader() {
-	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
+	for ctxtime.Sleep(n.ctx, n.getTimeouts().election) {
 		target := n.findFasterFollower()
 		if target == nil {
 			continue
@@ -102,7 +102,7 @@ func (n *Node) replaceSlowLeader() {
 		if err := n.requestTransfer(n.ctx, target.Name); err != nil {
 			n.logger.Warn("cannot transfer leadership", "error", err)
 			// Each attempt interrupts the proposals.
-			ctxtime.Sleep(n.ctx, n.timeouts.minDisk)
+			ctxtime.Sleep(n.ctx, n.getTimeouts().minDisk)
 		}
 	}
 }
@@ -110,7 +110,7 @@ func (n *Node) replaceSlowLeader() {
 // probeDisk measures an idle disk, and notices a log file that has vanished, to which writes still succeed.
 func (n *Node) probeDisk() {
 	disk, probePath := n.store.disk, filepath.Join(n.config.Directory, probeFileName)
-	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
+	for ctxtime.Sleep(n.ctx, n.getTimeouts().election) {
 		// Both operations are repeated until they succeed.
 		_ = disk.runOperation("finding the log", func() error {
 			_, err := os.Stat(filepath.Join(n.config.Directory, logFileName))
@@ -126,8 +126,8 @@ func (n *Node) probeDisk() {
 
 // adaptElectionTimeout lets a candidate wait for votes that slow disks must store first.
 func (n *Node) adaptElectionTimeout(instance *raft.Raft) {
-	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
-		timeout := min(max(n.timeouts.lease, writesPerElection*n.GetDiskLatency()), n.timeouts.rpc)
+	for ctxtime.Sleep(n.ctx, n.getTimeouts().election) {
+		timeout := max(n.getElectionTimeout(), n.getRaftLease())
 		err := n.updateRaftConfig(instance, func(config *raft.ReloadableConfig) { config.ElectionTimeout = timeout })
 		if err != nil {
 			n.fail(fmt.Errorf("set the election timeout to %s: %w", timeout, err))

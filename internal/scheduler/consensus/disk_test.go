@@ -31,7 +31,7 @@ func TestLeaderWithAStalledWriteIsReplacedAndRejoins(t *testing.T) {
 func TestLeaderWithTheOnlySlowDiskTransfersLeadership(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		slow, first, second := c.startAll()
-		latency := slow.timeouts.minDisk * 9 / 10
+		latency := slow.getTimeouts().minDisk * 9 / 10
 		for range 4 {
 			slow.delayWrite(latency)
 			time.Sleep(latency - time.Millisecond)

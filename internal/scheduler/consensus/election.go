@@ -72,7 +72,7 @@ func (e *electionState) isDeclining() bool {
 
 // getElectionTimeout returns the longest duration of one election, which grows with the disk's latency.
 func (n *Node) getElectionTimeout() time.Duration {
-	return n.raft.Load().ReloadableConfig().ElectionTimeout
+	return min(max(n.getTimeouts().lease, writesPerElection*n.GetDiskLatency()), n.getTimeouts().rpc)
 }
 
 // needsElection reports whether this node knows neither a leader nor a running election.
@@ -80,11 +80,11 @@ func (n *Node) getElectionTimeout() time.Duration {
 func (n *Node) needsElection() bool {
 	e := &n.election
 	silence := time.Since(e.contactAt)
-	if silence < n.timeouts.election || n.raft.Load().State() == raft.Leader || time.Since(e.startedAt) < n.getElectionTimeout() {
+	if silence < n.getTimeouts().election || n.raft.Load().State() == raft.Leader || time.Since(e.startedAt) < n.getElectionTimeout() {
 		return false
 	}
 	leader, isPeer := n.peers[e.leader]
-	return silence >= n.timeouts.lease || !isPeer || leader.hasStoppedLeadingSince(e.contactAt)
+	return silence >= n.getTimeouts().lease || !isPeer || leader.hasStoppedLeadingSince(e.contactAt)
 }
 
 // answerPreVote needs neither Raft's main goroutine nor the disk.
@@ -106,7 +106,7 @@ func (n *Node) buildRPCHeader() raft.RPCHeader {
 
 // requestPreVotes asks one peer whenever an election is needed, until Close.
 func (n *Node) requestPreVotes(instance *raft.Raft, voter *peer) {
-	for ctxtime.Sleep(n.ctx, n.timeouts.retry+rand.N(n.timeouts.retry)) {
+	for ctxtime.Sleep(n.ctx, n.getTimeouts().retry+rand.N(n.getTimeouts().retry)) {
 		n.election.mutex.Lock()
 		isNeeded := n.needsElection()
 		n.election.mutex.Unlock()
@@ -143,7 +143,7 @@ func (n *Node) claimElection(term uint64, sentAt time.Time) bool {
 	e := &n.election
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !n.needsElection() || sentAt.Before(e.contactAt) || sentAt.Sub(e.yieldedAt) < n.timeouts.election {
+	if !n.needsElection() || sentAt.Before(e.contactAt) || sentAt.Sub(e.yieldedAt) < n.getTimeouts().election {
 		return false
 	}
 	e.term, e.startedAt = max(e.term, term), time.Now()

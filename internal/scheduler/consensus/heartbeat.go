@@ -51,7 +51,7 @@ func (t *transport) exchangeHeartbeat(id raft.ServerID, request raft.AppendEntri
 	for {
 		var isDue <-chan time.Time
 		if pipeline.inFlightCount < maxHeartbeatsInFlight {
-			delay := t.node.timeouts.election/maxHeartbeatsInFlight - time.Since(pipeline.lastSentAt)
+			delay := t.node.getTimeouts().election/maxHeartbeatsInFlight - time.Since(pipeline.lastSentAt)
 			if delay <= 0 {
 				send()
 				continue

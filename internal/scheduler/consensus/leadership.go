@@ -215,7 +215,7 @@ func (n *Node) selectTransferTarget(ctx context.Context, target string) (*peer, 
 
 // waitUntil polls condition for at most the query timeout, or the longer election timeout of a slow disk.
 func (n *Node) waitUntil(ctx context.Context, condition func() bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, max(n.timeouts.query, n.getElectionTimeout()))
+	ctx, cancel := context.WithTimeout(ctx, max(n.getTimeouts().query, n.getElectionTimeout()))
 	defer cancel()
-	return ctxtime.Poll(ctx, n.timeouts.retry/10, condition)
+	return ctxtime.Poll(ctx, n.getTimeouts().retry/10, condition)
 }

@@ -20,11 +20,12 @@ import (
 type Node struct {
 	config Config
 	// processID is random for each Open.
-	processID  string
-	members    []string
-	timeouts   timeouts
-	logger     *slog.Logger
-	raftLogger hclog.Logger
+	processID string
+	members   []string
+	// heartbeatInterval is a time.Duration; see interval.go.
+	heartbeatInterval atomic.Int64
+	logger            *slog.Logger
+	raftLogger        hclog.Logger
 
 	store     *store
 	peers     map[string]*peer
@@ -72,7 +73,6 @@ func Open(config Config) (*Node, error) {
 		config:      config,
 		processID:   rand.Text(),
 		members:     config.listMemberNames(),
-		timeouts:    deriveTimeouts(config.HeartbeatInterval),
 		logger:      cmp.Or(config.Logger, slog.Default()).With("component", "consensus"),
 		agreement:   newAgreement(&config),
 		peers:       map[string]*peer{},
@@ -81,7 +81,8 @@ func Open(config Config) (*Node, error) {
 		diskChanged: newSignal(),
 		failed:      make(chan error, 1),
 	}
-	n.raftLogger = newRaftLogger(n.logger, n.timeouts.rpc)
+	n.SetHeartbeatInterval(config.HeartbeatInterval)
+	n.raftLogger = newRaftLogger(n.logger, n.getTimeouts().rpc)
 	if err := n.load(); err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
 	}
@@ -102,7 +103,7 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) load() (err error) {
-	n.store, err = openStore(&n.config, newDiskMonitor(n.timeouts), openMarkFile(&n.config, n.logger), n.raftLogger)
+	n.store, err = openStore(&n.config, newDiskMonitor(n.getTimeouts()), openMarkFile(&n.config, n.logger), n.raftLogger)
 	if err != nil {
 		return err
 	}
@@ -111,6 +112,10 @@ func (n *Node) load() (err error) {
 			err = errors.Join(describeCorruption(err), n.store.Close())
 		}
 	}()
+	if err := n.store.loadJSON(keyHeartbeatInterval, &n.config.HeartbeatInterval); err != nil {
+		return err
+	}
+	n.SetHeartbeatInterval(n.config.HeartbeatInterval)
 	n.compactor = newCompactor(n.store, &n.config)
 	for name, address := range n.config.Peers {
 		if n.peers[name], err = newPeer(n, name, address); err != nil {
@@ -160,8 +165,10 @@ func (n *Node) run() {
 	n.goroutines.Go(func() { n.adaptElectionTimeout(instance) })
 	n.goroutines.Go(func() { n.watchCommits(instance) })
 	n.goroutines.Go(n.probeProposer)
+	n.goroutines.Go(n.storeHeartbeatInterval)
 	for _, peer := range n.peers {
 		n.goroutines.Go(func() { n.requestPreVotes(instance, peer) })
+		n.goroutines.Go(func() { n.sendExtraHeartbeats(instance, peer) })
 		n.goroutines.Go(func() { n.transport.sendCommitNotices(peer) })
 	}
 	<-n.ctx.Done()
@@ -174,11 +181,11 @@ func (n *Node) buildRaftConfig() *raft.Config {
 	config := raft.DefaultConfig()
 	config.LocalID = raft.ServerID(n.config.Name)
 	config.Logger = n.raftLogger
-	config.HeartbeatTimeout = n.timeouts.lease
-	config.ElectionTimeout = n.timeouts.lease
-	config.LeaderLeaseTimeout = n.timeouts.lease
+	config.HeartbeatTimeout = n.getRaftLease()
+	config.ElectionTimeout = n.getRaftLease()
+	config.LeaderLeaseTimeout = n.getRaftLease()
 	// Commit notices make followers apply, so this only paces the probing of an idle follower's log.
-	config.CommitTimeout = n.timeouts.election
+	config.CommitTimeout = n.getTimeouts().election
 	config.BatchApplyCh = true
 	config.NoLegacyTelemetry = true
 	// The compactor takes the snapshots.
@@ -223,7 +230,7 @@ func (n *Node) GetLeader() (name, address string) {
 	}
 	_, id := instance.LeaderWithID()
 	isSelf := string(id) == n.config.Name
-	if isSelf && instance.CurrentTerm() == n.abandonedTerm.Load() || !isSelf && n.election.getSilence() > n.timeouts.lease {
+	if isSelf && instance.CurrentTerm() == n.abandonedTerm.Load() || !isSelf && n.election.getSilence() > n.getTimeouts().lease {
 		return "", ""
 	}
 	return string(id), n.getAddress(string(id))
@@ -259,10 +266,10 @@ func (n *Node) shutDown() error {
 		select {
 		case err := <-closed:
 			return err
-		case <-time.After(n.timeouts.query):
+		case <-time.After(n.getTimeouts().query):
 		}
 		latency, description := n.store.disk.getLatency()
-		if latency > n.timeouts.minDisk {
+		if latency > n.getTimeouts().minDisk {
 			return fmt.Errorf("close data directory %s: %s", n.config.Directory, description)
 		}
 	}

@@ -35,15 +35,15 @@ func (n *Node) watchOlderLeader(storedName string) {
 	case <-n.recovery.ready:
 	}
 	for pause := time.Duration(0); ctxtime.Sleep(n.ctx, pause); {
-		pause = n.timeouts.election
+		pause = n.getTimeouts().election
 		if leader := n.findOlderLeader(); leader != nil {
 			startedAt := time.Now()
 			if err := n.compareWithLeader(leader); err != nil {
 				n.logger.Warn("cannot compare the state with the leader's", "leader", leader.name, "error", err)
-				pause = n.timeouts.query
+				pause = n.getTimeouts().query
 				continue
 			}
-			pause = max(n.timeouts.query, comparisonPauseRatio*time.Since(startedAt))
+			pause = max(n.getTimeouts().query, comparisonPauseRatio*time.Since(startedAt))
 		}
 		if name := n.agreement.getDifferingLeader(); name != storedName {
 			if err := n.store.saveJSON(keyDifferingLeader, name); err != nil {
@@ -72,10 +72,10 @@ func (n *Node) compareWithLeader(leader *peer) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, n.timeouts.rpc)
+	ctx, cancel := context.WithTimeout(n.ctx, n.getTimeouts().rpc)
 	defer cancel()
 	isApplied := func() bool { return n.applier.appliedIndex.Load() >= status.Last.Index }
-	if status.State != StateLeader || !ctxtime.Poll(ctx, n.timeouts.retry, isApplied) {
+	if status.State != StateLeader || !ctxtime.Poll(ctx, n.getTimeouts().retry, isApplied) {
 		return fmt.Errorf("index %d was not applied under that leader", status.Last.Index)
 	}
 

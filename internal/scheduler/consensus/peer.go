@@ -42,7 +42,7 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 	save := func(record addressRecord) error { return n.store.saveJSON(keyPeerAddressPrefix+name, record) }
 	dial := func(_ context.Context, _, address string) (net.Conn, error) {
 		// net/http detaches a dial from the cancellation of its request.
-		ctx, cancel := context.WithTimeout(n.ctx, n.timeouts.dial)
+		ctx, cancel := context.WithTimeout(n.ctx, n.getTimeouts().dial)
 		defer cancel()
 		return n.config.Dial(ctx, name, address)
 	}
@@ -51,7 +51,7 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 		addresses:   newAddressBook(configuredAddress, stored, save),
 		client:      &http.Client{Transport: &http.Transport{DialContext: dial}},
 		progress:    &progress{changed: newSignal()},
-		connections: &connectionSet{members: map[*peerConnection]struct{}{}, maxIdleTime: n.timeouts.query},
+		connections: &connectionSet{members: map[*peerConnection]struct{}{}, maxIdleTime: n.getTimeouts().query},
 
 		supersededIncarnations: map[string]bool{},
 	}
@@ -76,7 +76,7 @@ func (n *Node) pollPeer(p *peer) {
 			}
 			n.handleAnswer(p, address, sent, status)
 		} else {
-			if wasReachable || time.Since(lastWarning) >= n.timeouts.rpc {
+			if wasReachable || time.Since(lastWarning) >= n.getTimeouts().rpc {
 				n.logger.Warn("scheduler is unreachable", "peer", p.name, "address", address, "error", err)
 				lastWarning = time.Now()
 			}
@@ -84,9 +84,9 @@ func (n *Node) pollPeer(p *peer) {
 			p.connections.closeIdle()
 			p.client.CloseIdleConnections()
 		}
-		interval := n.timeouts.election
+		interval := n.getTimeouts().election
 		if !isClosed(n.recovery.ready) {
-			interval = n.timeouts.retry
+			interval = n.getTimeouts().retry
 		}
 		if !ctxtime.Sleep(n.ctx, interval) {
 			return

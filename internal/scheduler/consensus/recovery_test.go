@@ -212,7 +212,7 @@ func TestRestartWithOneNodeDownPausesUntilAnEmptyOneReplacesIt(t *testing.T) {
 
 		c.stop(restarted)
 		c.start(restarted)
-		time.Sleep(leader.timeouts.lease + leader.timeouts.retry)
+		time.Sleep(leader.getTimeouts().lease + leader.getTimeouts().retry)
 		c.requireNoLeader(testNames...)
 		states := map[string]MemberState{}
 		for _, member := range leader.ListMembers(t.Context()) {

@@ -33,7 +33,7 @@ func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, reques
 			}
 			return nil
 		}
-		isRunning := ctxtime.Sleep(t.node.ctx, t.node.timeouts.retry)
+		isRunning := ctxtime.Sleep(t.node.ctx, t.node.getTimeouts().retry)
 		instance := t.node.raft.Load()
 		if !isRunning || instance == nil || !t.node.canLead(instance, request.Term) {
 			return err

@@ -86,7 +86,7 @@ func measureClockOffset() time.Duration {
 // mayBeReverted reports whether a peer that could reveal a revert has not answered since a step of the wall clock.
 func (n *Node) mayBeReverted() bool {
 	for _, p := range n.peers {
-		if n.config.measureClockOffset()-time.Duration(p.clockOffset.Load()) > n.timeouts.minDisk {
+		if n.config.measureClockOffset()-time.Duration(p.clockOffset.Load()) > n.getTimeouts().minDisk {
 			return true
 		}
 	}

@@ -62,7 +62,7 @@ func (m *callMonitor) getLatencies() (running, recent time.Duration) {
 
 // probeProposer notices a user that is too blocked to propose, and so leaves no pending entry.
 func (n *Node) probeProposer() {
-	for n.config.ProbeProposer != nil && ctxtime.Sleep(n.ctx, n.timeouts.query) {
+	for n.config.ProbeProposer != nil && ctxtime.Sleep(n.ctx, n.getTimeouts().query) {
 		endCall := n.calls.beginCall()
 		n.config.ProbeProposer()
 		endCall()
@@ -97,14 +97,14 @@ func (n *Node) countProgress() uint64 {
 func (n *Node) watchCommits(instance *raft.Raft) {
 	var lastCount uint64
 	var abandonedAt time.Time
-	timeout, progressAt := n.timeouts.stall, time.Now()
-	for ctxtime.Sleep(n.ctx, n.timeouts.election) {
+	timeout, progressAt := n.getTimeouts().stall, time.Now()
+	for ctxtime.Sleep(n.ctx, n.getTimeouts().election) {
 		term, count := instance.CurrentTerm(), n.countProgress()
 		if count != lastCount || !n.proposals.hasPending() {
 			lastCount, progressAt = count, time.Now()
 		}
 		if time.Since(abandonedAt) > stallBackoffLifetimeRatio*timeout {
-			timeout = n.timeouts.stall
+			timeout = n.getTimeouts().stall
 		}
 		callLatency, _ := n.calls.getLatencies()
 		stall := max(time.Since(progressAt), callLatency)
@@ -120,7 +120,7 @@ func (n *Node) watchCommits(instance *raft.Raft) {
 
 // abandonTerm stops this node's heartbeats in term, and leaves the next election to its peers.
 func (n *Node) abandonTerm(term uint64) {
-	n.election.declineLeadership(n.timeouts.minDisk)
+	n.election.declineLeadership(n.getTimeouts().minDisk)
 	n.abandonedTerm.Store(term)
 	n.diskChanged.notify()
 }
@@ -129,5 +129,5 @@ func (n *Node) abandonTerm(term uint64) {
 func (n *Node) isStalled() bool {
 	callLatency, _ := n.calls.getLatencies()
 	instance := n.raft.Load()
-	return callLatency > n.timeouts.stall || instance != nil && isLeaderOf(instance, n.abandonedTerm.Load())
+	return callLatency > n.getTimeouts().stall || instance != nil && isLeaderOf(instance, n.abandonedTerm.Load())
 }

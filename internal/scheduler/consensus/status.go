@@ -187,7 +187,7 @@ func (n *Node) getState() MemberState {
 }
 
 func (n *Node) queryPeer(ctx context.Context, p *peer, address string) (*nodeStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, n.timeouts.query)
+	ctx, cancel := context.WithTimeout(ctx, n.getTimeouts().query)
 	defer cancel()
 	sent, observed, clockOffset := n.recovery.getIncarnation(), n.store.mark.getObservation(p.name), n.config.measureClockOffset()
 	request, err := n.buildRequest(ctx, address, statusPath)

@@ -13,6 +13,7 @@ const (
 	keyLastVoteCandidate = "LastVoteCand"
 	keyHistoryID         = "chunksched/history"
 	keyDifferingLeader   = "chunksched/differing-leader"
+	keyHeartbeatInterval = "chunksched/heartbeat-interval"
 	keyPeerAddressPrefix = "chunksched/peer/"
 )
 

@@ -58,7 +58,7 @@ func (s *streamLayer) Dial(name raft.ServerAddress, _ time.Duration) (net.Conn, 
 }
 
 func (s *streamLayer) connect(target *peer) (*peerConnection, error) {
-	ctx, cancel := context.WithTimeout(s.node.ctx, s.node.timeouts.dial)
+	ctx, cancel := context.WithTimeout(s.node.ctx, s.node.getTimeouts().dial)
 	defer cancel()
 	address := target.addresses.getActive()
 	connection, err := s.node.config.Dial(ctx, target.name, address)

@@ -31,7 +31,7 @@ func newTransport(n *Node) *transport {
 	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 		Stream:  n.streams,
 		Logger:  n.raftLogger,
-		Timeout: n.timeouts.rpc,
+		Timeout: n.getTimeouts().rpc,
 		MaxPool: pooledConnectionCount,
 		// No pipelining: every request passes through AppendEntries.
 		MaxRPCsInFlight:         1,
