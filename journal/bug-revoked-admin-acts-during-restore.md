@@ -8,6 +8,10 @@
 
 **Fix.** The vote runs from the first cycle, and administrators' changes wait for it. Schedulers that await a restore refuse revocations.
 
-**Cost.** Such a call can wait six heartbeat intervals. Without witnesses, nothing tells a revoked administrator from another.
+Without that vote, only the administrator of `init` may act, and only it may restore into an empty cluster. The restore needs that directory anyway.
 
-**Tests.** `TestRevocationsAreRecoveredBeforeTheInventories`, `TestEmptySchedulersDoNotPassForTheLostCluster`, `TestRevokedAdministratorIsRefusedWithoutWitnesses`.
+**Cost.** Such a call can wait six heartbeat intervals.
+
+**What no rule can fix.** If that administrator itself was revoked, schedulers with empty disks, an earlier backup and no witness have the same inputs as if it was not, and then they must accept it. If the backup has its revocation, the other administrators take its place, with the same argument.
+
+**Tests.** `TestRevocationsAreRecoveredBeforeTheInventories`, `TestEmptySchedulersDoNotPassForTheLostCluster`, `TestOnlyTheFirstAdministratorActsWithoutWitnesses`. `TestRevokedAdministratorIsRefusedWithoutWitnesses` is the remaining case, and is expected to fail.

@@ -50,6 +50,9 @@ func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
 	if view.Snapshot == nil {
 		return nil, errNoSnapshot
 	}
+	if !view.Snapshot.HasDatasets() {
+		return nil, fmt.Errorf("%w: the cluster has no dataset, so it is new, or its schedulers have lost their disks", ErrNotReady)
+	}
 	if number := view.Snapshot.Number(); !nodeprotocol.HasReached(number, minSnapshot) {
 		return nil, fmt.Errorf("%w: it has snapshot %d, expected at least %d", ErrSnapshotBehind, number, minSnapshot)
 	}

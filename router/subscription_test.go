@@ -24,7 +24,7 @@ func TestReportedSnapshotIsAlreadyServed(t *testing.T) {
 	r.core.StreamOpened(0)
 	welcome := &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: "cluster", Settings: settings.Default().ToProto()}
 	r.core.Receive(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}}, 0)
-	full, err := snapshot.Empty().Advance(&pb.SnapshotDelta{Number: 7, Full: true, Settings: welcome.Settings})
+	full, err := snapshot.Empty().Advance(&pb.SnapshotDelta{Number: 7, Full: true, Settings: welcome.Settings, Datasets: []*pb.Dataset{{Name: "events", Replicas: 1}}})
 	require.NoError(t, err)
 	r.core.AdoptSnapshot(full, 0)
 	heartbeat := &pb.Heartbeat{Number: 7, AcknowledgedSequence: 1, ReportNow: true}

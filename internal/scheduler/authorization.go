@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -78,7 +80,7 @@ func (s *server) authorizeCaller(next connect.ServerFunc) connect.ServerFunc {
 			}
 		}
 		if rule := apiRules[spec.Procedure]; caller.Role == pki.RoleAdmin && !rule.isReadOnly && !rule.isLocal {
-			if err := s.awaitRevocations(ctx, spec.Procedure == api.SchedulerServiceRevokeNodeProcedure); err != nil {
+			if err := s.awaitRevocations(ctx, spec.Procedure, caller); err != nil {
 				return err
 			}
 		}
@@ -95,6 +97,31 @@ func (s *server) authorizeCaller(next connect.ServerFunc) connect.ServerFunc {
 			return connect.NewError(connect.CodeUnavailable, "a restore is in progress: `status` shows what it waits for")
 		}
 		return next(context.WithValue(ctx, callerKey{}, caller), spec, stream)
+	}
+}
+
+// awaitRevocations delays an administrator's call until the leader can tell whether the caller is revoked.
+// Schedulers that await a restore cannot, so they refuse a revocation, which would be permanent.
+// Without witnesses, only the administrator of `init` may act.
+func (s *server) awaitRevocations(ctx context.Context, procedure string, caller pki.Identity) error {
+	isRevocation := procedure == api.SchedulerServiceRevokeNodeProcedure
+	for {
+		var lacksRevocations bool
+		mustDelay, err := readLocal(s, func(now time.Duration) (bool, error) {
+			lacksRevocations = s.core.LacksRevocations(isRevocation, procedure == api.SchedulerServiceRestoreProcedure)
+			return s.core.MustDelayCall(isRevocation, now), s.core.CheckNotAwaitingRestore(now)
+		})
+		switch {
+		case err != nil && isRevocation:
+			return connect.NewError(connect.CodeFailedPrecondition, err.Error())
+		case !mustDelay && lacksRevocations && caller.Name != pki.AdminName && !s.credentials.IsRevoked(pki.AdminName):
+			return connect.Errorf(connect.CodeFailedPrecondition,
+				"the schedulers cannot tell yet whether %s was revoked: use the client.yaml in the directory of 'chunksched init'", caller)
+		case !mustDelay:
+			return nil
+		case !ctxtime.Sleep(ctx, leaderPollInterval):
+			return connect.NewError(connect.CodeUnavailable, "the nodes have not yet reported their revocations")
+		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
@@ -108,22 +107,4 @@ func (s *server) mayLackRevocations() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.machine.State().IsRestoring() || s.machine.State().AreRevocationsUnknown()
-}
-
-// awaitRevocations delays an administrator's call until the leader can tell whether the caller is revoked.
-// Schedulers that await a restore cannot, so they refuse a revocation, which would be permanent.
-func (s *server) awaitRevocations(ctx context.Context, isRevocation bool) error {
-	for {
-		mustDelay, err := readLocal(s, func(now time.Duration) (bool, error) {
-			return s.core.MustDelayCall(isRevocation, now), s.core.CheckNotAwaitingRestore(now)
-		})
-		switch {
-		case err != nil && isRevocation:
-			return connect.NewError(connect.CodeFailedPrecondition, err.Error())
-		case !mustDelay:
-			return nil
-		case !ctxtime.Sleep(ctx, leaderPollInterval):
-			return connect.NewError(connect.CodeUnavailable, "the nodes have not yet reported their revocations")
-		}
-	}
 }

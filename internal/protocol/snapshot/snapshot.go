@@ -220,6 +220,9 @@ func (s *Snapshot) Dataset(name string) *Dataset {
 	return dataset
 }
 
+// HasDatasets counts deleted datasets too.
+func (s *Snapshot) HasDatasets() bool { return s.datasets.Len() > 0 }
+
 // Datasets returns all datasets, by name.
 func (s *Snapshot) Datasets() iter.Seq[*Dataset] {
 	return func(yield func(*Dataset) bool) {

@@ -85,6 +85,10 @@ func (c *Core) synchronizeGateway(stream *gatewayStream) {
 	if c.state.IsSkippedNumber(stream.applied) || c.isLostSnapshot(stream.applied, stream.appliedChecksum) {
 		return
 	}
+	// An earlier release would answer from the empty cluster, which a later one knows not to do.
+	if stream.featureLevel < restoreFeatureLevel && c.isEmpty() {
+		return
+	}
 	stream.isSynchronized = true
 	deltas, found := c.machine.findDeltas(stream.applied)
 	if !found {

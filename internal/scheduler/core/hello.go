@@ -61,6 +61,14 @@ func (c *Core) hasPublished() bool {
 	return c.machine.routing.VersionCount() > 0 || c.machine.routing.HistoryStart() > 0
 }
 
+// isEmpty reports whether the cluster has neither a dataset nor a worker.
+func (c *Core) isEmpty() bool {
+	for range c.state.Workers() {
+		return false
+	}
+	return !c.machine.routing.HasDatasets()
+}
+
 // getAwaitedClusterID returns the cluster whose restore the nodes are waiting for, or "".
 func (c *Core) getAwaitedClusterID(now time.Duration) string {
 	if c.hasPublished() || now >= c.foreignNode.expiresAt {
@@ -72,7 +80,7 @@ func (c *Core) getAwaitedClusterID(now time.Duration) string {
 // CheckNotAwaitingRestore fails while this cluster has never published a chunk, and refuses nodes of another.
 func (c *Core) CheckNotAwaitingRestore(now time.Duration) error {
 	if clusterID := c.getAwaitedClusterID(now); clusterID != "" {
-		return state.Errorf(state.Conflict, "these schedulers have no chunks, and node %q belongs to cluster %q: restore that cluster's backup, or stop the node",
+		return state.Errorf(state.Conflict, "these schedulers have no chunks, and node %q belongs to cluster %q: restore that cluster's backup; or, if this cluster is meant to be new, stop the node or publish a chunk",
 			c.foreignNode.name, clusterID)
 	}
 	return nil

@@ -58,3 +58,14 @@ func TestWorkerIsNotDrainedBeforeItsInventory(t *testing.T) {
 	h.runFor(10 * time.Second)
 	assert.True(t, isDrained())
 }
+
+func TestLeftoverWorkerBlocksARebuiltClusterOnlyUntilItsFirstChunk(t *testing.T) {
+	h := newHarness(t, 3)
+	require.Error(t, h.core.OpenWorkerStream(99, "leftover", "leftover", newForeignHello(false), h.now))
+	require.ErrorContains(t, h.core.CheckNotAwaitingRestore(h.now), "publish a chunk")
+	h.submitChunk(3, nil)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	require.Error(t, h.core.OpenWorkerStream(99, "leftover", "leftover", newForeignHello(false), h.now))
+	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
+	assert.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
+}

@@ -159,7 +159,6 @@ func TestEmptyClusterStopsAGatewayThatConnectedFirst(t *testing.T) {
 }
 
 func TestNewGatewayNeverServesTheEmptyCluster(t *testing.T) {
-	testenv.ExpectFailure(t, "the gateway got the empty snapshot")
 	h := newHarness(t, 0)
 	_ = h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now)
 	h.runFor(time.Second)

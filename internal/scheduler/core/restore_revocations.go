@@ -111,12 +111,25 @@ func (l *leader) countLackingWitnesses(voterCount int) int {
 // MustDelayCall reports whether running nodes may yet show that an administrator was revoked. Of an
 // empty cluster's calls, only a revocation outlasts a restore. The timeouts let an operator act without a fleet.
 func (c *Core) MustDelayCall(isRevocation bool, now time.Duration) bool {
+	if !c.LacksRevocations(isRevocation, false) || c.state.AreRevocationsUnknown() {
+		return false
+	}
+	l := c.leader
+	if c.state.IsRestoring() {
+		return now < l.startedAt+2*l.settings.SilenceTimeout()
+	}
+	return now < l.startedAt+min(l.settings.SilenceTimeout(), maxEmptyClusterDelay) && c.getAwaitedClusterID(now) == ""
+}
+
+// LacksRevocations reports whether no majority of nodes has shown who was revoked. Of an
+// empty cluster's calls, that matters only for a revocation and for the restore itself.
+func (c *Core) LacksRevocations(isRevocation, isRestore bool) bool {
 	l := c.leader
 	switch {
 	case l == nil:
 		return false
 	case c.state.IsRestoring():
-		return l.hasWorkers() && !l.restore.areRevocationsRecovered && now < l.startedAt+2*l.settings.SilenceTimeout()
+		return l.hasWorkers() && !l.restore.areRevocationsRecovered
 	}
-	return isRevocation && now < l.startedAt+min(l.settings.SilenceTimeout(), maxEmptyClusterDelay) && !c.hasPublished() && !l.hasWorkers() && c.getAwaitedClusterID(now) == ""
+	return c.state.AreRevocationsUnknown() || !c.hasPublished() && (isRestore || isRevocation && !l.hasWorkers())
 }

@@ -48,6 +48,7 @@ func TestGatewayGetsDeltasAFullSnapshotOrNothingOlder(t *testing.T) {
 
 func TestOnlyABarrierProposedAfterAReportAcknowledgesIt(t *testing.T) {
 	h := newHarness(t, 0)
+	h.commitNumber()
 	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
 	h.isPartitioned = true
 	h.runFor(3 * time.Second)

@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestGatewayAnswersNoQueryUntilTheClusterHasADataset(t *testing.T) {
+	w := newWorkspace(t)
+	gateway := w.startDev("--workers", "1", "--gateways", "1").getNode("gateway-1")
+	fetchStatusCode := func(path string) int {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, gateway.URL+path, nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	waitUntilNodeIsReady(t, gateway)
+	assert.Equal(t, http.StatusServiceUnavailable, fetchStatusCode("/v1/datasets"))
+	assert.Equal(t, http.StatusServiceUnavailable, fetchStatusCode("/v1/datasets/events/rows"))
+	w.runCommand("dataset create other --replicas 1")
+	waitUntil(t, "the gateway answers", func() bool { return fetchStatusCode("/v1/datasets/events/rows") == http.StatusNotFound })
+}
+
+func TestOnlyTheFirstAdministratorActsWithoutWitnesses(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	config := strings.TrimSpace(w.runCommand("token create --role admin --name former"))
+	w.runCommand("backup cluster.backup")
+	w.runCommand("node revoke former")
+	killNode(t, dev.getNode("worker-1"))
+	killNode(t, dev.getNode("gateway-1"))
+	w.loseSchedulerDisks(dev)
+	const refusal = "cannot tell yet whether"
+	assert.Contains(t, w.runFailingCommand("node revoke gateway-1 --config %s", config), refusal)
+	assert.Contains(t, w.runFailingCommand("restore cluster.backup --config %s", config), refusal)
+	w.runCommand("restore cluster.backup")
+	assert.Contains(t, w.runFailingCommand("node revoke gateway-1 --config %s", config), refusal)
+	w.runCommand("node revoke former")
+}
