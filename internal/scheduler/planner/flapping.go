@@ -1,18 +1,26 @@
 package planner
 
-import "time"
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
 
 // A worker that returns within repair_delay is never dead, however briefly it runs. Once its
 // downtime exceeds its uptime by repair_delay, it is flapping: its copies still serve, but are replaced.
 
 const flappingReason = "it keeps restarting or losing contact, so its replicas are replaced; see its log"
 
+// minFlappingOutages exempts a restart that had to be repeated.
+const minFlappingOutages = 3
+
 type connectionHistory struct {
 	isConnected, isFlapping bool
 	// changedAt is the last change of isConnected, or zero if this leader has seen none.
 	changedAt time.Duration
-	// excessDowntime is as of changedAt. Uptime reduces it.
+	// excessDowntime is as of changedAt. Uptime reduces it. outageCount is since it was last zero.
 	excessDowntime time.Duration
+	outageCount    int
 }
 
 func (p *Planner) observeConnection(current *node) {
@@ -20,14 +28,23 @@ func (p *Planner) observeConnection(current *node) {
 	if h.isConnected == current.worker.IsConnected() {
 		return
 	}
-	if elapsed := p.now - h.changedAt; h.isConnected {
-		h.excessDowntime = max(h.excessDowntime-elapsed, 0)
-	} else if h.changedAt > p.massFailureAt {
-		// It takes at least three outages, and at most two repair delays of uptime undo them.
-		h.excessDowntime = min(h.excessDowntime+min(elapsed, repairDelay/2), 2*repairDelay)
+	if h.isConnected = !h.isConnected; !h.isConnected {
+		uptime := p.now - h.changedAt
+		if current.worker.Liveness != state.Alive {
+			uptime = max(uptime-p.settings.SilenceTimeout(), 0)
+		}
+		h.changedAt, h.excessDowntime = h.changedAt+uptime, max(h.excessDowntime-uptime, 0)
+		if h.excessDowntime == 0 {
+			h.outageCount = 0
+		}
+		return
 	}
-	h.isConnected, h.changedAt, h.isFlapping = !h.isConnected, p.now, h.isFlapping || h.excessDowntime > repairDelay
-	if h.isConnected && h.isFlapping {
+	if h.changedAt > p.massFailureAt {
+		h.excessDowntime = min(h.excessDowntime+p.now-h.changedAt, 2*repairDelay)
+		h.outageCount++
+	}
+	h.changedAt, h.isFlapping = p.now, h.isFlapping || h.outageCount >= minFlappingOutages && h.excessDowntime > repairDelay
+	if h.isFlapping {
 		p.flappingTimers.push(p.now+h.excessDowntime, current)
 	}
 }

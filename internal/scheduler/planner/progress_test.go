@@ -290,12 +290,13 @@ func TestBalanceMoveEndsUnderAStreamOfCorrections(t *testing.T) {
 
 func TestWorkerThatIsMostlyDownIsReplaced(t *testing.T) {
 	for name, test := range map[string]struct {
+		// upCycles include the six in which a crash is not yet noticed.
 		outageCount, upCycles     int
 		isMassFailure, isReplaced bool
 	}{
-		"crash loop":    {outageCount: 8, upCycles: 1, isReplaced: true},
+		"crash loop":    {outageCount: 8, upCycles: 8, isReplaced: true},
 		"two restarts":  {outageCount: 2, upCycles: 1},
-		"mostly up":     {outageCount: 20, upCycles: 7},
+		"mostly up":     {outageCount: 20, upCycles: 19},
 		"mass failures": {outageCount: 8, upCycles: 1, isMassFailure: true},
 	} {
 		t.Run(name, func(t *testing.T) {
