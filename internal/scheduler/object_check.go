@@ -38,13 +38,13 @@ var errOtherContents = errors.New("the object has other contents")
 // CheckObject implements schedulercore.Output.
 func (s *server) CheckObject(check schedulercore.ObjectCheck) {
 	s.tasks.Go(func() {
-		report := s.checkObject(check)
+		report := s.checkObjectWithPeers(check)
 		for attempt := 1; attempt < wrongObjectAttempts && report.GetState() == state.ObjectWrong; attempt++ {
 			// The core spreads the checks of a pending version's refusal over time, without holding a slot.
 			if report.GetContentsWrong() || check.IsBackground {
 				ctxtime.Sleep(s.ctx, s.getSettings().Cycle)
 			}
-			report = s.checkObject(check)
+			report = s.checkObjectWithPeers(check)
 		}
 		if s.ctx.Err() == nil {
 			s.runEvent(func(now time.Duration) { s.core.ObjectChecked(report, now) })
@@ -52,20 +52,26 @@ func (s *server) CheckObject(check schedulercore.ObjectCheck) {
 	})
 }
 
-func (s *server) checkObject(check schedulercore.ObjectCheck) *pb.ObjectReport {
+func (s *server) checkObject(ctx context.Context, check schedulercore.ObjectCheck) *pb.ObjectReport {
 	report := &pb.ObjectReport{Version: check.Version}
-	err := s.readObject(check, report)
+	err := s.readObject(ctx, check, report)
 	if err == nil {
 		return report
 	}
-	report.State, report.Error = state.ObjectUnchecked, err.Error()
-	report.ContentsWrong = format.IsInvalid(err) || errors.Is(err, errOtherContents)
+	report.State, report.Error, report.ContentsWrong = state.ObjectUnchecked, err.Error(), isContentsError(err)
+	if ctx.Err() != nil {
+		return report
+	}
 	if report.GetContentsWrong() || s.isObjectAtFault(check, err) {
 		report.State = state.ObjectWrong
 	} else {
 		s.observeOriginFailure(&pb.ProbeOriginRequest{Object: check.Spec})
 	}
 	return report
+}
+
+func isContentsError(err error) bool {
+	return format.IsInvalid(err) || errors.Is(err, errOtherContents)
 }
 
 // isObjectAtFault reports whether err is a refusal that concerns this object, and not the whole origin.
@@ -87,7 +93,7 @@ func (s *server) isObjectAtFault(check schedulercore.ObjectCheck, err error) boo
 }
 
 func (s *server) checkObjectSize(object *pb.ChunkSpec) error {
-	return s.readObject(schedulercore.ObjectCheck{StoredChunk: schedulercore.StoredChunk{Spec: object}}, &pb.ObjectReport{})
+	return s.readObject(s.ctx, schedulercore.ObjectCheck{StoredChunk: schedulercore.StoredChunk{Spec: object}}, &pb.ObjectReport{})
 }
 
 // newRateMonitor returns a writer that demotes the version's check once it is slow for a whole interval.
@@ -111,15 +117,15 @@ func (s *server) newRateMonitor(version uint64, interval time.Duration) io.Write
 }
 
 // readObject fills in report, unless it fails.
-func (s *server) readObject(check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
+func (s *server) readObject(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
 	timeout := stallTimeoutFactor * s.getTimeout()
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	resolveContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	url, err := s.origins.ResolveURL(ctx, check.Spec.GetUrl())
+	url, err := s.origins.ResolveURL(resolveContext, check.Spec.GetUrl())
 	if err != nil {
 		return err
 	}
-	object := originObject{ctx: s.ctx, stallTimeout: timeout, client: s.originClient, url: url, size: check.Spec.GetSize()}
+	object := originObject{ctx: ctx, stallTimeout: timeout, client: s.originClient, url: url, size: check.Spec.GetSize()}
 	if !check.ReadsContents {
 		// The answer to a ranged request states the object's size.
 		report.State = state.ObjectPresent
@@ -130,7 +136,7 @@ func (s *server) readObject(check schedulercore.ObjectCheck, report *pb.ObjectRe
 		if !check.IsBackground {
 			return len(data), nil
 		}
-		return len(data), s.backgroundReads.WaitN(s.ctx, len(data))
+		return len(data), s.backgroundReads.WaitN(ctx, len(data))
 	})
 	if check.Version == 0 {
 		// The core has not started this check, so it holds no slot.

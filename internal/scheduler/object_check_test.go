@@ -218,3 +218,23 @@ func assertObjectCheckResumes(t *testing.T, stalls bool) {
 	c.startWorker(m.address, "worker")
 	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, c.waitForEnd(m, addPatch(c.writeRowObject(1))).State)
 }
+
+func TestPeerHashesAnObjectThatReachesTheLeaderSlowly(t *testing.T) {
+	t.Parallel()
+	c, object := newCluster(t, "20s"), buildRow(1)
+	var requestCount atomic.Int32
+	c.interceptOrigin = func(writer http.ResponseWriter, request *http.Request) bool {
+		if requestCount.Add(1) > 1 {
+			return false
+		}
+		// The leader's read outlasts waitForEnd, within its stall timeout.
+		writer.Header().Set("Content-Length", fmt.Sprint(len(object)))
+		<-request.Context().Done()
+		return true
+	}
+	c.startMembers(c.members...)
+	m := c.members[0]
+	c.createDatasets(m, "blocks")
+	c.startWorker(m.address, "worker")
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, c.waitForEnd(m, addPatch(c.writeRowObject(1))).State)
+}

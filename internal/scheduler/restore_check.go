@@ -89,7 +89,7 @@ func (s *server) checkRestoredObject(ctx context.Context, version *state.Version
 	check := schedulercore.ObjectCheck{ReadsContents: version.Object == state.ObjectWrong, IsPublished: true}
 	check.Spec, check.KeyField = version.ToSpec(), version.Dataset.KeyField
 	for attempt := 1; ; attempt++ {
-		err := s.readObject(check, &pb.ObjectReport{})
+		err := s.readObject(s.ctx, check, &pb.ObjectReport{})
 		if errors.Is(err, errOtherContents) || format.IsInvalid(err) {
 			return true, err
 		}

@@ -3429,6 +3429,83 @@ func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
+// The fields are those of the leader's own check.
+type HashObjectRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Object          *ChunkSpec             `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	KeyField        string                 `protobuf:"bytes,2,opt,name=key_field,json=keyField,proto3" json:"key_field,omitempty"`
+	ValidatesFormat bool                   `protobuf:"varint,3,opt,name=validates_format,json=validatesFormat,proto3" json:"validates_format,omitempty"`
+	NeedsRows       bool                   `protobuf:"varint,4,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
+	Published       bool                   `protobuf:"varint,5,opt,name=published,proto3" json:"published,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HashObjectRequest) Reset() {
+	*x = HashObjectRequest{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashObjectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashObjectRequest) ProtoMessage() {}
+
+func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
+func (*HashObjectRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *HashObjectRequest) GetObject() *ChunkSpec {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *HashObjectRequest) GetKeyField() string {
+	if x != nil {
+		return x.KeyField
+	}
+	return ""
+}
+
+func (x *HashObjectRequest) GetValidatesFormat() bool {
+	if x != nil {
+		return x.ValidatesFormat
+	}
+	return false
+}
+
+func (x *HashObjectRequest) GetNeedsRows() bool {
+	if x != nil {
+		return x.NeedsRows
+	}
+	return false
+}
+
+func (x *HashObjectRequest) GetPublished() bool {
+	if x != nil {
+		return x.Published
+	}
+	return false
+}
+
 type InspectWorkerRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3441,7 +3518,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3530,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3543,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3498,7 +3575,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3587,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3600,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -3816,7 +3893,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x16ForwardReportsResponse\"F\n" +
 	"\x12ProbeOriginRequest\x120\n" +
 	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\"\x15\n" +
-	"\x13ProbeOriginResponse\"y\n" +
+	"\x13ProbeOriginResponse\"\xca\x01\n" +
+	"\x11HashObjectRequest\x120\n" +
+	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\x12\x1b\n" +
+	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12)\n" +
+	"\x10validates_format\x18\x03 \x01(\bR\x0fvalidatesFormat\x12\x1d\n" +
+	"\n" +
+	"needs_rows\x18\x04 \x01(\bR\tneedsRows\x12\x1c\n" +
+	"\tpublished\x18\x05 \x01(\bR\tpublished\"y\n" +
 	"\x14InspectWorkerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x123\n" +
@@ -3835,10 +3919,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
 	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse\x12W\n" +
-	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\x94\x02\n" +
+	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\xe1\x02\n" +
 	"\vPeerService\x12S\n" +
 	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponse\x12T\n" +
-	"\vProbeOrigin\x12!.chunksched.v1.ProbeOriginRequest\x1a\".chunksched.v1.ProbeOriginResponse\x12Z\n" +
+	"\vProbeOrigin\x12!.chunksched.v1.ProbeOriginRequest\x1a\".chunksched.v1.ProbeOriginResponse\x12K\n" +
+	"\n" +
+	"HashObject\x12 .chunksched.v1.HashObjectRequest\x1a\x1b.chunksched.v1.ObjectReport\x12Z\n" +
 	"\rInspectWorker\x12#.chunksched.v1.InspectWorkerRequest\x1a$.chunksched.v1.InspectWorkerResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
@@ -3854,7 +3940,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -3896,25 +3982,26 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*ForwardReportsResponse)(nil),  // 37: chunksched.v1.ForwardReportsResponse
 	(*ProbeOriginRequest)(nil),      // 38: chunksched.v1.ProbeOriginRequest
 	(*ProbeOriginResponse)(nil),     // 39: chunksched.v1.ProbeOriginResponse
-	(*InspectWorkerRequest)(nil),    // 40: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 41: chunksched.v1.InspectWorkerResponse
-	nil,                             // 42: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 43: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 44: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 45: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 46: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 47: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 48: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 49: chunksched.v1.WorkerSpec
-	(ChunkFormat)(0),                // 50: chunksched.v1.ChunkFormat
-	(TransferSource)(0),             // 51: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 52: google.protobuf.Duration
-	(*Dataset)(nil),                 // 53: chunksched.v1.Dataset
-	(Liveness)(0),                   // 54: chunksched.v1.Liveness
-	(ObjectState)(0),                // 55: chunksched.v1.ObjectState
+	(*HashObjectRequest)(nil),       // 40: chunksched.v1.HashObjectRequest
+	(*InspectWorkerRequest)(nil),    // 41: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 42: chunksched.v1.InspectWorkerResponse
+	nil,                             // 43: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 44: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 45: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 46: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 47: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 48: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 49: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 50: chunksched.v1.WorkerSpec
+	(ChunkFormat)(0),                // 51: chunksched.v1.ChunkFormat
+	(TransferSource)(0),             // 52: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 53: google.protobuf.Duration
+	(*Dataset)(nil),                 // 54: chunksched.v1.Dataset
+	(Liveness)(0),                   // 55: chunksched.v1.Liveness
+	(ObjectState)(0),                // 56: chunksched.v1.ObjectState
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	44, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	45, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	13, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -3923,27 +4010,27 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	11, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	45, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	44, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	46, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	45, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
 	10, // 11: chunksched.v1.Assignment.commit_ages:type_name -> chunksched.v1.CommitAge
-	46, // 12: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	47, // 12: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	12, // 13: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	47, // 14: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	48, // 15: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	48, // 14: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	49, // 15: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
 	31, // 16: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	20, // 17: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	49, // 18: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	50, // 18: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	16, // 19: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	17, // 20: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	18, // 21: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
 	14, // 22: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
 	15, // 23: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
 	27, // 24: chunksched.v1.WorkerReport.former_revocations:type_name -> chunksched.v1.RevokedNames
-	50, // 25: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
+	51, // 25: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 26: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	46, // 27: chunksched.v1.UnknownCopy.former_state:type_name -> chunksched.v1.ReplicaState
+	47, // 27: chunksched.v1.UnknownCopy.former_state:type_name -> chunksched.v1.ReplicaState
 	1,  // 28: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	51, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	52, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
 	31, // 30: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	23, // 31: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	12, // 32: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
@@ -3954,48 +4041,51 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	5,  // 37: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	4,  // 38: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	28, // 39: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	52, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	53, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	15, // 41: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	15, // 42: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
 	27, // 43: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
 	15, // 44: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	44, // 45: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	53, // 46: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	45, // 45: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	54, // 46: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
 	31, // 47: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
 	32, // 48: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
 	30, // 49: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	50, // 50: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	54, // 51: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	50, // 52: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	51, // 50: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	55, // 51: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	51, // 52: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
 	36, // 53: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
 	13, // 54: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
 	26, // 55: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
 	34, // 56: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	55, // 57: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	50, // 58: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	42, // 59: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	43, // 60: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	47, // 61: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	23, // 62: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 63: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	24, // 64: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	19, // 65: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	21, // 66: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	33, // 67: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	38, // 68: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	40, // 69: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 70: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	25, // 71: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	20, // 72: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	22, // 73: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	37, // 74: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	39, // 75: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	41, // 76: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	70, // [70:77] is the sub-list for method output_type
-	63, // [63:70] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	56, // 57: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	51, // 58: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	43, // 59: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	44, // 60: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	48, // 61: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	48, // 62: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	23, // 63: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 64: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	24, // 65: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	19, // 66: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	21, // 67: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	33, // 68: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	38, // 69: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	40, // 70: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	41, // 71: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 72: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	25, // 73: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	20, // 74: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	22, // 75: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	37, // 76: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	39, // 77: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	34, // 78: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	42, // 79: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	72, // [72:80] is the sub-list for method output_type
+	64, // [64:72] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4032,7 +4122,7 @@ func file_chunksched_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -39,6 +39,8 @@ const (
 	PeerServiceForwardReportsProcedure = "/chunksched.v1.PeerService/ForwardReports"
 	// PeerServiceProbeOriginProcedure is the procedure name of the PeerService's ProbeOrigin RPC.
 	PeerServiceProbeOriginProcedure = "/chunksched.v1.PeerService/ProbeOrigin"
+	// PeerServiceHashObjectProcedure is the procedure name of the PeerService's HashObject RPC.
+	PeerServiceHashObjectProcedure = "/chunksched.v1.PeerService/HashObject"
 	// PeerServiceInspectWorkerProcedure is the procedure name of the PeerService's InspectWorker RPC.
 	PeerServiceInspectWorkerProcedure = "/chunksched.v1.PeerService/InspectWorker"
 )
@@ -340,6 +342,13 @@ var (
 			Procedure:  PeerServiceProbeOriginProcedure,
 		}
 	})
+	peerServiceHashObjectSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_node_proto.Services().ByName("PeerService").Methods().ByName("HashObject"),
+			Procedure:  PeerServiceHashObjectProcedure,
+		}
+	})
 	peerServiceInspectWorkerSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -354,6 +363,8 @@ type PeerServiceClient interface {
 	ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error)
 	// ProbeOrigin succeeds if this scheduler can use the origin.
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
+	// HashObject checks an object that reaches the caller slowly. It fails unless it reads all bytes.
+	HashObject(context.Context, *v1.HashObjectRequest) (*v1.ObjectReport, error)
 	// InspectWorker succeeds if this scheduler reaches a worker, and verifies its copies.
 	InspectWorker(context.Context, *v1.InspectWorkerRequest) (*v1.InspectWorkerResponse, error)
 }
@@ -369,6 +380,8 @@ type PeerServiceHandler interface {
 	ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error)
 	// ProbeOrigin succeeds if this scheduler can use the origin.
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
+	// HashObject checks an object that reaches the caller slowly. It fails unless it reads all bytes.
+	HashObject(context.Context, *v1.HashObjectRequest) (*v1.ObjectReport, error)
 	// InspectWorker succeeds if this scheduler reaches a worker, and verifies its copies.
 	InspectWorker(context.Context, *v1.InspectWorkerRequest) (*v1.InspectWorkerResponse, error)
 }
@@ -380,6 +393,7 @@ func RegisterPeerServiceHandler(server *connect.Server, svc PeerServiceHandler) 
 	server.Register(
 		connect.Method{Spec: peerServiceForwardReportsSpec(), Handler: adapter.forwardReports},
 		connect.Method{Spec: peerServiceProbeOriginSpec(), Handler: adapter.probeOrigin},
+		connect.Method{Spec: peerServiceHashObjectSpec(), Handler: adapter.hashObject},
 		connect.Method{Spec: peerServiceInspectWorkerSpec(), Handler: adapter.inspectWorker},
 	)
 }
@@ -393,6 +407,10 @@ func (UnimplementedPeerServiceHandler) ForwardReports(context.Context, *v1.Repor
 
 func (UnimplementedPeerServiceHandler) ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.ProbeOrigin is not implemented")
+}
+
+func (UnimplementedPeerServiceHandler) HashObject(context.Context, *v1.HashObjectRequest) (*v1.ObjectReport, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.HashObject is not implemented")
 }
 
 func (UnimplementedPeerServiceHandler) InspectWorker(context.Context, *v1.InspectWorkerRequest) (*v1.InspectWorkerResponse, error) {
@@ -414,6 +432,14 @@ func (c *peerServiceClient) ForwardReports(ctx context.Context, req *v1.ReportBa
 func (c *peerServiceClient) ProbeOrigin(ctx context.Context, req *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error) {
 	var res v1.ProbeOriginResponse
 	if err := c.client.CallUnary(ctx, peerServiceProbeOriginSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *peerServiceClient) HashObject(ctx context.Context, req *v1.HashObjectRequest) (*v1.ObjectReport, error) {
+	var res v1.ObjectReport
+	if err := c.client.CallUnary(ctx, peerServiceHashObjectSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -447,6 +473,18 @@ func (h peerServiceHandler) probeOrigin(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	res, err := h.svc.ProbeOrigin(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h peerServiceHandler) hashObject(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.HashObjectRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.HashObject(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,62 @@
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/hedge"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
+)
+
+// This file keeps one scheduler's slow link to the origin from delaying changes.
+
+// expectedCheckBytesPerSecond is about the download budget of one worker.
+const expectedCheckBytesPerSecond = 10e6
+
+// checkObjectWithPeers also starts an overdue check of a pending version's contents on each other scheduler in turn.
+func (s *server) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.ObjectReport {
+	if !check.ReadsContents || check.IsBackground {
+		return s.checkObject(s.ctx, check)
+	}
+	request := &pb.HashObjectRequest{
+		Object: check.Spec, KeyField: check.KeyField, ValidatesFormat: check.ValidatesFormat, NeedsRows: check.NeedsRows, Published: check.IsPublished,
+	}
+	names, addresses := slices.Sorted(slices.Values(s.memberNames)), s.node.GetAdvertisedAddresses()
+	delay := rateIntervalCycles*s.getSettings().Cycle + time.Duration(check.Spec.GetSize()/expectedCheckBytesPerSecond)*time.Second
+	var ownReport *pb.ObjectReport
+	startedAt := time.Now()
+	report, _ := hedge.Race(s.ctx, len(names), delay, func(ctx context.Context, offset int, _ func()) (*pb.ObjectReport, error) {
+		if offset > 0 {
+			index := (slices.Index(names, s.name) + offset) % len(names)
+			return chunkschedv1connect.NewPeerServiceClient(s.newPeerClient(ctx, names[index], addresses[index])).HashObject(ctx, request)
+		}
+		ownReport = s.checkObject(ctx, check)
+		if ownReport.GetState() == state.ObjectUnchecked && time.Since(startedAt) > s.getTimeout() {
+			// Unlike a prompt refusal, a late failure suggests a lossy link.
+			return nil, errors.New(ownReport.GetError())
+		}
+		return ownReport, nil
+	}, nil)
+	report = cmp.Or(report, ownReport)
+	report.Version = check.Version
+	return report
+}
+
+// HashObject needs no limit of its own, because each call holds one of the caller's slots.
+func (s peerService) HashObject(ctx context.Context, request *pb.HashObjectRequest) (*pb.ObjectReport, error) {
+	report := &pb.ObjectReport{}
+	err := s.readObject(ctx, schedulercore.ObjectCheck{
+		StoredChunk:   schedulercore.StoredChunk{Spec: request.GetObject(), KeyField: request.GetKeyField()},
+		ReadsContents: true, ValidatesFormat: request.GetValidatesFormat(), NeedsRows: request.GetNeedsRows(), IsPublished: request.GetPublished(),
+	}, report)
+	if err != nil && isContentsError(err) {
+		return &pb.ObjectReport{State: state.ObjectWrong, Error: err.Error(), ContentsWrong: true}, nil
+	}
+	return report, err
+}
