@@ -92,7 +92,7 @@ func (c *Client) submitImport(ctx context.Context, dataset string, chunks []*pb.
 
 // buildBatches groups chunks into changes, and those into requests. The grouping
 // depends only on the set of chunks, so a rerun derives the same idempotency keys.
-func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions) ([][]*pb.ChangeRequest, error) {
+func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions) ([]*pb.SubmitChangesRequest, error) {
 	sorted := slices.SortedFunc(slices.Values(chunks), func(a, b *pb.ChunkSpec) int { return cmp.Compare(a.Start, b.Start) })
 	for index, chunk := range sorted[1:] {
 		// Separate changes would not conflict: the later would correct the earlier.
@@ -100,7 +100,7 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 			return nil, fmt.Errorf("chunks %d:%d and %d:%d overlap", previous.Start, previous.End, chunk.Start, chunk.End)
 		}
 	}
-	var batches [][]*pb.ChangeRequest
+	var batches []*pb.SubmitChangesRequest
 	batchBytes, importHash := maxBatchBytes, hashChunks(sorted)
 	for group := range slices.Chunk(sorted, min(1+(len(sorted)-1)/targetChangeCount, maxChunksPerChange)) {
 		request := options.buildRequest(dataset, group)
@@ -111,9 +111,10 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 		size := proto.Size(request)
 		batchBytes += size
 		if batchBytes > maxBatchBytes {
-			batches, batchBytes = append(batches, nil), size
+			batches, batchBytes = append(batches, &pb.SubmitChangesRequest{ImportHash: importHash}), size
 		}
-		batches[len(batches)-1] = append(batches[len(batches)-1], request)
+		batch := batches[len(batches)-1]
+		batch.Changes = append(batch.Changes, request)
 	}
 	return batches, nil
 }
@@ -129,7 +130,7 @@ func hashChunks(sorted []*pb.ChunkSpec) uint64 {
 
 // validateBatches is a dry run of the batches, several at a time. Its error is that
 // of the first batch with a refused change.
-func (c *Client) validateBatches(ctx context.Context, batches [][]*pb.ChangeRequest, options ImportOptions) ([]*pb.Change, error) {
+func (c *Client) validateBatches(ctx context.Context, batches []*pb.SubmitChangesRequest, options ImportOptions) ([]*pb.Change, error) {
 	options.DryRun, options.OnProgress = true, nil
 	results, failures := make([][]*pb.Change, len(batches)), make([]error, len(batches))
 	group, active := errgroup.WithContext(ctx)
@@ -145,11 +146,13 @@ func (c *Client) validateBatches(ctx context.Context, batches [][]*pb.ChangeRequ
 }
 
 // submitBatches stops after the first batch that has a refused change.
-func (c *Client) submitBatches(ctx context.Context, batches [][]*pb.ChangeRequest, options ImportOptions) ([]*pb.Change, error) {
+func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesRequest, options ImportOptions) ([]*pb.Change, error) {
 	var changes []*pb.Change
 	chunkCount := 0
-	for _, batch := range batches {
-		response, err := callScheduler(ctx, c, schedulerService.SubmitChanges, &pb.SubmitChangesRequest{Changes: batch, DryRun: options.DryRun, AllowShrink: options.AllowShrink})
+	for _, request := range batches {
+		batch := request.Changes
+		request.DryRun, request.AllowShrink = options.DryRun, options.AllowShrink
+		response, err := callScheduler(ctx, c, schedulerService.SubmitChanges, request)
 		if err != nil {
 			return changes, err
 		}

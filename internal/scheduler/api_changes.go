@@ -35,6 +35,9 @@ func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRe
 }
 
 func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
+	for _, change := range request.GetChanges() {
+		change.ImportHash = cmp.Or(change.GetImportHash(), request.GetImportHash())
+	}
 	submissions, err := s.submitChanges(ctx, request, request.GetChanges())
 	if err != nil {
 		return nil, err

@@ -138,6 +138,8 @@ func (s *State) endChange(change *Change, outcome *pb.Change) {
 
 func (s *State) publishChange(change *Change) {
 	number := s.transaction.number
+	// An opaque first chunk may have been a mistake, so its correction sets the format again.
+	keepsFormat := s.HasVersion3() && change.Dataset.VisibleBytes > 0 && change.Dataset.Format != formatUnknown && change.Dataset.Format != formatOpaque
 	for _, version := range change.Removes {
 		s.endVersion(version, Replaced)
 		version.ReplacedAt = number
@@ -147,7 +149,9 @@ func (s *State) publishChange(change *Change) {
 	for _, version := range change.Adds {
 		s.touchVersion(version)
 		version.Phase, version.Change, version.VisibleFrom = Visible, nil, number
-		s.adoptFirstFormat(version)
+		if !keepsFormat {
+			s.adoptFirstFormat(version)
+		}
 		change.Dataset.accountVisible(version, +1)
 		for _, replica := range version.Replicas {
 			if replica.State == Confirmed && replica.Worker.IsEligible() {

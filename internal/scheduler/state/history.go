@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"iter"
 	"math"
+	"path"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -79,11 +80,10 @@ func (o outcome) toProto(id uint64) *pb.Change {
 // hashInputs selects the optional inputs of hashRequest.
 type hashInputs struct{ includesURLs, includesFormats bool }
 
-// selectHashInputs leaves out the URLs of uploads, because a rerun uploads a collected object to a
+// selectHashInputs leaves out the URLs of new objects, because a rerun uploads a collected object to a
 // new one. Command version 2 leaves out all URLs, and versions below 3 the formats.
 func (s *State) selectHashInputs(request *pb.ChangeRequest) hashInputs {
-	hasUploads := request.GetNewObjects() || slices.ContainsFunc(request.GetAdd(), func(chunk *pb.ChunkSpec) bool { return s.isUpload(chunk.GetUrl()) })
-	return hashInputs{includesURLs: !s.HasVersion2() || (s.HasVersion3() && !hasUploads), includesFormats: s.HasVersion3()}
+	return hashInputs{includesURLs: !s.HasVersion2() || (s.HasVersion3() && !request.GetNewObjects()), includesFormats: s.HasVersion3()}
 }
 
 // matchesRequest does not know with which inputs the receipt was stored.
@@ -109,8 +109,13 @@ func hashRequest(request *pb.ChangeRequest, inputs hashInputs) uint64 {
 		_, _ = contents.Write(buffer) // A hash never fails.
 	}
 	for _, chunk := range request.GetAdd() {
+		objectURL := chunk.GetUrl()
+		if inputs.includesFormats && HasUploadName(objectURL) {
+			// A rerun's upload can have another generation and token.
+			objectURL, _ = path.Split(objectURL)
+		}
 		if inputs.includesURLs {
-			write(chunk.GetUrl())
+			write(objectURL)
 		}
 		if inputs.includesFormats {
 			write("format", int64(chunk.GetFormat()))

@@ -89,6 +89,21 @@ func (s *State) getStoredObjectKey(version *Version, format pb.ChunkFormat) cont
 	return version.getObjectKey(format, version.URL)
 }
 
+// isUploadOf reports whether version is an upload with the range, bytes and format of current.
+func (s *State) isUploadOf(version, current *Version) bool {
+	return version.Start == current.Start && version.hasSameBytes(current) && cmp.Or(version.declaredFormat, current.Format) == current.Format && s.isUpload(version.URL)
+}
+
+// storesChunkAgain reports whether version only repairs or repeats the object of current.
+func (s *State) storesChunkAgain(version, current *Version) bool {
+	return s.isUploadOf(version, current) && (s.isUpload(current.URL) || current.Object == ObjectWrong)
+}
+
+// isRepair reports whether storesChunkAgain holds for every chunk of change.
+func (s *State) isRepair(change *Change) bool {
+	return s.HasVersion3() && slices.EqualFunc(change.Adds, change.Removes, s.storesChunkAgain)
+}
+
 // listEarlierKeys returns the keys that an earlier submission of version, which would replace current, can have.
 func (s *State) listEarlierKeys(version, current *Version) []contentKey {
 	if !s.HasVersion3() || !version.hasSameBytes(current) {
@@ -96,8 +111,7 @@ func (s *State) listEarlierKeys(version, current *Version) []contentKey {
 	}
 	urls := []string{version.URL}
 	if s.isUpload(version.URL) {
-		if cmp.Or(version.declaredFormat, current.Format) == current.Format && (s.isUpload(current.URL) || current.Object == ObjectWrong) {
-			// It only stores the current chunk again.
+		if s.storesChunkAgain(version, current) {
 			return nil
 		}
 		// b376605 uploaded to the URL without a token.
@@ -193,7 +207,7 @@ func (s *State) recordRemovals(change *Change) {
 }
 
 // explainOutdated returns why adding version would undo a later change, or "".
-func (s *State) explainOutdated(version *Version) string {
+func (s *State) explainOutdated(version *Version, importHash uint64) string {
 	if s.history.tombstones.Len() == 0 {
 		return ""
 	}
@@ -208,10 +222,16 @@ func (s *State) explainOutdated(version *Version) string {
 			}
 		}
 	}
-	if version.hasSameBytes(current) {
+	if importHash != 0 {
+		if reason := s.explainChangeSince(version, "import", getImportKey(version.Dataset, importHash)); reason != "" {
+			return reason
+		}
+	}
+	// An upload's key has neither URL nor format, so a new move or change of the format finds it too.
+	if version.hasSameBytes(current) && (!s.isUploadOf(version, current) || s.storesChunkAgain(version, current)) {
 		return ""
 	}
-	return s.explainChangeSinceUpload(version)
+	return s.explainChangeSince(version, "upload", version.getUploadKey())
 }
 
 // explainLaterChange describes a change of the range of version after its submission as entry, or returns "".
@@ -242,7 +262,7 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 	expected := slices.Sorted(slices.Values(request.GetExpectedVersions()))
 	permitted := adds[:0]
 	for _, version := range adds {
-		switch reason := s.explainOutdated(version); {
+		switch reason := s.explainOutdated(version, request.GetImportHash()); {
 		case reason == "" || s.replacesExpectedContents(version, expected):
 			permitted = append(permitted, version)
 		case request.GetSkipOutdated() && !s.mayCorrectRebuiltChunk(version):

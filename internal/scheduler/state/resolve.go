@@ -73,7 +73,7 @@ func (s *State) resolveContents(dataset *Dataset, request *pb.ChangeRequest, rev
 
 	change.Adds, change.Removes = subtractIdentical(adds, matched), subtractIdentical(matched, adds)
 	// The rerun of a job that has succeeded is no conflict.
-	if len(change.Adds) > 0 || len(change.Removes) > 0 {
+	if (len(change.Adds) > 0 || len(change.Removes) > 0) && !s.isRepair(change) {
 		if err := checkExpectedVersions(matched, request.GetExpectedVersions()); err != nil {
 			return nil, err
 		}

@@ -26,6 +26,7 @@ func (s *State) markLaterChanges(dataset *Dataset, id uint64, groups []revertGro
 	}
 	revertedKeys := joinRanges(ranges)
 	changes, firstRevertID := s.listLaterChanges(dataset, id, revertedKeys)
+	changes = append(changes, s.listLaterDeletions(dataset, id, revertedKeys, firstRevertID)...)
 	type changePart struct {
 		changeID   uint64
 		groupIndex int
@@ -75,6 +76,27 @@ func (s *State) listLaterChanges(dataset *Dataset, id uint64, keys keySet) (chan
 		}
 	}
 	return slices.DeleteFunc(changes, func(later laterChange) bool { return later.reverts == id }), firstRevertID
+}
+
+// listLaterDeletions returns the changes after id that left part of keys empty, even if they found no
+// chunk there. It omits one that has been reverted, unless it follows firstRevertID.
+func (s *State) listLaterDeletions(dataset *Dataset, id uint64, keys keySet, firstRevertID uint64) (changes []laterChange) {
+	// maxSearchCount bounds the time, because each search for a revert can visit the whole history.
+	const maxSearchCount = 8
+	for index, laterID := range dataset.deletedRanges.findChanges(keyRange{keys[0].start, keys[len(keys)-1].end}, id) {
+		status, _ := s.GetChange(laterID) // An outcome is never removed.
+		if status.GetReverts() != 0 || !s.isInEffect(dataset, laterID) {
+			continue
+		}
+		if altered := newKeySet(status.GetRanges()); len(altered) > 0 && (firstRevertID == 0 || laterID < firstRevertID) && index < maxSearchCount {
+			if _, revertID := s.listLaterChanges(dataset, laterID, altered); s.isInEffect(dataset, revertID) {
+				continue
+			}
+		}
+		entry, _ := s.history.deletions.Get(laterID)
+		changes = append(changes, laterChange{id: laterID, keys: entry.ranges})
+	}
+	return changes
 }
 
 // getPublishedKeys returns the keys that an ended change has altered, or a superset if its contents were not kept.

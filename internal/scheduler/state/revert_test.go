@@ -151,3 +151,26 @@ func TestOnlyARevertIsOrderedAsPublished(t *testing.T) {
 	assert.True(t, revert.Adds[0].ToDownloadOrder(pb.Reason_REASON_CHANGE, 0).GetPublished())
 	assert.False(t, addition.Adds[0].ToDownloadOrder(pb.Reason_REASON_CHANGE, 0).GetPublished())
 }
+
+func TestRevertKeepsALaterDeletionThatFoundItsRangeEmpty(t *testing.T) {
+	for _, isRerun := range []bool{false, true} {
+		f := newRerunFixture(t)
+		f.publishRequest(newAddition(f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1)))
+		narrow := f.publishRequest(newReplacement(0, 10))
+		if isRerun {
+			first, err := f.Submit(newRevert(narrow))
+			require.NoError(t, err)
+			f.failChange(f.PendingChange(first.GetId()))
+		}
+		wide := f.publishRequest(newReplacement(0, 20))
+		f.reloadCheckpoint()
+		f.requireRefusal(newRevert(narrow), "later changes")
+		f.publishRequest(newRevert(wide))
+		revert := newRevert(narrow)
+		if isRerun {
+			f.requireRefusal(revert, "later changes")
+			revert.Force = true
+		}
+		assert.EqualValues(t, 1, f.publishRequest(revert).GetAddedCount())
+	}
+}

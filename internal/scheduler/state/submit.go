@@ -187,6 +187,7 @@ func (s *State) acceptChange(change *Change, receipts []receipt, recordsDeletion
 		}
 		return nil, change.refusal
 	}
+	s.recordImportBeginning(change)
 	s.lastChange++
 	change.ID, change.submittedAt = s.lastChange, s.transaction.unixMilliseconds
 	for _, entry := range receipts {

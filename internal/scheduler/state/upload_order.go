@@ -1,13 +1,15 @@
 package state
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file dates a put by the beginning of its first run. A put that is slow,
-// or fails and is repeated, then cannot undo a change that began later.
+// or fails and is repeated, then cannot undo a change that began later. Likewise, it dates
+// every chunk of an import by the import's first change.
 
 func (v *Version) getUploadKey() contentKey {
 	return hashContents("upload beginning", v.Dataset, v.appendContents(nil))
@@ -25,15 +27,35 @@ func (s *State) recordUploadBeginning(target *pb.UploadTarget) {
 	}
 	beginning := HistoryPosition{s.lastChange, s.lastVersion, s.getNextUploadSequence()}.LimitTo(target.GetBeginning())
 	if len(target.GetReplace()) > 0 {
-		replacement := tombstone{key: getReplacementKey(version.Dataset, []*Version{version}, target.GetReplace()), version: beginning.Version, sequence: beginning.Change + 1}
-		if _, found := s.history.tombstones.Get(replacement); !found {
-			s.history.tombstones.Set(replacement)
-		}
+		s.addFirstTombstone(tombstone{key: getReplacementKey(version.Dataset, []*Version{version}, target.GetReplace()), version: beginning.Version, sequence: beginning.Change + 1})
 	}
-	entry := tombstone{key: version.getUploadKey(), change: beginning.Change, version: beginning.Version, sequence: beginning.Sequence}
-	if _, found := s.history.tombstones.Get(entry); !found {
-		s.history.tombstones.Set(entry)
+	s.addFirstTombstone(tombstone{key: version.getUploadKey(), change: beginning.Change, version: beginning.Version, sequence: beginning.Sequence})
+}
+
+func getImportKey(dataset *Dataset, importHash uint64) contentKey {
+	return hashContents("import beginning", dataset, binary.BigEndian.AppendUint64(nil, importHash))
+}
+
+// recordImportBeginning precedes the assignment of the change's IDs.
+func (s *State) recordImportBeginning(change *Change) {
+	if change.request.GetImportHash() == 0 {
+		return
 	}
+	key := getImportKey(change.Dataset, change.request.GetImportHash())
+	beginning := s.addFirstTombstone(tombstone{key: key, change: s.lastChange, version: s.lastVersion, sequence: s.getNextUploadSequence()})
+	for _, version := range change.Adds {
+		beginning.key = version.getUploadKey()
+		s.addFirstTombstone(beginning)
+	}
+}
+
+// addFirstTombstone keeps an earlier entry with the same key, and returns the stored one.
+func (s *State) addFirstTombstone(entry tombstone) tombstone {
+	if earlier, found := s.history.tombstones.Get(entry); found {
+		return earlier
+	}
+	s.history.tombstones.Set(entry)
+	return entry
 }
 
 // getNextUploadSequence follows every upload that has begun.
@@ -51,21 +73,22 @@ func (s *State) renewUploadBeginnings(adds []*Version) {
 	}
 }
 
-// explainChangeSinceUpload describes a change of the range of version that began after its upload, or returns "".
-func (s *State) explainChangeSinceUpload(version *Version) string {
-	beginning, found := s.history.tombstones.Get(tombstone{key: version.getUploadKey()})
+// explainChangeSince describes a change of the range of version that began after the action
+// whose beginning has key, or returns "".
+func (s *State) explainChangeSince(version *Version, action string, key contentKey) string {
+	beginning, found := s.history.tombstones.Get(tombstone{key: key})
 	if !found {
 		return ""
 	}
 	dataset, firstRun := version.Dataset, tombstone{version: beginning.version, sequence: beginning.change + 1}
 	for newer := range dataset.iterateHead(version.Start, version.End) {
 		if s.wasRequestedAfter(newer, firstRun) && !s.isFromEarlierUpload(newer, beginning) {
-			return fmt.Sprintf("chunk %d:%d is outdated: version %d was submitted after its first upload began", version.Start, version.End, newer.ID)
+			return fmt.Sprintf("chunk %d:%d is outdated: version %d was submitted after its first %s began", version.Start, version.End, newer.ID, action)
 		}
 	}
 	for _, changeID := range dataset.deletedRanges.findChanges(version.getKeys(), beginning.change) {
 		if entry, _ := s.history.deletions.Get(changeID); s.isInEffect(dataset, changeID) && !s.repeatsEarlierDeletion(entry, beginning.change) {
-			return fmt.Sprintf("chunk %d:%d is outdated: change %d deleted keys of its range after its first upload began", version.Start, version.End, changeID)
+			return fmt.Sprintf("chunk %d:%d is outdated: change %d deleted keys of its range after its first %s began", version.Start, version.End, changeID, action)
 		}
 	}
 	return ""

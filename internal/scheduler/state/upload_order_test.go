@@ -1,8 +1,13 @@
 package state_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -89,4 +94,72 @@ func TestStalledPutsAreOrderedByTheirBeginnings(t *testing.T) {
 	f.requireAddition(beginUploadAfter(2 * time.Second))
 	f.requireRefusal(newAddition(beginUploadAfter(time.Second)), "outdated")
 	f.requireAddition(beginUploadAfter(3 * time.Second))
+}
+
+func newImportPart(importHash uint64, chunk *pb.ChunkSpec) *pb.ChangeRequest {
+	return &pb.ChangeRequest{Add: []*pb.ChunkSpec{chunk}, SkipOutdated: true, ImportHash: importHash}
+}
+
+func TestRerunOfAnInterruptedImportKeepsLaterChanges(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(20, 30, 1))
+	f.publishRequest(newImportPart(1, f.NewChunk(0, 10, 1)))
+	f.requireAddition(f.beginUpload(f.NewChunk(10, 20, 1)))
+	f.publishRequest(newReplacement(20, 30))
+	unmoved := f.NewChunk(30, 40, 1)
+	f.requireAddition(copyWithURL(unmoved, "http://origin.test/moved"))
+	f.reloadCheckpoint()
+	for _, chunk := range []*pb.ChunkSpec{f.NewChunk(10, 20, 1), f.NewChunk(20, 30, 1), unmoved} {
+		assert.Contains(t, f.publishRequest(newImportPart(1, chunk)).GetSkipReason(), "after its first import began")
+	}
+	assert.EqualValues(t, 1, f.publishRequest(newImportPart(1, f.NewChunk(40, 50, 1))).GetAddedCount())
+}
+
+func TestLaterOfTwoConcurrentImportsWinsInEitherOrder(t *testing.T) {
+	f := newRerunFixture(t)
+	for index, part := range []struct{ importHash, start, addedCount int64 }{{1, 0, 1}, {2, 0, 1}, {1, 10, 1}, {2, 10, 1}, {2, 20, 1}, {1, 20, 0}} {
+		status := f.publishRequest(newImportPart(uint64(part.importHash), f.NewChunk(part.start, part.start+10, 1)))
+		assert.EqualValues(t, part.addedCount, status.GetAddedCount(), index)
+	}
+}
+
+func copyWithURL(chunk *pb.ChunkSpec, objectURL string) *pb.ChunkSpec {
+	chunk = proto.CloneOf(chunk)
+	chunk.Url = objectURL
+	return chunk
+}
+
+// uploadGeneration returns chunk with the URL of a registered upload.
+func (f rerunFixture) uploadGeneration(chunk *pb.ChunkSpec, generation int) *pb.ChunkSpec {
+	registration := &pb.RegisterUpload{ContentUrl: fmt.Sprintf("http://origin.test/%s-%d", chunk.GetSha256(), generation), Token: strings.Repeat("a", 26)}
+	return copyWithURL(f.beginUpload(chunk), f.MustRun(&pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: registration}}).Objects[0].GetUrl())
+}
+
+func TestRerunOfAFailedPutKeepsALaterImportOfItsBytes(t *testing.T) {
+	f := newRerunFixture(t)
+	imported, earlier := f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1)
+	upload := f.uploadGeneration(imported, 1)
+	f.publishRequest(newAddition(imported, earlier))
+	f.requireRefusal(newAddition(upload), "after its first upload began")
+	f.requireAddition(f.uploadGeneration(earlier, 1))
+}
+
+func TestRerunOfAPutWithAnExpectationRepairsItsObject(t *testing.T) {
+	f := newRerunFixture(t)
+	chunk := f.NewChunk(0, 10, 1)
+	for generation := range 2 {
+		request := &pb.ChangeRequest{Add: []*pb.ChunkSpec{f.uploadGeneration(chunk, generation)}, ExpectedVersions: []uint64{0}}
+		assert.EqualValues(t, 1, f.publishRequest(request).GetAddedCount())
+	}
+}
+
+func TestKeyOfAnImportWithOneUploadRefusesOtherURLs(t *testing.T) {
+	f := newRerunFixture(t)
+	uploaded, imported := f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1)
+	buildImport := func(generation int, other *pb.ChunkSpec) *pb.ChangeRequest {
+		return &pb.ChangeRequest{IdempotencyKey: "import", Add: []*pb.ChunkSpec{f.uploadGeneration(uploaded, generation), other}}
+	}
+	first := f.publishRequest(buildImport(1, imported))
+	f.requireRefusal(buildImport(1, copyWithURL(imported, "http://origin.test/moved")), "has other contents")
+	assert.Equal(t, first.GetId(), f.publishRequest(buildImport(2, imported)).GetId())
 }
