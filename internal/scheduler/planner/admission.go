@@ -120,6 +120,7 @@ func (p *Planner) postponeChange(current *changeTask, reason string, delay time.
 	p.visitsLeft -= postponementVisits
 	current.waitingReason, current.retryAt = reason, p.now+delay
 	p.updateSums(current)
+	p.claimExtraSpace(current.change)
 	p.admission.timers.push(current.retryAt, current)
 }
 

@@ -109,10 +109,23 @@ func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
 		operation.Kind = state.OpDrop
-	case version.Phase == state.Visible && worker.IsEligible() && version.CountEligible(state.Listed) < version.Floor():
+	case version.Phase == state.Visible && worker.IsEligible() && needsRelisting(version, worker):
 		operation.Kind = state.OpList
 	default:
 		return
 	}
 	step.Add(operation)
+}
+
+// needsRelisting reports whether the worker's retired copy returns to a version below its floor. That restarts
+// its retention, so a draining worker's copy waits if silent holders and downloads would meet the floor.
+func needsRelisting(version *state.Version, worker *state.Worker) bool {
+	expectedCount := 0
+	for _, replica := range version.Replicas {
+		isActive := replica.State == state.Assigned || replica.State == state.Confirmed || replica.State == state.Listed
+		if isActive && replica.Worker.IsMember() {
+			expectedCount++
+		}
+	}
+	return version.CountEligible(state.Listed) < version.Floor() && (!worker.Draining || expectedCount < version.Floor())
 }

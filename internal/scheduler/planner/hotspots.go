@@ -41,6 +41,9 @@ type hotspots struct {
 	unservedAt map[uint64]time.Duration
 	// readReplacedIDs holds the replaced versions of rates and unservedAt, as of evaluatedAt.
 	readReplacedIDs map[uint64]bool
+	// spaceAboveFloors is as of evaluatedAt, and unusedBytes the part of it into which extras may still grow.
+	spaceAboveFloors, unusedBytes int64
+	claim                         spaceClaim
 }
 
 type readSample struct {
@@ -149,6 +152,9 @@ func (p *Planner) adjustExtraReplicas() {
 	h.evaluatedAt = p.now
 	p.sumReadRates()
 	p.reviewReadReplacedVersions()
+	if p.limitExtraSpace() {
+		return
+	}
 	replicaLoad := p.getReplicaLoad()
 	var busyIDs []uint64
 	for id, rate := range h.rates {
@@ -222,7 +228,9 @@ func (p *Planner) addHotLoad(version *state.Version, load float64) {
 func (p *Planner) resizeExtras(version *state.Version, needed float64) {
 	target := int(min(math.Ceil(needed*growthMargin), float64(p.fleet.members.Len())))
 	target = max(target, p.sumHotQuotas(version))
-	if extra := min(max(target-version.Floor(), 0), maxExtraReplicas); extra != int(version.ExtraReplicas) {
-		p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: version.ID, Amount: int64(extra)})
+	fittingCount := int64(version.ExtraReplicas) + p.hotspots.unusedBytes/max(version.Size, 1)
+	if extra := min(int64(max(target-version.Floor(), 0)), maxExtraReplicas, fittingCount); extra != int64(version.ExtraReplicas) {
+		p.hotspots.unusedBytes -= (extra - int64(version.ExtraReplicas)) * version.Size
+		p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: version.ID, Amount: extra})
 	}
 }

@@ -324,3 +324,26 @@ func TestWorkerThatIsMostlyDownIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainEndsAlthoughOtherHoldersAreOftenSilent(t *testing.T) {
+	for silentCount, silentCycles := range map[int]int{1: 60, 2: 5} {
+		t.Run(fmt.Sprint(silentCount, " silent holders"), func(t *testing.T) {
+			h := newHarness(t)
+			h.SetSetting("repair_delay", "1h")
+			workers := h.AddWorkers(8, 10*chunkSize)
+			version, leaving := h.addChunks(1, workers)[0], workers[0]
+			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, leaving))
+			h.runUntil(20, func() bool { return leaving.Usage.Count[state.Retired] == 1 })
+			holders := listWorkers(version, state.Listed)[:silentCount]
+			for elapsed := 0; elapsed < 60; elapsed += silentCycles + 15 {
+				for _, liveness := range []pb.Liveness{state.Suspect, state.Alive} {
+					for _, worker := range holders {
+						h.SetLiveness(worker, liveness)
+					}
+					h.runCycles(map[pb.Liveness]int{state.Suspect: silentCycles, state.Alive: 15}[liveness])
+				}
+			}
+			assert.Zero(t, leaving.Usage.UsedBytes)
+		})
+	}
+}

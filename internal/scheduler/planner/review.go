@@ -200,7 +200,10 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 		switch {
 		case reason == noReason:
 			return
-		case !isEmergency(reason) && (worker.Draining || !addsOperator || version.Phase == state.Visible && p.fleet.getNode(worker).connection.isFlapping):
+		case worker.Draining && reason != unavailable:
+			// A listing would restart its retention. It is not dropped while the version is below its floor.
+			continue
+		case !isEmergency(reason) && (!addsOperator || version.Phase == state.Visible && p.fleet.getNode(worker).connection.isFlapping):
 			continue
 		case reason != unavailable && p.prefersDownload(version, c, worker):
 			continue

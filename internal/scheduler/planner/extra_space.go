@@ -1,0 +1,60 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Extra replicas get at most half of the space that the floors leave, and less while a waiting
+// change needs more than the other half. So they shrink with the fleet, and yield to changes.
+
+// spaceClaim is the largest need among the waiting changes that would fit without extra replicas.
+type spaceClaim struct {
+	byteCount int64
+	expiresAt time.Duration
+}
+
+// getSpaceAboveFloors returns the capacity that neither the visible floors nor the headroom of repairs need.
+func (p *Planner) getSpaceAboveFloors() int64 {
+	space := p.fleet.capacity - p.getHeadroom(false)
+	for dataset := range p.state.Datasets() {
+		space -= dataset.VisibleBytes * int64(dataset.Replicas)
+	}
+	return space
+}
+
+// claimExtraSpace is called at each postponement of the change.
+func (p *Planner) claimExtraSpace(change *state.Change) {
+	h, byteCount := &p.hotspots, getFootprint(change)+p.getHeadroom(change.IsBulk())-p.getHeadroom(false)
+	if byteCount <= h.spaceAboveFloors && (byteCount >= h.claim.byteCount || p.now >= h.claim.expiresAt) {
+		h.claim = spaceClaim{byteCount, p.now + 2*p.settings.SilenceTimeout() + 2*p.settings.Cycle}
+	}
+}
+
+// limitExtraSpace sets hotspots.unusedBytes. If that is negative, it shrinks all extras in proportion, and returns true.
+func (p *Planner) limitExtraSpace() bool {
+	h := &p.hotspots
+	h.spaceAboveFloors = p.getSpaceAboveFloors()
+	limit := h.spaceAboveFloors / 2
+	if p.now < h.claim.expiresAt {
+		limit = min(limit, h.spaceAboveFloors-h.claim.byteCount)
+	}
+	limit = max(limit, 0)
+	var visible []*state.Version
+	var usedBytes int64
+	for _, tracked := range h.tracked.Values() {
+		if version := tracked.version; version.Phase == state.Visible && version.ExtraReplicas > 0 {
+			visible, usedBytes = append(visible, version), usedBytes+version.Size*int64(version.ExtraReplicas)
+		}
+	}
+	if h.unusedBytes = limit - usedBytes; h.unusedBytes >= 0 {
+		return false
+	}
+	for _, version := range visible {
+		extraCount := int64(float64(version.ExtraReplicas) * float64(limit) / float64(usedBytes))
+		p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: version.ID, Amount: extraCount})
+	}
+	return true
+}
