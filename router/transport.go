@@ -26,6 +26,11 @@ func getTarget(worker *Worker) workerclient.Target {
 
 func (r *Router) isConnected(worker *Worker) bool { return r.pool.IsConnected(getTarget(worker)) }
 
+// IsVersionBlocked predicts that a read of the version would wait, because none of its replicas is answering.
+func (r *Router) IsVersionBlocked(version uint64) bool {
+	return r.selector.IsVersionBlocked(version, r.getTime())
+}
+
 // newProbe returns an attempt that asks for the worker's health endpoint.
 func newProbe(worker *Worker) *attempt {
 	return &attempt{worker: worker, request: httpcodec.Request{Method: http.MethodGet, URI: workerapi.ProbePath}}

@@ -36,7 +36,7 @@ func serveEngineQuery(e *exchange) error {
 	readBody := sync.OnceValues(e.readBody)
 	return e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) (err error) {
 		// Admission comes first, so that it bounds the memory of the bodies.
-		if err := e.admitQuery(admission.ClassSmall); err != nil {
+		if err := e.admitRead(admission.ClassSmall, e.findFirstVersion(dataset, keys)); err != nil {
 			return err
 		}
 		request.Body, err = readBody()

@@ -53,6 +53,8 @@ type exchange struct {
 	// slot is valid once isAdmitted is set.
 	slot       admission.Slot
 	isAdmitted bool
+	// firstVersion is the parameter of admitRead.
+	firstVersion uint64
 	// bufferBytes is reserved in bufferScope.
 	bufferBytes int
 
@@ -80,6 +82,15 @@ func (e *exchange) admitQuery(class admission.Class) error {
 	e.isAdmitted = true
 	return nil
 }
+
+// admitRead is admitQuery for a query whose first read is of firstVersion.
+func (e *exchange) admitRead(class admission.Class, firstVersion uint64) error {
+	e.slot.Target, e.firstVersion = e, firstVersion
+	return e.admitQuery(class)
+}
+
+// IsBlocked implements admission.Target.
+func (e *exchange) IsBlocked() bool { return e.server.router.IsVersionBlocked(e.firstVersion) }
 
 func (e *exchange) releaseSlots() {
 	if e.bufferBytes > 0 {

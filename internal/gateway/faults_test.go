@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -223,4 +224,34 @@ func TestBlockedQueriesDoNotFailThoseOfOtherChunks(t *testing.T) {
 	for range blockedCount {
 		requireBody(t, <-answers, http.StatusOK, []byte("1 0 10 \n"))
 	}
+}
+
+func TestHealthyReadOvertakesQueuedReadsOfSilentWorkers(t *testing.T) {
+	t.Parallel()
+	// In arrival order, the gate would need over 15 s to admit that many.
+	const blockedCount = 1000
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "5s"})
+	cluster.Replicas = []uint32{1, 2}
+	cluster.PutChunks(0, 10)
+	cluster.Replicas = []uint32{3}
+	cluster.PutChunks(10, 20)
+	g := startGateway(t, cluster)
+	blockedCtx, unblock := context.WithCancel(t.Context())
+	cluster.SetFaults(func(_ *fakecluster.Worker, version uint64) fakecluster.Fault {
+		if version == 1 {
+			<-blockedCtx.Done()
+		}
+		return fakecluster.Fault{}
+	})
+	var blockedReads sync.WaitGroup
+	defer blockedReads.Wait()
+	defer unblock()
+	for range blockedCount {
+		blockedReads.Go(func() { g.getRows(0, 10) })
+	}
+	g.waitUntil(func() bool { return g.hasMetric(fmt.Sprint("queries_in_flight ", blockedCount)) })
+	expected := cluster.FormatAnswer(10, 20)
+	requireBody(t, g.getRows(10, 20), http.StatusOK, expected)
+	requireBody(t, g.get(g.listChunks("from=10").Chunks[0].URL), http.StatusOK, expected)
+	requireBody(t, g.send(http.MethodPost, datasetPath+"/query?from=10&require_agreement=false", nil), http.StatusOK, []byte("2 10 20 \n"))
 }

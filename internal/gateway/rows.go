@@ -31,7 +31,7 @@ func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
 	if e.request.Method == http.MethodHead {
 		return nil
 	}
-	if err := e.admitQuery(admission.ClassifySize(estimatedSize)); err != nil {
+	if err := e.admitRead(admission.ClassifySize(estimatedSize), e.findFirstVersion(dataset, keys)); err != nil {
 		return err
 	}
 	return e.streamAnswers(dataset, keys, func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {

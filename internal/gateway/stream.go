@@ -60,6 +60,14 @@ func (e *exchange) listChunks(dataset *router.Dataset, keys keyRange) iter.Seq[*
 	return e.query.Snapshot().Chunks(dataset.Name, keys.Start, keys.End)
 }
 
+// findFirstVersion returns zero, which is no version, if no chunk overlaps keys.
+func (e *exchange) findFirstVersion(dataset *router.Dataset, keys keyRange) uint64 {
+	for chunk := range e.listChunks(dataset, keys) {
+		return chunk.Version
+	}
+	return 0
+}
+
 func (s *rowStream) copyAnswer(reader *router.Reader, isSingleChunk bool) error {
 	buffer := copyBuffers.Get().(*copyBuffer)
 	defer copyBuffers.Put(buffer)

@@ -53,7 +53,7 @@ func serveVersion(e *exchange) error {
 	if err != nil || length == 0 || e.request.Method == http.MethodHead {
 		return err
 	}
-	if err := e.admitQuery(admission.ClassifySize(length)); err != nil {
+	if err := e.admitRead(admission.ClassifySize(length), chunk.Version); err != nil {
 		return err
 	}
 	reader, err := e.query.OpenBytes(e.request.Context(), chunk, offset, length)

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
 func TestBacklogOfAnOutageStaysQueuedAndDrainsInOrder(t *testing.T) {
@@ -27,23 +28,49 @@ func TestBacklogOfAnOutageStaysQueuedAndDrainsInOrder(t *testing.T) {
 }
 
 func TestHealthyQueryBehindBlockedQueriesIsAdmitted(t *testing.T) {
-	checkHealthyQueryAdmission(t, 200)
-}
-
-func TestHealthyQueryBehindManyBlockedQueriesIsAdmitted(t *testing.T) {
-	testenv.ExpectFailure(t, "the healthy query was refused")
-	checkHealthyQueryAdmission(t, 500)
-}
-
-func checkHealthyQueryAdmission(t *testing.T, blockedCount int) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		blocked, healthy := &workload{workerLatency: 36 * time.Second}, new(workload)
-		s.sendLoad(blocked, capacity, time.Duration(blockedCount)*writeDuration)
+		s.sendLoad(blocked, capacity, 200*writeDuration)
 		s.sendLoad(healthy, capacity, time.Millisecond)
 		s.sendBurst(blocked, 50)
 		s.queries.Wait()
 		assert.Len(t, healthy.waits, 1, "the healthy query was refused")
 		assert.Zero(t, blocked.refusalCount.Load())
+	})
+}
+
+func TestHealthyQueryBehindManyBlockedQueriesIsAdmitted(t *testing.T) {
+	for _, clientCount := range []int{1, 2000} {
+		t.Run(fmt.Sprint(clientCount, " clients"), func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, s *simulation) {
+				getClient := func(index int) httpserver.Client {
+					return httpserver.ParseClient(fmt.Sprintf("[2001:db8:%x::1]:1", index%clientCount))
+				}
+				blocked, healthy := &workload{workerLatency: 36 * time.Second, isPredictedBlocked: true}, &workload{client: getClient(0)}
+				for index := range 5 * capacity {
+					s.queries.Go(func() { s.runQuery(blocked, getClient(index)) })
+					if index%capacity == capacity/2 {
+						s.sendBurst(healthy, 1)
+					}
+					time.Sleep(writeDuration)
+				}
+				s.queries.Wait()
+				require.Len(t, healthy.waits, 5, "a healthy query was refused")
+				assert.LessOrEqual(t, slices.Max(healthy.waits), 3*expiryInterval)
+			})
+		})
+	}
+}
+
+func TestWrongPredictionOfBlockingStarvesNoQuery(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		mispredicted, others := &workload{isPredictedBlocked: true}, new(workload)
+		s.sendBurst(others, capacity)
+		s.startLoad(mispredicted, capacity/5, 20*time.Second)
+		s.sendLoad(others, capacity*4/5, 20*time.Second)
+		s.queries.Wait()
+		assert.Zero(t, mispredicted.refusalCount.Load()+others.refusalCount.Load())
+		assert.LessOrEqual(t, slices.Max(mispredicted.waits), time.Second+2*expiryInterval)
 	})
 }
 

@@ -100,7 +100,7 @@ func countRunnableGoroutines() int {
 func (g *Gate) Acquire(ctx context.Context, slot *Slot, class Class, client httpserver.Client) error {
 	slot.gate, slot.class = g, class
 	g.mutex.Lock()
-	queued, err := g.limiters[class].acquireOrEnqueue(client, time.Now())
+	queued, err := g.limiters[class].acquireOrEnqueue(client, slot.Target, time.Now())
 	g.mutex.Unlock()
 	if queued == nil && err == nil {
 		return nil

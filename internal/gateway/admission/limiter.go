@@ -40,7 +40,7 @@ func (l *limiter) isSettled() bool {
 }
 
 // acquireOrEnqueue returns no waiter if the query is admitted or refused at once.
-func (l *limiter) acquireOrEnqueue(client httpserver.Client, now time.Time) (*waiter, error) {
+func (l *limiter) acquireOrEnqueue(client httpserver.Client, target Target, now time.Time) (*waiter, error) {
 	if l.limit.hasFreeSlot() {
 		l.limit.runningCount++
 		return nil, nil
@@ -49,7 +49,7 @@ func (l *limiter) acquireOrEnqueue(client httpserver.Client, now time.Time) (*wa
 	if isRefused {
 		return nil, ErrOverloaded
 	}
-	return l.queue.pushWaiter(client, now), nil
+	return l.queue.pushWaiter(client, target, now), nil
 }
 
 func (l *limiter) releaseSlot(now time.Time) {
@@ -89,6 +89,11 @@ func (l *limiter) refuseExpired(queryTimeout time.Duration, now time.Time) {
 		l.queue.resetDetectors()
 	}
 	l.queue.refuseExpired(l.getMaxWait(queryTimeout, now), l.limit.runningCount, now)
+	l.queue.overtaking = nil
+	// Without idle CPU time, a wrong prediction would starve its query.
+	if !l.limit.isSaturated() {
+		l.queue.overtaking = l.queue.listOvertakingWaiters()
+	}
 }
 
 // getMaxWait leaves a query a part of its timeout to run. An outage leaves

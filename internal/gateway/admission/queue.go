@@ -15,6 +15,8 @@ const refusalsPerTurn, maxSkippedTurns = 4, 7
 type waiter struct {
 	client   httpserver.Client
 	queuedAt time.Time
+	// target may be nil.
+	target Target
 	// result has room for its one value.
 	result chan error
 	// element is nil once the waiter has left the queue.
@@ -48,6 +50,8 @@ type fairQueue struct {
 	// roundDetector notices an excess of clients, each of which may have a single query.
 	roundDetector overloadDetector
 	length        int
+	// overtaking is the latest result of listOvertakingWaiters. It is served before round.
+	overtaking []*waiter
 }
 
 func newFairQueue(processorCount int) *fairQueue {
@@ -59,7 +63,7 @@ func newFairQueue(processorCount int) *fairQueue {
 
 func (q *fairQueue) getNextClient() *clientQueue { return q.round.Front().Value.(*clientQueue) }
 
-func (q *fairQueue) pushWaiter(client httpserver.Client, now time.Time) *waiter {
+func (q *fairQueue) pushWaiter(client httpserver.Client, target Target, now time.Time) *waiter {
 	owner := q.byClient[client]
 	if owner == nil {
 		owner = &clientQueue{detector: overloadDetector{maxExcess: q.roundDetector.maxExcess}}
@@ -68,7 +72,7 @@ func (q *fairQueue) pushWaiter(client httpserver.Client, now time.Time) *waiter 
 	if owner.waiters.Len() == 0 {
 		q.scheduleClient(owner, now)
 	}
-	added := &waiter{client: client, queuedAt: now, result: make(chan error, 1)}
+	added := &waiter{client: client, target: target, queuedAt: now, result: make(chan error, 1)}
 	added.element = owner.waiters.PushBack(added)
 	owner.detector.excessCount++
 	q.length++
@@ -116,6 +120,9 @@ func (q *fairQueue) popNext(now time.Time) *waiter {
 
 // admitNext needs a queue that is not empty.
 func (q *fairQueue) admitNext(now time.Time) {
+	if q.tryAdmitOvertaking() {
+		return
+	}
 	for next := q.getNextClient(); next.refusalDebt >= refusalsPerTurn; next = q.getNextClient() {
 		next.refusalDebt -= refusalsPerTurn
 		next.scheduledAt = now

@@ -58,11 +58,15 @@ type workload struct {
 	clientPause time.Duration
 	// clientTimeout, unless it is zero, limits the wait for admission.
 	clientTimeout time.Duration
+	// isPredictedBlocked is the result of IsBlocked.
+	isPredictedBlocked bool
 
 	mutex        sync.Mutex
 	waits        []time.Duration
 	refusalCount atomic.Int64
 }
+
+func (w *workload) IsBlocked() bool { return w.isPredictedBlocked }
 
 // sendLoad returns after duration, when queries may still be running.
 func (s *simulation) sendLoad(w *workload, perSecond int, duration time.Duration) {
@@ -83,7 +87,7 @@ func (s *simulation) sendBurst(w *workload, queryCount int) {
 }
 
 func (s *simulation) runQuery(w *workload, client httpserver.Client) {
-	var slot Slot
+	slot := Slot{Target: w}
 	if err := s.acquireSlot(w, client, &slot); err != nil {
 		return
 	}

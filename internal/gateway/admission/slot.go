@@ -7,6 +7,9 @@ import (
 
 // Slot belongs to one running query, from Gate.Acquire until Release.
 type Slot struct {
+	// Target may be set before Gate.Acquire. Nil stands for a query that needs no worker.
+	Target Target
+
 	gate  *Gate
 	class Class
 }

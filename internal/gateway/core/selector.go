@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -139,6 +140,19 @@ func (s *Selector) getTier(worker *snapshot.Worker, health workerHealth, now tim
 		return tierHealthyRemote
 	}
 	return tierHealthy
+}
+
+// IsVersionBlocked reports whether each replica of the version is unhealthy or has a pending attempt,
+// and has completed no answer for a heartbeat interval.
+func (s *Selector) IsVersionBlocked(version uint64, now time.Duration) bool {
+	newest := s.Snapshot()
+	chunk := newest.Version(version)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return chunk != nil && !slices.ContainsFunc(chunk.Replicas, func(id uint32) bool {
+		health := s.workers[id]
+		return now < health.reachableUntil || health.pendingCount == 0 && s.getTier(newest.Worker(id), health, now) < tierUnhealthy
+	})
 }
 
 func (s *Selector) hasRecentSample(health workerHealth, now time.Duration) bool {

@@ -31,6 +31,8 @@ const RowSize = 64
 // Cluster is one scheduler and three workers, each of which holds every version.
 type Cluster struct {
 	Workers []*Worker
+	// Replicas are the IDs of the workers that PutChunks lists, initially all.
+	Replicas []uint32
 	// Silent makes the scheduler send no heartbeats to any node, and CutOff none to gateways.
 	Silent, CutOff atomic.Bool
 	// LastReport is the newest report of any gateway.
@@ -65,7 +67,7 @@ func startCluster(t testing.TB, overrides map[string]string, areProofsRequired b
 	clusterSettings, err := settings.Default().With(values)
 	require.NoError(t, err)
 
-	c := &Cluster{t: t, id: rand.Text(), identities: pkitest.New(t), streams: map[chan *pb.GatewayUpdate]bool{}}
+	c := &Cluster{Replicas: []uint32{1, 2, 3}, t: t, id: rand.Text(), identities: pkitest.New(t), streams: map[chan *pb.GatewayUpdate]bool{}}
 	c.current.Store(snapshot.Empty())
 	delta := &pb.SnapshotDelta{Settings: clusterSettings.ToProto(), Datasets: []*pb.Dataset{{Name: Dataset, Replicas: 3, KeyField: "key"}}, ProofsRequired: areProofsRequired}
 	for id := uint32(1); id <= 3; id++ {
@@ -120,7 +122,7 @@ func (c *Cluster) PutChunks(bounds ...int64) uint64 {
 		stored := c.getContent(delta.LastVersion, bounds[index], end)
 		delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{
 			Version: delta.LastVersion, Dataset: Dataset, Start: bounds[index], End: end, Size: int64(len(stored.data)),
-			Replicas: []uint32{1, 2, 3}, VisibleFrom: number, Sha256: stored.sha256[:], Root: stored.root[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES,
+			Replicas: c.Replicas, VisibleFrom: number, Sha256: stored.sha256[:], Root: stored.root[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES,
 		})
 	}
 	return c.Publish(delta)
