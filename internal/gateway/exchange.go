@@ -200,6 +200,7 @@ func (e *exchange) Write(data []byte) (int, error) {
 // sendBody sends a short prefix and data at once, and before the first bytes the header.
 func (e *exchange) sendBody(prefix, data []byte) error {
 	if e.isAdmitted {
+		e.slot.StartWrite()
 		defer func() { e.slot.RecordWrite(e.sentBytes) }()
 	}
 	e.sendHeader()

@@ -151,3 +151,29 @@ func TestSaturatedProcessAdmitsBesideQueriesThatAreAllBlocked(t *testing.T) {
 		assert.LessOrEqual(t, other.waits[0], time.Second)
 	})
 }
+
+// A process that shares its cores finds a long run queue whenever it is scheduled, however few queries it admits.
+func TestStalledClientsTakeNoSlotsOfASaturatedProcess(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.runnableCount.Add(100)
+		stalled, others := &workload{clientPause: 6 * time.Second}, new(workload)
+		s.startLoad(stalled, capacity/20, 12*time.Second)
+		s.sendLoad(others, capacity/4, 12*time.Second)
+		s.queries.Wait()
+		assert.Zero(t, stalled.refusalCount.Load()+others.refusalCount.Load())
+		assert.LessOrEqual(t, slices.Max(others.waits), 2*sampleInterval)
+	})
+}
+
+func TestFailingQueriesLowerTheLimitOfASaturatedProcess(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		const outage = 12 * time.Second
+		failing := &workload{failsBeforeAnswer: true}
+		s.outageEnd = time.Now().Add(outage)
+		s.startLoad(new(workload), capacity/20, outage)
+		s.sendLoad(failing, capacity, outage)
+		require.Greater(t, int(s.runningCount.Load()), 10*minSmallLimit)
+		time.Sleep(time.Second)
+		assert.LessOrEqual(t, int(s.runningCount.Load()), 2*minSmallLimit)
+	})
+}

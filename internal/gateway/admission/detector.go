@@ -16,8 +16,11 @@ const (
 	maxExcessPerProcessor = 128
 	// An excess below maxMildExcessShare of the admissions often ends by itself, so it may queue for maxMildDelay.
 	maxMildExcessShare, maxMildDelay = 0.4, 5 * time.Second
-	// An overload has ended when its queue has refused nothing for recoveryInterval.
-	recoveryInterval = time.Second
+	// maxMildTimeoutShare also bounds that delay, which counts toward the query's timeout.
+	maxMildTimeoutShare = 0.375
+	// An overload has ended when its queue has refused nothing for recoveryInterval. With the
+	// last refusals before it and the next refuseExpired after it, that takes at most a second.
+	recoveryInterval = time.Second - overloadedDelayTarget - 2*expiryInterval
 )
 
 // overloadDetector tells a queue that will drain from one that will not. What has accumulated when
@@ -37,10 +40,11 @@ type overloadDetector struct {
 	staleCount int
 }
 
-func (d *overloadDetector) observeQueue(length int, delay time.Duration, now time.Time) {
+func (d *overloadDetector) observeQueue(length int, delay, queryTimeout time.Duration, now time.Time) {
 	hasGrown := d.excessCount > max(d.burstLength/2, minExcess)
 	isTolerable := d.excessCount < d.maxExcess && now.Sub(d.burstAt) < burstInterval
-	isMild := float64(d.excessCount) < maxMildExcessShare*float64(d.admissionCount) && delay < maxMildDelay && d.timeoutCount < minExcess
+	leavesTimeToAnswer := delay < min(maxMildDelay, time.Duration(maxMildTimeoutShare*float64(queryTimeout)))
+	isMild := float64(d.excessCount) < maxMildExcessShare*float64(d.admissionCount) && leavesTimeToAnswer && d.timeoutCount < minExcess
 	switch {
 	case delay < delayTarget:
 		d.burstLength = 0

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,6 +27,8 @@ type concurrencyLimit struct {
 	// Both count runnable goroutines. runQueueLength is a moving average, because they arrive in batches.
 	runQueueTarget, runQueueLength float64
 	runningCount                   int
+	// writingCount of them are in a write to their clients. It needs no lock.
+	writingCount atomic.Int64
 	// answerCount counts the calls of Slot.RecordProgress since sampledAt.
 	answerCount int
 	sampledAt   time.Time
@@ -35,19 +38,33 @@ func (c *concurrencyLimit) hasFreeSlot() bool { return c.runningCount < int(c.va
 
 func (c *concurrencyLimit) isSaturated() bool { return c.runQueueLength > c.runQueueTarget }
 
-func (c *concurrencyLimit) observeRunQueue(runnableCount int, now time.Time) {
-	answers, running := float64(c.answerCount), float64(c.runningCount)
+// observeFailure takes the slot of a query that ended without an answer. Otherwise
+// a limit at which most queries time out would hardly fall.
+func (c *concurrencyLimit) observeFailure() {
+	if c.isSaturated() {
+		c.value = max(c.value-1, min(c.value, c.getFloor()))
+	}
+}
+
+// getFloor keeps minValue slots beside the queries whose clients have stopped reading.
+func (c *concurrencyLimit) getFloor() float64 { return c.minValue + float64(c.writingCount.Load()) }
+
+func (c *concurrencyLimit) observeRunQueue(runnableCount int, isOverloaded bool, now time.Time) {
+	answers, running, floor := float64(c.answerCount), float64(c.runningCount), c.getFloor()
 	intervalCount := max(float64(now.Sub(c.sampledAt))/float64(sampleInterval), 1)
 	c.answerCount, c.sampledAt = 0, now
 	c.runQueueLength = (c.runQueueLength + float64(runnableCount)) / 2
-	upperBound := max(c.minValue+(1+increasePerAnswer)*running, unusedSlotRetention*c.value)
+	upperBound := max(floor, (2+increasePerAnswer)*running, unusedSlotRetention*c.value)
 	isDecreasePending := running > math.Ceil(c.value)
 	if !c.isSaturated() {
 		c.value += minStep + increasePerAnswer*answers
 	} else if !isDecreasePending {
 		c.value -= minStep + decreasePerAnswer*answers
 	}
-	// What completes within sampleInterval adds little delay, and costs less in batches than through the queue.
-	lowerBound := c.minValue + answers/intervalCount
+	lowerBound := floor
+	if !isOverloaded {
+		// What completes within sampleInterval adds little delay, and costs less in batches than through the queue.
+		lowerBound += answers / intervalCount
+	}
 	c.value = min(max(c.value, lowerBound), upperBound)
 }

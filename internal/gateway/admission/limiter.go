@@ -75,7 +75,7 @@ func (l *limiter) adjustLimit(runnableCount int, now time.Time) {
 		// Queries that send nothing are not what fills the run queue.
 		runnableCount = 0
 	}
-	l.limit.observeRunQueue(runnableCount, now)
+	l.limit.observeRunQueue(runnableCount, l.queue.isNextOverloaded(now), now)
 	const sampleWeight = float64(sampleInterval) / float64(delayTarget)
 	l.saturatedShare *= 1 - sampleWeight
 	if l.limit.isSaturated() {
@@ -88,7 +88,7 @@ func (l *limiter) refuseExpired(queryTimeout time.Duration, now time.Time) {
 	if l.saturatedShare < minSaturatedShare {
 		l.queue.resetDetectors()
 	}
-	l.queue.refuseExpired(l.getMaxWait(queryTimeout, now), l.limit.runningCount, now)
+	l.queue.refuseExpired(l.getMaxWait(queryTimeout, now), queryTimeout, l.limit.runningCount, now)
 	l.queue.overtaking = nil
 	// Without idle CPU time, a wrong prediction would starve its query.
 	if !l.limit.isSaturated() {

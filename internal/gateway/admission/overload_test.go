@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
@@ -41,7 +40,6 @@ func TestOverloadStartsFreshQueriesAndEndsWithinASecond(t *testing.T) {
 }
 
 func TestOverloadKeepsTheMinimumLimitAndSettlesWithinASecond(t *testing.T) {
-	testenv.ExpectFailure(t, "(?s)the running count exceeds minSmallLimit.*the limiter has not settled")
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		s.sendLoad(new(workload), 2*capacity, 15*time.Second)
 		assert.EqualValues(t, minSmallLimit, s.runningCount.Load(), "the running count exceeds minSmallLimit")
@@ -121,8 +119,7 @@ func TestBurstIsNotRefused(t *testing.T) {
 }
 
 func TestMildExcessIsRefusedOnlyOnceItHasAccumulated(t *testing.T) {
-	testenv.ExpectFailure(t, "no refusal within 8 s")
-	checkMildExcessRefusal(t, new(workload))
+	checkMildExcessRefusal(t, new(workload), 3*time.Second)
 }
 
 func TestMildExcessQueuesForAtMostFiveSeconds(t *testing.T) {
@@ -138,11 +135,12 @@ func TestMildExcessQueuesForAtMostFiveSeconds(t *testing.T) {
 }
 
 func TestMildExcessIsRefusedSoonIfItsClientsTimeOut(t *testing.T) {
-	checkMildExcessRefusal(t, &workload{clientTimeout: time.Second})
+	checkMildExcessRefusal(t, &workload{clientTimeout: time.Second}, time.Minute)
 }
 
-func checkMildExcessRefusal(t *testing.T, queries *workload) {
+func checkMildExcessRefusal(t *testing.T, queries *workload, queryTimeout time.Duration) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.queryTimeout.Store(int64(queryTimeout))
 		s.sendLoad(queries, capacity*6/5, 4*time.Second)
 		assert.Zero(t, queries.refusalCount.Load())
 		s.sendLoad(queries, capacity*6/5, 4*time.Second)
@@ -164,7 +162,6 @@ func TestTemporaryMildExcessIsServed(t *testing.T) {
 }
 
 func TestQueuedQueryKeepsTimeForItsAnswer(t *testing.T) {
-	testenv.ExpectFailure(t, "a query started too late to finish")
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		const queryTimeout, excessDuration = 10 * time.Second, 14 * time.Second
 		scans := &workload{clientPause: queryTimeout * 6 / 10}

@@ -63,6 +63,11 @@ func newFairQueue(processorCount int) *fairQueue {
 
 func (q *fairQueue) getNextClient() *clientQueue { return q.round.Front().Value.(*clientQueue) }
 
+// isNextOverloaded reports whether a further slot would go to an overloaded queue.
+func (q *fairQueue) isNextOverloaded(now time.Time) bool {
+	return q.length > 0 && (q.roundDetector.isOverloaded(now) || q.getNextClient().detector.isOverloaded(now))
+}
+
 func (q *fairQueue) pushWaiter(client httpserver.Client, target Target, now time.Time) *waiter {
 	owner := q.byClient[client]
 	if owner == nil {
@@ -171,16 +176,16 @@ func (q *fairQueue) resetDetectors() {
 
 // refuseExpired applies delayTarget to overloaded queues, and maxWait to the others.
 // A burst includes the runningCount admitted queries, since a falling limit lengthens the queue by up to as many.
-func (q *fairQueue) refuseExpired(maxWait time.Duration, runningCount int, now time.Time) {
+func (q *fairQueue) refuseExpired(maxWait, queryTimeout time.Duration, runningCount int, now time.Time) {
 	for client, owner := range q.byClient {
 		if owner.waiters.Len() > 0 {
-			owner.detector.observeQueue(owner.waiters.Len()+runningCount, now.Sub(owner.getOldest().queuedAt), now)
+			owner.detector.observeQueue(owner.waiters.Len()+runningCount, now.Sub(owner.getOldest().queuedAt), queryTimeout, now)
 			q.shortenClientQueue(owner, maxWait, now)
 		} else if !owner.detector.isOverloaded(now) {
 			delete(q.byClient, client)
 		}
 	}
-	q.roundDetector.observeQueue(q.round.Len()+runningCount, q.getRoundDelay(now), now)
+	q.roundDetector.observeQueue(q.round.Len()+runningCount, q.getRoundDelay(now), queryTimeout, now)
 	q.shortenRound(now)
 }
 

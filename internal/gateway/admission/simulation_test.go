@@ -54,7 +54,9 @@ type workload struct {
 	class         Class
 	workerLatency time.Duration
 	extraWrites   int
-	// clientPause follows the last write.
+	// failsBeforeAnswer ends the query after the CPU time of its first write.
+	failsBeforeAnswer bool
+	// clientPause is the duration of a further, last write, which takes no CPU time.
 	clientPause time.Duration
 	// clientTimeout, unless it is zero, limits the wait for admission.
 	clientTimeout time.Duration
@@ -97,12 +99,20 @@ func (s *simulation) runQuery(w *workload, client httpserver.Client) {
 	s.pauseQuery(max(w.workerLatency, time.Until(s.outageEnd)))
 	for index := range 1 + w.extraWrites {
 		s.useProcessor(w.class)
+		if w.failsBeforeAnswer {
+			return
+		}
 		if index == 0 {
 			slot.RecordProgress()
 		}
+		slot.StartWrite()
 		slot.RecordWrite(1)
 	}
-	s.pauseQuery(w.clientPause)
+	if w.clientPause > 0 {
+		slot.StartWrite()
+		s.pauseQuery(w.clientPause)
+		slot.RecordWrite(1)
+	}
 }
 
 // pauseQuery creates no expired timer: concurrent ones crash the race detector in a synctest bubble (Go 1.26).

@@ -10,14 +10,18 @@ type Slot struct {
 	// Target may be set before Gate.Acquire. Nil stands for a query that needs no worker.
 	Target Target
 
-	gate  *Gate
-	class Class
+	gate          *Gate
+	class         Class
+	hasProgressed bool
 }
 
 // Release ends the query.
 func (s *Slot) Release() {
 	s.gate.mutex.Lock()
 	defer s.gate.mutex.Unlock()
+	if !s.hasProgressed {
+		s.gate.limiters[s.class].limit.observeFailure()
+	}
 	s.gate.limiters[s.class].releaseSlot(time.Now())
 }
 
@@ -26,12 +30,24 @@ func (s *Slot) Release() {
 func (s *Slot) RecordProgress() {
 	s.gate.mutex.Lock()
 	defer s.gate.mutex.Unlock()
+	s.hasProgressed = true
 	s.gate.limiters[s.class].limit.answerCount++
+}
+
+// StartWrite precedes each write to the client, and RecordWrite follows it.
+func (s *Slot) StartWrite() { s.addWritingCount(1) }
+
+// addWritingCount omits ClassLarge, whose answers are in a write for most of their CPU time too.
+func (s *Slot) addWritingCount(change int64) {
+	if s.class == ClassSmall {
+		s.gate.limiters[ClassSmall].limit.writingCount.Add(change)
+	}
 }
 
 // RecordWrite takes the size of the answer so far. Above maxSmallSize it moves the
 // query to ClassLarge, even beyond that class's limit.
 func (s *Slot) RecordWrite(sentBytes int64) {
+	s.addWritingCount(-1)
 	s.gate.limiters[s.class].hasWritten.Store(true)
 	if s.class == ClassLarge {
 		// A transfer that never blocks would delay each step of every short query until it is preempted.
