@@ -15,3 +15,11 @@
 | 8 MiB, 1.5 times | 124, 85, 82 | 75, 94, 98 | 1.4 | 0.2 |
 | 8 MiB, 3 times | 98, 76, 102 | 98, 104, 92 | 1.2 | 0.3 |
 | 8 MiB, 9,000 connections | 86, 86, 84 | 90, 89, 104 | | |
+
+## The limit during and after an overload
+
+The earlier test also required the minimum limit under overload, and a settled gate a second later. `TestOverloadKeepsTheMinimumLimitAndSettlesWithinASecond` restores both, and failed for three causes:
+
+- The limit's lower bound included the answers of 10 ms. It no longer does while the next client is overloaded.
+- Any running query kept the upper bound above the minimum. It is now four times the running queries.
+- An overload ended a second after its last refusal. That is now 850 ms.

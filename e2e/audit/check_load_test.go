@@ -40,7 +40,7 @@ func (c *checker) isExcusedByOverload(r *read) bool {
 	return r.isShed() && r.IsFlood == c.HasFlood && c.Overload.End > 0 && r.overlaps(interval{c.Overload.Start, c.Overload.End + recoveryTime})
 }
 
-// isExcusedByOutage reports whether all listed replicas of one of the read's chunks were faulty at its end.
+// isExcusedByOutage reports whether one of the read's chunks had too few healthy listed replicas at its end.
 // A query of several chunks that timed out may have lost its time earlier.
 func (c *checker) isExcusedByOutage(r *read) bool {
 	period := interval{r.End - recoveryTime, r.End}
@@ -51,12 +51,15 @@ func (c *checker) isExcusedByOutage(r *read) bool {
 	if len(faulty) == 0 {
 		return false
 	}
+	countHealthyReplicas := func(listed listedChunk) int {
+		return len(slices.DeleteFunc(slices.Clone(listed.Replicas), func(name string) bool { return faulty[name] }))
+	}
 	// The gateway's snapshots in that period lie between these samples.
 	first := sort.Search(len(c.Samples), func(index int) bool { return c.Samples[index].End >= period.Start })
 	last := sort.Search(len(c.Samples), func(index int) bool { return c.Samples[index].Start > period.End })
 	for _, s := range c.Samples[max(0, first-1):min(len(c.Samples), last+1)] {
 		for _, listed := range s.Chunks {
-			if listed.Start < r.To && r.From < listed.End && !slices.ContainsFunc(listed.Replicas, func(name string) bool { return !faulty[name] }) {
+			if listed.Start < r.To && r.From < listed.End && countHealthyReplicas(listed) < r.getRequiredReplicaCount() {
 				return true
 			}
 		}

@@ -142,7 +142,14 @@ func (c *checker) checkAvailability(r *read, chunks []chunk) {
 	// A replaced version is not repaired, and its URL is promised only for the retention.
 	isReplaced := r.Kind == readBytes && !slices.Contains(c.getCatalog(r.Snapshot), chunks[0])
 	mayBeExpiring := isReplaced && !c.isRetained(r)
-	c.checkRule("P1 availability", mayBeExpiring || len(c.findFaultyWorkers(r.interval))+damagedCount >= replicaFloor, "avoidable failure: %+v", r)
+	c.checkRule("P1 availability", mayBeExpiring || len(c.findFaultyWorkers(r.interval))+damagedCount > replicaFloor-r.getRequiredReplicaCount(), "avoidable failure: %+v", r)
+}
+
+func (r *read) getRequiredReplicaCount() int {
+	if r.NeedsTwoReplicas {
+		return 2
+	}
+	return 1
 }
 
 func (c *checker) hasGatewayFault(r *read) bool {

@@ -60,7 +60,7 @@ type cluster struct {
 	publications                  []publication
 	readers                       sync.WaitGroup
 	largeChunk                    largeChunk
-	// skipsAgreement adds require_agreement=false to open-loop engine queries.
+	// skipsAgreement adds require_agreement=false to open-loop engine queries, unless -agreement is set.
 	skipsAgreement bool
 	proxy          schedulerProxy
 	// ctx ends with the test, or at the first failure of the harness.

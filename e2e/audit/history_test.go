@@ -117,6 +117,8 @@ type read struct {
 	IsAbandoned bool
 	// IsFlood means that it came from a second client address.
 	IsFlood bool
+	// NeedsTwoReplicas lets the read fail while one replica of a chunk is healthy.
+	NeedsTwoReplicas bool
 	// FramingError describes a response that a client cannot delimit.
 	FramingError string
 	// TransportError is why no response arrived. SendCount is above one if net/http repeated the request after such an error.

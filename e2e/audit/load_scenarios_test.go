@@ -15,6 +15,7 @@ const lightQueriesPerSecond = 30
 var (
 	queryRate          = flag.Float64("rate", 0, "open-loop queries a second. It enables all load scenarios, and the rules that depend on the machine's speed")
 	enforcesSpeedRules = flag.Bool("speed-rules", true, "false only logs violations of the rules that depend on the machine's speed")
+	keepsAgreement     = flag.Bool("agreement", false, "engine queries require agreement also in surge, restarts and partitions, and may then fail without two healthy replicas")
 	gatewayCPUs        = flag.String("gateway-cpus", "", "the CPU list that taskset gives to all gateways under load. The scenario overload needs it")
 )
 

@@ -48,7 +48,8 @@ func (c *cluster) runOpenLoop(ctx context.Context, random *rand.Rand, queriesPer
 		}
 		r.To = min(datasetKeys, r.From+keyCount)
 		path := "/v1/datasets/events/" + endpoint + "?" + formatParameters(r)
-		if r.Kind == readEngine && c.skipsAgreement {
+		r.NeedsTwoReplicas = r.Kind == readEngine && c.skipsAgreement && *keepsAgreement
+		if r.Kind == readEngine && c.skipsAgreement && !*keepsAgreement {
 			path += "&require_agreement=false"
 		}
 		queries.Go(func() { c.readBodyWith(client, r, path, 0) })
