@@ -1,6 +1,12 @@
 package admission
 
-import "container/list"
+import (
+	"container/list"
+	"time"
+)
+
+// predictionLifetime bounds the cost of listOvertakingWaiters in an outage.
+const predictionLifetime = 5 * expiryInterval
 
 // Target is the data that a query reads first.
 type Target interface {
@@ -8,12 +14,21 @@ type Target interface {
 	IsBlocked() bool
 }
 
-func (w *waiter) isBlocked() bool { return w.target != nil && w.target.IsBlocked() }
+func (w *waiter) isBlocked(now time.Time) bool {
+	if w.target != nil && !now.Before(w.blockedUntil) && w.target.IsBlocked() {
+		w.blockedUntil = now.Add(predictionLifetime)
+	}
+	return now.Before(w.blockedUntil)
+}
+
+func (q *fairQueue) isNextBlocked(now time.Time) bool {
+	return q.length > 0 && q.getNextClient().getOldest().isBlocked(now)
+}
 
 // listOvertakingWaiters returns nil unless the next waiter is blocked, and then those that are not, in
 // round-robin order. Blocked queries raise the limit only by minStep, so the others must not wait for their admission.
-func (q *fairQueue) listOvertakingWaiters() (overtaking []*waiter) {
-	if q.length == 0 || !q.getNextClient().getOldest().isBlocked() {
+func (q *fairQueue) listOvertakingWaiters(now time.Time) (overtaking []*waiter) {
+	if !q.isNextBlocked(now) {
 		return nil
 	}
 	var cursors []*list.Element
@@ -22,7 +37,7 @@ func (q *fairQueue) listOvertakingWaiters() (overtaking []*waiter) {
 	}
 	for ; len(cursors) > 0; cursors = cursors[1:] {
 		for element := cursors[0]; element != nil; element = element.Next() {
-			if candidate := element.Value.(*waiter); !candidate.isBlocked() {
+			if candidate := element.Value.(*waiter); !candidate.isBlocked(now) {
 				overtaking, cursors = append(overtaking, candidate), append(cursors, element.Next())
 				break
 			}

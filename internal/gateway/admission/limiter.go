@@ -92,7 +92,7 @@ func (l *limiter) refuseExpired(queryTimeout time.Duration, now time.Time) {
 	l.queue.overtaking = nil
 	// Without idle CPU time, a wrong prediction would starve its query.
 	if !l.limit.isSaturated() {
-		l.queue.overtaking = l.queue.listOvertakingWaiters()
+		l.queue.overtaking = l.queue.listOvertakingWaiters(now)
 	}
 }
 

@@ -17,6 +17,8 @@ type waiter struct {
 	queuedAt time.Time
 	// target may be nil.
 	target Target
+	// blockedUntil caches a true result of target.IsBlocked.
+	blockedUntil time.Time
 	// result has room for its one value.
 	result chan error
 	// element is nil once the waiter has left the queue.

@@ -143,13 +143,13 @@ func (s *Selector) getTier(worker *snapshot.Worker, health workerHealth, now tim
 }
 
 // IsVersionBlocked reports whether each replica of the version is unhealthy or has a pending attempt,
-// and has completed no answer for a heartbeat interval.
+// and has completed no answer for a heartbeat interval. It is false for a replaced version, whose queries can restart.
 func (s *Selector) IsVersionBlocked(version uint64, now time.Duration) bool {
 	newest := s.Snapshot()
 	chunk := newest.Version(version)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return chunk != nil && !slices.ContainsFunc(chunk.Replicas, func(id uint32) bool {
+	return chunk != nil && chunk.ReplacedAt == 0 && !slices.ContainsFunc(chunk.Replicas, func(id uint32) bool {
 		health := s.workers[id]
 		return now < health.reachableUntil || health.pendingCount == 0 && s.getTier(newest.Worker(id), health, now) < tierUnhealthy
 	})
