@@ -346,9 +346,18 @@ func TestUpdatedHeartbeatIntervalAppliesToElections(t *testing.T) {
 	update := &pb.UpdateSettingsRequest{CallId: "update", Settings: &pb.Settings{Values: map[string]string{"heartbeat_interval": "2s"}}}
 	_, err := leader.admin.UpdateSettings(t.Context(), update)
 	require.NoError(t, err)
+	for _, m := range c.members {
+		c.waitUntil(m.name+" has applied the update", func() bool {
+			stream := c.openGatewayStream(m, "gateway", newHello())
+			defer stream.Close()
+			first, _ := stream.Receive()
+			return first.GetWelcome().GetSettings().GetValues()["heartbeat_interval"] == "2s"
+		})
+	}
 	leader.isPaused.Store(true)
 	assert.Eventually(t, func() bool {
-		status, err := follower.admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
-		return err == nil && status.Leader != leader.name
+		// Only a new leader can answer.
+		_, err := follower.admin.GetSettings(t.Context(), &pb.GetSettingsRequest{})
+		return err == nil
 	}, 3*time.Second, pollInterval, "the former heartbeat_interval still applies")
 }

@@ -106,7 +106,9 @@ func (n *Node) buildRPCHeader() raft.RPCHeader {
 
 // requestPreVotes asks one peer whenever an election is needed, until Close.
 func (n *Node) requestPreVotes(instance *raft.Raft, voter *peer) {
-	for ctxtime.Sleep(n.ctx, n.getTimeouts().retry+rand.N(n.getTimeouts().retry)) {
+	// A longer pause would outlast a decrease of the heartbeat interval.
+	pause := deriveTimeouts(0).retry
+	for ctxtime.Sleep(n.ctx, pause+rand.N(pause)) {
 		n.election.mutex.Lock()
 		isNeeded := n.needsElection()
 		n.election.mutex.Unlock()
