@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // result is the outcome of a search. trace is a shortest path to the violation, if there is one.
@@ -20,9 +21,10 @@ type result struct {
 // checker searches breadth first. Like TLC it stores 64-bit fingerprints: with
 // n states, the chance that a collision hides any of them is about n²/2⁶².
 type checker struct {
-	model  *model
-	seed   maphash.Seed
-	shards [256]struct {
+	model       *model
+	seed        maphash.Seed
+	storesEdges bool
+	shards      [256]struct {
 		sync.Mutex
 		// faultCounts has a bit for each number of remaining restarts and disk faults that a known state covers.
 		faultCounts map[uint64]uint16
@@ -37,19 +39,34 @@ const maxFaultCount = 3
 
 // check explores every state that is reachable from three empty nodes.
 func (m *model) check() result {
-	c := &checker{model: m, seed: maphash.MakeSeed()}
+	outcome := m.searchStates(false)
+	if outcome.violation != noViolation {
+		return m.searchStates(true)
+	}
+	return outcome
+}
+
+// searchStates gives a trace only if it stores the edges, which doubles its memory.
+func (m *model) searchStates(storesEdges bool) result {
+	c := &checker{model: m, seed: maphash.MakeSeed(), storesEdges: storesEdges}
 	for index := range c.shards {
 		c.shards[index].faultCounts = map[uint64]uint16{}
 	}
 	initial := m.buildInitialState()
 	c.insert(&initial, c.computeFingerprint(&initial))
 	var outcome result
-	for frontier := []state{initial}; len(frontier) > 0; frontier = c.expandLevel(frontier) {
-		outcome.stateCount += len(frontier)
+	for frontier := [][]state{{initial}}; len(frontier) > 0; frontier = c.expandLevel(frontier) {
 		outcome.depth++
-		if index := slices.IndexFunc(frontier, func(s state) bool { return s.violation != noViolation }); index >= 0 {
-			outcome.violation, outcome.trace = frontier[index].violation, c.buildTrace(initial, frontier[index])
-			break
+		for _, batch := range frontier {
+			outcome.stateCount += len(batch)
+			index := slices.IndexFunc(batch, func(s state) bool { return s.violation != noViolation })
+			if index < 0 {
+				continue
+			}
+			if outcome.violation = batch[index].violation; storesEdges {
+				outcome.trace = c.buildTrace(initial, batch[index])
+			}
+			return outcome
 		}
 	}
 	return outcome
@@ -96,31 +113,43 @@ func (c *checker) insert(s *state, parent uint64) bool {
 	for restarts := range s.budget.restarts + 1 {
 		covered |= (1<<(s.budget.diskFaults+1) - 1) << (restarts * (maxFaultCount + 1))
 	}
-	shard.faultCounts[base], shard.edges = covered, append(shard.edges, edge{parent, fingerprint})
+	shard.faultCounts[base] = covered
+	if c.storesEdges {
+		shard.edges = append(shard.edges, edge{parent, fingerprint})
+	}
 	return true
 }
 
-func (c *checker) expandLevel(frontier []state) []state {
-	workerCount := runtime.GOMAXPROCS(0)
-	found := make([][]state, workerCount)
+// expandLevel frees each batch of frontier once it is expanded.
+func (c *checker) expandLevel(frontier [][]state) [][]state {
+	const batchSize = 256
+	found := make([][][]state, runtime.GOMAXPROCS(0))
+	var takenCount atomic.Int64
 	var workers sync.WaitGroup
-	for worker := range workerCount {
+	for worker := range found {
 		workers.Go(func() {
 			var parent uint64
-			var successors []state
+			var batches [][]state
 			e := &expander{model: c.model, visit: func(_ step, next *state) {
-				if c.insert(next, parent) {
-					if next.violation == noViolation && !c.model.canProgress(*next) {
-						next.violation = deadlock
-					}
-					successors = append(successors, *next)
+				if !c.insert(next, parent) {
+					return
 				}
+				if next.violation == noViolation && !c.model.canProgress(*next) {
+					next.violation = deadlock
+				}
+				if len(batches) == 0 || len(batches[len(batches)-1]) == batchSize {
+					batches = append(batches, make([]state, 0, batchSize))
+				}
+				batches[len(batches)-1] = append(batches[len(batches)-1], *next)
 			}}
-			for index := worker; index < len(frontier); index += workerCount {
-				parent = c.computeFingerprint(&frontier[index])
-				e.expand(frontier[index])
+			for index := takenCount.Add(1) - 1; index < int64(len(frontier)); index = takenCount.Add(1) - 1 {
+				for _, current := range frontier[index] {
+					parent = c.computeFingerprint(&current)
+					e.expand(current)
+				}
+				frontier[index] = nil
 			}
-			found[worker] = successors
+			found[worker] = batches
 		})
 	}
 	workers.Wait()
