@@ -1,8 +1,8 @@
 # A scheduler refused its log after a rollback and a second upgrade
 
-**Found by** an independent tester (a model) of the consensus fixes, by reading.
+**Found by** two independent testers (models).
 
-**Symptom.** It stopped with "the bucket has a wrong checksum", although nothing was damaged.
+**Symptom.** It stopped with "the bucket has a wrong checksum", although nothing was damaged. One refused start of an earlier release sufficed, on all three disks.
 
 **Cause.** 673dc45 writes the buckets, and leaves their checksums as they were.
 

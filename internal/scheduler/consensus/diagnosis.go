@@ -16,6 +16,8 @@ func (n *Node) DescribeProblem() string {
 		return "its state differs from another scheduler's, and none confirms it: " + n.describeRemedy()
 	case latency > n.getTimeouts().minDisk:
 		return "its disk is slow or failing: " + diskDescription
+	case n.hasPeersOfTwoHistories():
+		return "the data directories of the other two schedulers belong to different clusters: empty the outdated one"
 	case !isClosed(n.recovery.answered):
 		return "it is recovering, and waits for both other schedulers, because " + string(n.recovery.getEvidence())
 	case !isClosed(n.recovery.ready):

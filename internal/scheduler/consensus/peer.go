@@ -100,7 +100,9 @@ func (n *Node) handleAnswer(p *peer, address string, sent incarnation, status *n
 		return
 	}
 	n.recordPeerDigest(status)
-	n.recovery.recordAnswer(sent, status)
+	if !n.hasPeersOfTwoHistories() {
+		n.recovery.recordAnswer(sent, status)
+	}
 	if err := p.addresses.recordSuccess(address, status.Address); err != nil {
 		n.fail(fmt.Errorf("save the address of %q: %w", p.name, err))
 	}
@@ -112,6 +114,17 @@ func (n *Node) handleAnswer(p *peer, address string, sent incarnation, status *n
 			p.connections.addSpare(connection)
 		}
 	}
+}
+
+// hasPeersOfTwoHistories can be true only on an empty disk, whose vote would choose between two clusters.
+func (n *Node) hasPeersOfTwoHistories() bool {
+	historyIDs := map[string]bool{}
+	for _, p := range n.peers {
+		if status := p.getStatus(); status != nil && status.HistoryID != "" {
+			historyIDs[status.HistoryID] = true
+		}
+	}
+	return len(historyIDs) > 1
 }
 
 func (p *peer) getStatus() *nodeStatus {

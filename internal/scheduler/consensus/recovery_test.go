@@ -264,3 +264,28 @@ func TestDiskOfAnEarlierBootstrapIsRefused(t *testing.T) {
 		c.requireCommands("new")
 	})
 }
+
+func TestEmptyDiskDoesNotChooseBetweenTwoClusters(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.startAll()
+		c.stop(testNames...)
+		clear(c.termLeaders)
+		formerDisk := c.directories["a"]
+		for _, name := range testNames {
+			c.wipeDisk(name)
+		}
+		leader, _, _ := c.startAll()
+		c.commit(leader, "first")
+		c.requireCommands("first")
+		c.stop(testNames...)
+		c.directories["a"] = formerDisk
+		c.wipeDisk("c")
+		c.start(testNames...)
+		c.requireNoLeader(testNames...)
+		require.Contains(t, c.processes["c"].DescribeProblem(), "different clusters")
+		c.stop("a")
+		c.wipeDisk("a")
+		c.start("a")
+		c.requireCommands("first")
+	})
+}

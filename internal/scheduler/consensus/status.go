@@ -65,6 +65,8 @@ type nodeStatus struct {
 	// UpdateCount is that of the mark, and MinUpdateCount the one that the sender of the query must have.
 	UpdateCount    uint64 `json:"update_count"`
 	MinUpdateCount uint64 `json:"min_update_count"`
+	// HistoryID is empty on an empty disk, and from an earlier release.
+	HistoryID string `json:"history_id"`
 	// IsDiskComplete means that the process is known to have started with every entry that its name had stored.
 	IsDiskComplete bool `json:"is_disk_complete"`
 }
@@ -87,6 +89,7 @@ func (n *Node) buildStatus() *nodeStatus {
 	if n.agreement.getDifferingLeader() == "" {
 		status.Digest = n.agreement.getNewestDigest()
 	}
+	status.HistoryID = n.applier.getHistoryID()
 	status.IsDiskComplete = !n.recovery.mayHaveLostEntries()
 	status.DiskLatency, _ = n.store.disk.getLatency()
 	_, status.CallLatency = n.calls.getLatencies()

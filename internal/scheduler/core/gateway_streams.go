@@ -32,7 +32,7 @@ type forwardedReport struct{ batch, sequence uint64 }
 
 // OpenGatewayStream accepts the stream of an authenticated gateway, or returns a *state.Error.
 func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now time.Duration) error {
-	welcome, err := c.acceptHello(name, hello, now)
+	welcome, err := c.acceptHello(name, true, hello, now)
 	if err != nil {
 		return err
 	}
@@ -76,10 +76,13 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	c.queueGatewayReport(report, confirmsChange, now)
 }
 
+// withholdsSnapshots reports whether gateways keep routing by snapshots of another history.
+func (c *Core) withholdsSnapshots() bool { return c.state.IsRestoring() || c.state.HasLostCommits() }
+
 // synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
 // it or has no snapshot to publish.
 func (c *Core) synchronizeGateway(stream *gatewayStream) {
-	if c.state.IsRestoring() || c.state.HasLostCommits() || c.state.Number() < stream.applied || c.closeOutdatedGateway(stream) {
+	if c.withholdsSnapshots() || c.state.Number() < stream.applied || c.closeOutdatedGateway(stream) {
 		return
 	}
 	if c.state.IsSkippedNumber(stream.applied) || c.isLostSnapshot(stream.applied, stream.appliedChecksum) {

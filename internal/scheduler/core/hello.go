@@ -22,7 +22,7 @@ type foreignNode struct {
 }
 
 // acceptHello returns the answer to a node's Hello, or why it is refused.
-func (c *Core) acceptHello(name string, hello *pb.Hello, now time.Duration) (*pb.Welcome, error) {
+func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now time.Duration) (*pb.Welcome, error) {
 	clusterID := c.state.ClusterID()
 	switch {
 	case clusterID == "":
@@ -34,8 +34,13 @@ func (c *Core) acceptHello(name string, hello *pb.Hello, now time.Duration) (*pb
 	if err := c.checkRevocation(name); err != nil {
 		return nil, err
 	}
-	if canChangeCluster := hello.GetHasNoChunks() && c.wasRestored(); c.namesOtherCluster(hello) && !canChangeCluster {
+	// A gateway without a snapshot names a cluster whose chunks it served before its restart.
+	isUnused := !isGateway || hello.GetApplied() != 0
+	if canChangeCluster := hello.GetHasNoChunks() && (c.wasRestored() || c.hasPublished() && isUnused); c.namesOtherCluster(hello) && !canChangeCluster {
 		c.foreignNode = foreignNode{name, truncateMessage(hello.GetClusterId()), now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()}
+		if isGateway {
+			c.foreignGateway = c.foreignNode
+		}
 		if err := c.CheckNotAwaitingRestore(now); err != nil {
 			// These gateways connected first. Their next Welcome makes them discard the empty snapshot.
 			for _, header := range c.gateways.listHeaders() {
@@ -69,19 +74,30 @@ func (c *Core) isEmpty() bool {
 	return !c.machine.routing.HasDatasets()
 }
 
-// getAwaitedClusterID returns the cluster whose restore the nodes are waiting for, or "".
-func (c *Core) getAwaitedClusterID(now time.Duration) string {
-	if c.hasPublished() || now >= c.foreignNode.expiresAt {
-		return ""
+// findWaitingNode returns the node that shows that this cluster stands in for a lost one, or the zero value.
+// After a publication only a gateway counts, and only while this cluster has none of its own.
+func (c *Core) findWaitingNode(now time.Duration) foreignNode {
+	switch {
+	case !c.hasPublished() && now < c.foreignNode.expiresAt:
+		return c.foreignNode
+	case !c.wasRestored() && len(c.state.Gateways()) == 0 && now < c.foreignGateway.expiresAt:
+		return c.foreignGateway
 	}
-	return c.foreignNode.clusterID
+	return foreignNode{}
 }
 
-// CheckNotAwaitingRestore fails while this cluster has never published a chunk, and refuses nodes of another.
+// getAwaitedClusterID returns the cluster whose restore the nodes are waiting for, or "".
+func (c *Core) getAwaitedClusterID(now time.Duration) string { return c.findWaitingNode(now).clusterID }
+
+// CheckNotAwaitingRestore fails while nodes are waiting for the restore of another cluster.
 func (c *Core) CheckNotAwaitingRestore(now time.Duration) error {
-	if clusterID := c.getAwaitedClusterID(now); clusterID != "" {
-		return state.Errorf(state.Conflict, "these schedulers have no chunks, and node %q belongs to cluster %q: restore that cluster's backup; or, if this cluster is meant to be new, stop the node or publish a chunk",
-			c.foreignNode.name, clusterID)
+	node := c.findWaitingNode(now)
+	switch {
+	case node.clusterID == "":
+		return nil
+	case c.hasPublished():
+		return state.Errorf(state.Conflict, "these schedulers have no gateway, and gateway %q belongs to cluster %q: restore that cluster's backup, or stop the gateway", node.name, node.clusterID)
 	}
-	return nil
+	return state.Errorf(state.Conflict, "these schedulers have no chunks, and node %q belongs to cluster %q: restore that cluster's backup; "+
+		"or, if this cluster is meant to be new, stop that cluster's gateways and publish a chunk", node.name, node.clusterID)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -68,4 +69,38 @@ func TestLeftoverWorkerBlocksARebuiltClusterOnlyUntilItsFirstChunk(t *testing.T)
 	require.Error(t, h.core.OpenWorkerStream(99, "leftover", "leftover", newForeignHello(false), h.now))
 	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
 	assert.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
+}
+
+func TestPublicationDoesNotHideAGatewayOfTheLostCluster(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "former", newForeignHello(false), h.now))
+	assert.Equal(t, "other", h.getStatus().GetAwaitedClusterId())
+	require.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now), "stop the gateway")
+
+	h.runFor(time.Minute)
+	h.reportFromGateway(gatewayStream, "gateway", 0)
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream+1, "former", newForeignHello(false), h.now))
+	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
+}
+
+func TestUnusedNodesOfAnEmptyClusterJoinTheReturnedOne(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	hello := newForeignHello(true)
+	require.NoError(t, h.core.OpenWorkerStream(0, "worker", "worker", hello, h.now))
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "restarted", hello, h.now))
+	hello.Applied = 1
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "running", hello, h.now))
+}
+
+func TestClusterThatAwaitsARestorePublishesNothing(t *testing.T) {
+	testenv.ExpectFailure(t, "the chunk is published")
+	h := newHarness(t, 3)
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "former", newForeignHello(false), h.now))
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	assert.Zero(t, h.machine.Snapshot().VersionCount(), "the chunk is published")
 }

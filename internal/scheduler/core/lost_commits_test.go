@@ -138,3 +138,11 @@ func TestDivergenceExcusesOnlyTheSnapshotsBeforeItsEnd(t *testing.T) {
 		assert.Equal(t, number != disputedNumber, h.getStatus().GetLostCommits() != "")
 	}
 }
+
+func TestWorkersLearnThatGatewaysGetNoSnapshotAfterALoss(t *testing.T) {
+	h := newHarness(t, 3)
+	h.reportFromGateway(gatewayStream, "running", h.commitNumber()+1)
+	h.openWorkerStream(0)
+	h.runFor(2 * time.Second)
+	assert.True(t, h.workers[0].lastAssignment.GetRestoring())
+}

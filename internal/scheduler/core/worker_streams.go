@@ -35,7 +35,7 @@ type workerStream struct {
 
 // OpenWorkerStream accepts the stream of an authenticated worker, or returns a *state.Error.
 func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.Hello, now time.Duration) error {
-	welcome, err := c.acceptHello(name, hello, now)
+	welcome, err := c.acceptHello(name, false, hello, now)
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (c *Core) listCommitAges(now time.Duration) []*pb.CommitAge {
 }
 
 func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
-	message.Restoring = c.state.IsRestoring()
+	message.Restoring = c.withholdsSnapshots()
 	if stream.omitsReplaced {
 		message = clearReplacedFlags(message, c.state.WorkerByName(stream.name))
 	}
@@ -179,7 +179,7 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 }
 
 func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier, now time.Duration) {
-	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.state.IsRestoring()}
+	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.withholdsSnapshots()}
 	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
 	for _, stream := range c.workers.all {
 		if !stream.isSynchronized || stream.omitsReplaced && !c.isFormerSnapshotValid() {

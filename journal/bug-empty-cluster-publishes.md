@@ -1,0 +1,13 @@
+# One publication ended every guard of the empty cluster
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** After the loss of all scheduler disks, a periodic job published a chunk on new workers. The warning vanished, and a starting gateway answered with 10 of 110 rows.
+
+**Cause.** Refused nodes counted only until the first publication, so that a volunteer could not stop a real cluster.
+
+**Fix.** A refused gateway counts afterwards too, in a cluster that was never restored and has no gateway in contact. The put still succeeds, and is repeated after the restore like every change that followed the backup; `TestClusterThatAwaitsARestorePublishesNothing` is expected to fail.
+
+**Cost.** A deliberately rebuilt cluster starts no gateway until the former one's are stopped.
+
+**Test.** `TestPublicationDoesNotHideAGatewayOfTheLostCluster`.
