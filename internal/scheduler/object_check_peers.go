@@ -16,8 +16,12 @@ import (
 
 // This file keeps one scheduler's slow link to the origin from delaying changes.
 
-// expectedCheckBytesPerSecond is about the download budget of one worker.
-const expectedCheckBytesPerSecond = 10e6
+const (
+	// minCheckHedgeDelay exceeds an ordinary pause of the origin or the scheduler.
+	minCheckHedgeDelay = 10 * time.Second
+	// expectedCheckBytesPerSecond is about the download budget of one worker.
+	expectedCheckBytesPerSecond = 10e6
+)
 
 // checkObjectWithPeers also starts an overdue check of a pending version's contents on each other scheduler in turn.
 func (s *server) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.ObjectReport {
@@ -28,7 +32,7 @@ func (s *server) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.Objec
 		Object: check.Spec, KeyField: check.KeyField, ValidatesFormat: check.ValidatesFormat, NeedsRows: check.NeedsRows, Published: check.IsPublished,
 	}
 	names, addresses := slices.Sorted(slices.Values(s.memberNames)), s.node.GetAdvertisedAddresses()
-	delay := rateIntervalCycles*s.getSettings().Cycle + time.Duration(check.Spec.GetSize()/expectedCheckBytesPerSecond)*time.Second
+	delay := minCheckHedgeDelay + time.Duration(check.Spec.GetSize()/expectedCheckBytesPerSecond)*time.Second
 	var ownReport *pb.ObjectReport
 	startedAt := time.Now()
 	report, _ := hedge.Race(s.ctx, len(names), delay, func(ctx context.Context, offset int, _ func()) (*pb.ObjectReport, error) {

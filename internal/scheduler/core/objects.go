@@ -287,10 +287,9 @@ func (c *Core) ObjectChecked(report *pb.ObjectReport, now time.Duration) {
 	delete(c.runningChecks.byVersion, report.GetVersion())
 	report.Error = truncateMessage(report.GetError())
 	if l := c.leader; l != nil {
-		if task := l.objects.tasks[l.state.Version(report.GetVersion())]; task != nil {
-			// A task that is queued again must not start before the report has arrived.
-			l.objects.markDirty(task)
-		}
+		// Behind a batch's delay, a cycle could start the check again.
+		l.receiveObjectReport(report, now)
+		return
 	}
 	c.forwarder.objects = append(c.forwarder.objects, report)
 	c.accountReport(report, true, now)

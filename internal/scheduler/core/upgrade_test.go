@@ -138,3 +138,16 @@ func TestOutdatedGatewayNeverReceivesADeletedDataset(t *testing.T) {
 		assert.Empty(t, update.GetDelta().GetDatasets())
 	}
 }
+
+func TestRestoreOfAnEarlierBackupChecksItsObjects(t *testing.T) {
+	commandVersion := uint32(2)
+	h := newHarnessAtVersion(t, 0, &commandVersion)
+	h.addWorkers(3, false)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	backup := h.encodeBackup()
+	commandVersion = state.CommandVersion
+	h.runFor(5 * time.Second)
+	h.restoreBackup(backup, h.machine.State(), nil)
+	assert.Equal(t, state.ObjectPresent, h.getVersion().Object)
+}
