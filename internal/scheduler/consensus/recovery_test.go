@@ -277,10 +277,11 @@ func TestEmptyDiskDoesNotChooseBetweenTwoClusters(t *testing.T) {
 		leader, _, _ := c.startAll()
 		c.commit(leader, "first")
 		c.requireCommands("first")
-		c.stop(testNames...)
+		c.stop("a", "c")
+		time.Sleep(settleTime)
 		c.directories["a"] = formerDisk
 		c.wipeDisk("c")
-		c.start(testNames...)
+		c.start("a", "c")
 		c.requireNoLeader(testNames...)
 		require.Contains(t, c.processes["c"].DescribeProblem(), "different clusters")
 		c.stop("a")
