@@ -38,9 +38,6 @@ func bindClientCommand(command *cobra.Command, run func(call invocation) error) 
 	addConfigFlag(command)
 	asJSON := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := checkEmptyFlags(command.Flags()); err != nil {
-			return err
-		}
 		config, err := loadClientConfig(command)
 		if err != nil {
 			return err

@@ -84,10 +84,22 @@ func addRangeFlag(command *cobra.Command, keys **pb.KeyRange, usage string) {
 	markRequired(command, "range")
 }
 
+const emptyValueAnnotation = "allows-empty-value"
+
+// allowEmptyValue exempts the flag name from checkEmptyFlags.
+func allowEmptyValue(flags *pflag.FlagSet, name string) {
+	if err := flags.SetAnnotation(name, emptyValueAnnotation, nil); err != nil {
+		panic(err)
+	}
+}
+
 // checkEmptyFlags refuses an empty value, such as that of an unset shell variable. It would
 // silently disable --expect or --idempotency-key, or make --config select the dev cluster.
 func checkEmptyFlags(flags *pflag.FlagSet) (err error) {
 	flags.Visit(func(flag *pflag.Flag) {
+		if _, isExempt := flag.Annotations[emptyValueAnnotation]; isExempt {
+			return
+		}
 		list, isRepeatable := flag.Value.(*listValue)
 		if flag.Value.String() == "" || isRepeatable && list.hasEmptyValue {
 			err = fmt.Errorf("--%s is empty: give it a value, or omit it", flag.Name)

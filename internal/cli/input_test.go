@@ -42,6 +42,12 @@ func TestFlagValuesWithoutEffectAreRefused(t *testing.T) {
 		"query events --gateway=":                          "--gateway is empty",
 		"chunk import events - --replace 0:100 --replace=": "--replace is empty",
 		"chunk import events - --expect= --expect 1":       "--expect is empty",
+		"token create --role worker --operator=":           "--operator is empty",
+		"token create --role worker --name=":               "--name is empty",
+		"token create --role worker --dir=":                "--dir is empty",
+		"gateway --cors-origin= --join= --tls-cert=":       "--tls-cert is empty",
+		"worker --adopt=":                                  "--adopt is empty",
+		"init --host=":                                     "--host is empty",
 		"dataset set events --format auto":                 "cannot be unset",
 	} {
 		_, err := executeCommand(t, strings.Fields(line)...)
@@ -76,4 +82,10 @@ func TestErrorsOmitSecrets(t *testing.T) {
 		assert.Contains(t, output.String(), "xxxxx")
 		assert.NotContains(t, output.String(), "secret")
 	}
+}
+
+func TestGatewayAcceptsAnEmptyCORSOriginAndJoinToken(t *testing.T) {
+	command := newGatewayCommand()
+	assert.NoError(t, command.ParseFlags([]string{"--cors-origin=", "--join="}))
+	assert.NoError(t, checkEmptyFlags(command.Flags()))
 }

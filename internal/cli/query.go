@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -43,7 +42,7 @@ snapshot, stale and rows.`,
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		query.Dataset = arguments[0]
 		query.IsFromLiteral, query.IsToLiteral = command.Flags().Changed("from"), command.Flags().Changed("to")
-		if err := cmp.Or(checkEmptyFlags(command.Flags()), checkKeyFlags(query.From, query.To)); err != nil {
+		if err := checkKeyFlags(query.From, query.To); err != nil {
 			return err
 		}
 		gatewayClient, err := newGatewayClient(command, *gateways)

@@ -59,5 +59,6 @@ func addProfilingFlag(flags *pflag.FlagSet, profiling *bool) {
 
 func addJoinFlags(flags *pflag.FlagSet, token *string, schedulers *[]string) {
 	flags.StringVar(token, "join", "", "join `TOKEN`; needed until the data directory has credentials. CHUNKSCHED_JOIN hides it from ps")
+	allowEmptyValue(flags, "join") // A node that needs the token refuses to start without it.
 	flags.StringSliceVar(schedulers, "schedulers", nil, "scheduler addresses `A,B,C`, instead of the token's; proxies among them are never bypassed")
 }

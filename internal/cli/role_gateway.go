@@ -32,6 +32,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.BoolVar(&config.PublicMetrics, "public-metrics", false, "serve /metrics on --listen even if that is not a loopback address")
 	flags.StringVar(&config.Site, "site", "", "`NAME` of the gateway's region; reads prefer workers with the same --site")
 	flags.StringVar(&config.CORSOrigin, "cors-origin", "*", "`ORIGIN` whose web pages may read the API; empty allows none")
+	allowEmptyValue(flags, "cors-origin")
 	flags.DurationVar(&config.IdleTimeout, "idle-timeout", gateway.DefaultIdleTimeout, "close a client's idle connection after `DURATION`; it must exceed the load balancer's")
 	flags.DurationVar(&config.ShutdownDelay, "shutdown-delay", 0,
 		"after SIGTERM, fail /readyz but accept queries for at least `DURATION` (default "+defaultShutdownDelay.String()+", or none on loopback)")

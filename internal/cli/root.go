@@ -57,10 +57,15 @@ func newRootCommand() *cobra.Command {
   chunksched dataset create events
   chunksched chunk put events rows.jsonl --range 0:100 --wait
   chunksched query events --from 0 --to 100`,
-		Version:           getVersion(),
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyFlagSources(command.Flags()) },
+		Version:       getVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if err := applyFlagSources(command.Flags()); err != nil {
+				return err
+			}
+			return checkEmptyFlags(command.Flags())
+		},
 	}
 	root.PersistentFlags().String(settingsFileFlag, "", "YAML `FILE` with values for this command's flags")
 	root.SetFlagErrorFunc(addUsageHint)
