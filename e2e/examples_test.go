@@ -83,6 +83,12 @@ func TestExampleEngineAnswersThroughAGateway(t *testing.T) {
 	assert.Contains(t, requireResponse(t, "POST", url, `{"field":"price"}`, 400), "missing or not an integer")
 	assert.Contains(t, requireResponse(t, "POST", url, `{`, 400), "invalid query")
 	requireResponse(t, "POST", engineURL+"?from=0&to=1&path="+w.getPath("rows.jsonl"), `{"field":"revision"}`, 403)
+
+	w.runCommand("dataset create blocks --replicas 2 --key-field height")
+	w.writeFile("rows.jsonl", `{"height":1,"key":500,"price":7}`+"\n")
+	w.runCommand("chunk put blocks rows.jsonl --range 0:10 --wait")
+	assert.Contains(t, requireResponse(t, "POST", gateway.URL+"/v1/datasets/blocks/query?from=0&to=10", `{"field":"price"}`, 200), `"sum":7`)
+	assert.Contains(t, requireResponse(t, "POST", engineURL+"?from=0&to=1&path="+w.getPath("cluster", "data"), `{}`, 500), "no key_field")
 }
 
 func TestExampleGatewayCountsRowsWithFailover(t *testing.T) {

@@ -69,7 +69,7 @@ func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, re
 	if err := q.checkKeyRange(chunk, from, to); err != nil {
 		return nil, err
 	}
-	target := readTarget{kind: kindEngine, from: from, to: to, engine: &request}
+	target := readTarget{kind: kindEngine, from: from, to: to, keyField: q.snapshot.Dataset(chunk.Dataset()).KeyField, engine: &request}
 	if !request.SkipAgreement {
 		return q.openAgreement(ctx, chunk, target)
 	}

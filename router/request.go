@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 )
@@ -23,7 +25,7 @@ type readTarget struct {
 	kind readKind
 	// [from, to) are byte offsets for kindBytes, and otherwise keys.
 	from, to int64
-	// keyField belongs to kindRows.
+	// keyField belongs to kindRows and kindEngine.
 	keyField string
 	// These belong to kindEngine. An operator other than "" limits the replicas.
 	engine   *EngineRequest
@@ -91,8 +93,10 @@ func (s *replicaStream) buildRowsRequest(a *attempt) {
 func (s *replicaStream) buildEngineRequest(a *attempt) {
 	engine := s.target.engine
 	a.repeatedSize = s.getResumeOffset()
+	path := workerapi.GetKeyRangePath(s.chunk.Version, workerapi.QuerySuffix, s.target.from, s.target.to)
+	keyField := url.QueryEscape(cmp.Or(s.target.keyField, rows.DefaultKeyField))
 	a.request = httpcodec.Request{
-		Method: http.MethodPost, URI: workerapi.GetKeyRangePath(s.chunk.Version, workerapi.QuerySuffix, s.target.from, s.target.to), Body: engine.Body,
+		Method: http.MethodPost, URI: path + "&" + workerapi.KeyFieldParameter + "=" + keyField, Body: engine.Body,
 		Fields: []httpcodec.Field{{Name: "Content-Type", Value: engine.ContentType}, {Name: "Accept", Value: engine.Accept}},
 	}
 }

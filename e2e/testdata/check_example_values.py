@@ -39,7 +39,7 @@ def publish_values(
     manifest = ""
     for key, values in enumerate(chunk_values):
         path = Path(ORIGIN_DIRECTORY, f"{dataset}-{key}.parquet")
-        table = pa.table({first_column: [-1], "height": [key], "value": values})
+        table = pa.table([[-1], [key], values], [first_column, "height", "value"])
         pq.write_table(table, path, use_deprecated_int96_timestamps=uses_int96)
         content = path.read_bytes()
         digest = hashlib.sha256(content).hexdigest()
@@ -112,6 +112,8 @@ def main() -> None:
     texts = pa.array(["present"])
     publish_values("letter-case", texts, texts, first_column="Height")
     check_examples("letter-case", "present", "letter case")
+    publish_values("duplicate-name", texts, texts, first_column="value")
+    check_examples("duplicate-name", None, "the same name")
     publish_values(
         "durations", pa.array([1], pa.duration("s")), pa.array([1], pa.duration("ms"))
     )

@@ -46,6 +46,15 @@ SET VARIABLE schema_check = (
     )
 );
 
+SET VARIABLE name_check = (
+    SELECT error('two columns have the same name, ignoring letter case: DuckDB renames one to ' || column_name)
+    FROM (
+        SELECT column_name FROM (DESCRIBE FROM read_parquet(getvariable('chunk_urls')[1]))
+        EXCEPT
+        SELECT name FROM parquet_schema(getvariable('chunk_urls')[1])
+    )
+);
+
 -- The first and the last chunk can reach beyond the range. A comparison with a
 -- floating-point key rounds the bounds.
 CREATE OR REPLACE TEMPORARY MACRO is_in_range(key, from_key, to_key) AS

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -38,7 +39,7 @@ func main() {
 	var handler engine
 	address := flag.String("listen", "127.0.0.1:9000", "`HOST:PORT`; keep it on loopback, because requests are not authenticated")
 	flag.StringVar(&handler.dataDirectory, "data-dir", "/var/lib/chunksched/worker", "absolute path of the worker's data `DIR`")
-	flag.StringVar(&handler.keyField, "key-field", "key", "the dataset's key `FIELD`")
+	flag.StringVar(&handler.keyField, "key-field", "", "key `FIELD` of all datasets, for a worker that sends no key_field")
 	flag.Parse()
 	listener, err := net.Listen("tcp", *address)
 	if err != nil {
@@ -64,13 +65,18 @@ func (e engine) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, fmt.Sprintf("path %q is outside --data-dir %s", path, e.dataDirectory), http.StatusForbidden)
 		return
 	}
+	keyField := cmp.Or(parameters.Get("key_field"), e.keyField)
+	if keyField == "" {
+		http.Error(writer, "the request has no key_field: upgrade the worker, or set --key-field", http.StatusInternalServerError)
+		return
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	defer file.Close()
-	total, err := e.sumField(unicode.UTF8BOM.NewDecoder().Reader(file), body.Field, from, to)
+	total, err := sumField(unicode.UTF8BOM.NewDecoder().Reader(file), keyField, body.Field, from, to)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 		return
@@ -81,7 +87,7 @@ func (e engine) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (e engine) sumField(rows io.Reader, field string, from, to int64) (result, error) {
+func sumField(rows io.Reader, keyField, field string, from, to int64) (result, error) {
 	total := result{From: from, To: to}
 	for decoder := json.NewDecoder(rows); ; {
 		var row map[string]json.RawMessage
@@ -91,7 +97,7 @@ func (e engine) sumField(rows io.Reader, field string, from, to int64) (result, 
 		} else if err != nil {
 			return total, err
 		}
-		key, err := getInteger(row, e.keyField)
+		key, err := getInteger(row, keyField)
 		if err != nil || key >= to {
 			return total, err
 		}

@@ -78,6 +78,9 @@ def read_file(file: BinaryIO, key_field: str, start: int, end: int) -> pa.Table:
     # pq.read_table would release the file on one of Arrow's threads, which aborts the
     # process if Python is exiting: https://github.com/apache/arrow/issues/34314.
     reader = pq.ParquetFile(file, pre_buffer=False)
+    names = reader.schema_arrow.names
+    if len(set(names)) < len(names):
+        raise ValueError(f"two of the columns {names} have the same name")
     key_index = [column.path for column in reader.schema].index(key_field)
     row_groups = []
     for index in range(reader.num_row_groups):

@@ -93,6 +93,9 @@ func (e *exchange) pinCursor() (cursor, error) {
 	if err != nil {
 		return cursor{}, err
 	}
+	if position.Snapshot < e.minSnapshot {
+		return cursor{}, newProblem(codeCursorExpired, "snapshot %d of the cursor is below min_snapshot %d; list again without a cursor, or omit min_snapshot", position.Snapshot, e.minSnapshot)
+	}
 	_, err = e.pinDataset(position.Snapshot)
 	return position, err
 }

@@ -55,3 +55,14 @@ func TestListingRefusesTheCursorOfAnotherCluster(t *testing.T) {
 	nextCursor := startGateway(t, first).listChunks("limit=1").NextCursor
 	requireProblem(t, startGateway(t, rebuilt).get(datasetPath+"/chunks?cursor="+nextCursor), http.StatusBadRequest, "invalid_cursor")
 }
+
+func TestListingRefusesACursorBelowMinSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	listedNumber := cluster.PutChunks(0, 10, 20)
+	g := startGateway(t, cluster)
+	parameters := "cursor=" + g.listChunks("limit=1").NextCursor + "&min_snapshot="
+	correctedNumber := cluster.PutChunks(10, 20)
+	assert.Len(t, g.listChunks(fmt.Sprint(parameters, listedNumber)).Chunks, 1)
+	requireProblem(t, g.get(fmt.Sprint(datasetPath, "/chunks?", parameters, correctedNumber)), http.StatusGone, "cursor_expired")
+}

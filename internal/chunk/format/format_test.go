@@ -148,6 +148,20 @@ func TestValidatorNamesTheDefectOfAParquetFile(t *testing.T) {
 	}
 }
 
+func TestValidatorRefusesAnAmbiguousKeyColumn(t *testing.T) {
+	file := formattest.EncodeParquet(t, []struct{ First, Second int64 }{{5, 1000}})
+	for names, isAmbiguous := range map[[2]string]bool{{"key", "key"}: true, {"Key", "KEY"}: true, {"Key", "key"}: false} {
+		_, err := validateText(editFooter(t, file, "", func(metadata *parquetformat.FileMetaData) {
+			metadata.Schema[1].Name, metadata.Schema[2].Name = names[0], names[1]
+		}), Parquet)
+		if isAmbiguous {
+			assert.ErrorContains(t, err, `2 columns match the key field "key"`, names)
+		} else {
+			assert.NoError(t, err, names)
+		}
+	}
+}
+
 func TestValidatorReadsKeysWithoutStatistics(t *testing.T) {
 	type row struct {
 		Other struct{ First, Second int64 }

@@ -64,7 +64,10 @@ func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField strin
 		return summary, err
 	}
 	keyField = cmp.Or(keyField, rows.DefaultKeyField)
-	keyColumn, keyIndex := findKeyColumn(metadata.Schema, keyField)
+	keyColumn, keyIndex, err := findKeyColumn(metadata.Schema, keyField)
+	if err != nil {
+		return summary, err
+	}
 	keys := keyChecker{file: file, column: keyColumn, chunk: chunk}
 	for groupIndex, group := range metadata.RowGroups {
 		for index, column := range group.Columns {

@@ -24,7 +24,23 @@ var plainSizes = map[parquet.Type]int{parquet.Int32: 4, parquet.Int64: 8, parque
 
 // findKeyColumn returns the top-level numeric column named keyField, or nil, and its index
 // in a row group. Like SQL engines, it ignores letter case if no name is equal.
-func findKeyColumn(schema []schemaElement, keyField string) (result *schemaElement, columnIndex int) {
+// Readers differ in which of several matching columns they select, so that is an error.
+func findKeyColumn(schema []schemaElement, keyField string) (result *schemaElement, columnIndex int, err error) {
+	result, columnIndex, matchCount := findColumn(schema, func(name string) bool { return name == keyField })
+	if matchCount == 0 {
+		result, columnIndex, matchCount = findColumn(schema, func(name string) bool { return strings.EqualFold(name, keyField) })
+	}
+	if matchCount > 1 {
+		return nil, 0, newParquetError("%d columns match the key field %q: give them distinct names", matchCount, keyField)
+	}
+	if result == nil || !isNumeric(result) || result.RepetitionType.V == parquet.Repeated {
+		return nil, 0, nil
+	}
+	return result, columnIndex, nil
+}
+
+// findColumn returns the last of the matchCount top-level columns whose names isMatch accepts.
+func findColumn(schema []schemaElement, isMatch func(name string) bool) (result *schemaElement, columnIndex, matchCount int) {
 	// The schema is a tree in depth-first order, and starts with its root.
 	descendantCount, leafCount := 0, 0
 	for index := 1; index < len(schema); index++ {
@@ -32,18 +48,16 @@ func findKeyColumn(schema []schemaElement, keyField string) (result *schemaEleme
 		switch {
 		case descendantCount > 0:
 			descendantCount--
-		case element.Name == keyField, result == nil && strings.EqualFold(element.Name, keyField):
+		case isMatch(element.Name):
 			result, columnIndex = element, leafCount
+			matchCount++
 		}
 		descendantCount += int(element.NumChildren.V)
 		if element.NumChildren.V == 0 && element.Type.Valid {
 			leafCount++
 		}
 	}
-	if result == nil || !isNumeric(result) || result.RepetitionType.V == parquet.Repeated {
-		return nil, 0
-	}
-	return result, columnIndex
+	return result, columnIndex, matchCount
 }
 
 func isDecimal(column *schemaElement) bool {

@@ -35,6 +35,8 @@ const (
 	FromParameter = "from"
 	ToParameter   = "to"
 	SkipParameter = "skip"
+	// KeyFieldParameter is the dataset's key field, in an engine query. The worker passes it to the engine.
+	KeyFieldParameter = "key_field"
 )
 
 // The media types of bytes and rows.

@@ -19,7 +19,7 @@ import (
 )
 
 // The engine receives a POST with the client's body and Content-Type, and with
-// these query parameters besides from and to.
+// these query parameters besides from, to and key_field.
 const (
 	EnginePathParameter    = "path"
 	EngineVersionParameter = "version"
@@ -48,13 +48,16 @@ func newEngine(text string) (*engine, error) {
 	return &engine{*parsed, &http.Transport{MaxIdleConnsPerHost: maxIdleEngineRequests, IdleConnTimeout: engineIdleTimeout}}, nil
 }
 
-func (e *engine) buildURL(path string, version uint64, from, to int64) string {
+func (e *engine) buildURL(path, keyField string, version uint64, from, to int64) string {
 	target := e.url
 	parameters := target.Query()
 	parameters.Set(EnginePathParameter, path)
 	parameters.Set(EngineVersionParameter, strconv.FormatUint(version, 10))
 	parameters.Set(workerapi.FromParameter, strconv.FormatInt(from, 10))
 	parameters.Set(workerapi.ToParameter, strconv.FormatInt(to, 10))
+	if keyField != "" {
+		parameters.Set(workerapi.KeyFieldParameter, keyField)
+	}
 	target.RawQuery = parameters.Encode()
 	return target.String()
 }
@@ -74,10 +77,15 @@ func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, versi
 	if err != nil {
 		return err
 	}
+	keyField := response.request.URL.Query().Get(workerapi.KeyFieldParameter)
+	if index := pin.Index(); keyField == "" && index != nil {
+		// Gateways up to 673dc45 send no key_field.
+		keyField = index.KeyField
+	}
 	ctx, cancel := response.newContext()
 	defer cancel()
 	output := newVerifiedWriter(response, func() error { return pin.Verify(ctx) })
-	return output.finish(s.engine.runQuery(ctx, s.engine.buildURL(pin.Path(), version, from, to), body, response, output))
+	return output.finish(s.engine.runQuery(ctx, s.engine.buildURL(pin.Path(), keyField, version, from, to), body, response, output))
 }
 
 // sendQuery repeats a request once if it fails on a reused connection, which the
