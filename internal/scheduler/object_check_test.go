@@ -206,7 +206,7 @@ func assertObjectCheckResumes(t *testing.T, stalls bool) {
 		writer.Header().Set("Content-Length", fmt.Sprint(last+1-first))
 		writer.WriteHeader(http.StatusPartialContent)
 		_, _ = writer.Write([]byte(object[first:min(first+4, last+1)]))
-		if stalls && first == 0 {
+		if stalls && first == 0 && last > 0 {
 			_ = http.NewResponseController(writer).Flush()
 			<-request.Context().Done()
 		}
