@@ -50,7 +50,7 @@ func (s *server) identifyCall(ctx context.Context, request callRequest) (*pb.Cal
 		return nil, state.Errorf(state.Invalid,
 			"the request has no call_id, so a late attempt could undo later calls: set callId to a unique value that only its retries repeat, or upgrade the client")
 	}
-	call, caller := &pb.Call{}, getCaller(ctx).Name
+	call, caller := &pb.Call{ChangeIdOffset: s.changeIDBase.getOffset()}, getCaller(ctx).Name
 	if id != "" {
 		call.ReceiptKey = hashMessage(fmt.Appendf(nil, "%q %q", caller, id), nil)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/client"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
@@ -45,6 +44,14 @@ func (f *callFixture) startEmptyMembers() {
 	_, f.follower = f.findLeader()
 	f.waitUntil("the command version is raised", func() bool { return f.getStatus().CommandVersion == state.CommandVersion })
 	f.createDatasets(f.follower, "blocks")
+}
+
+// forgetFirstCluster makes the next empty cluster issue change IDs from 1 again.
+func (f *callFixture) forgetFirstCluster() {
+	f.stopMembers()
+	for _, m := range f.members {
+		m.config.CredentialsDirectory = f.pki.IssueDirectory(pki.RoleScheduler, m.name)
+	}
 }
 
 func (f *callFixture) getStatus() (status *pb.GetStatusResponse) {
@@ -213,6 +220,7 @@ func TestChangeIDOfAnotherClusterIsRefused(t *testing.T) {
 		require.NoError(t, err)
 	}
 
+	f.forgetFirstCluster()
 	f.startEmptyMembers()
 	require.Equal(t, lost.Id, f.submitChange(f.follower, f.buildChange("blocks", 5, 1)).Id)
 	for _, bound := range []*client.Client{submitter, inspector} {
@@ -232,6 +240,7 @@ func TestChangeIDOfAReplacedClusterNeedsItsClusterID(t *testing.T) {
 	restored := f.submitChange(f.follower, f.buildChange("blocks", 0, 1))
 	f.submitChange(f.follower, f.buildChange("blocks", 1, 1))
 	restoreBackup := f.createBackup()
+	f.forgetFirstCluster()
 	f.startEmptyMembers()
 	f.submitChange(f.follower, f.buildChange("blocks", 5, 1))
 	require.NoError(t, restoreBackup(&pb.RestoreRequest{CallId: "restore"}))
@@ -243,7 +252,6 @@ func TestChangeIDOfAReplacedClusterNeedsItsClusterID(t *testing.T) {
 }
 
 func TestBareChangeIDOfALostClusterIsRefused(t *testing.T) {
-	testenv.ExpectFailure(t, "the ID names another cluster's change")
 	f := callFixture{cluster: newCluster(t, "10s")}
 	f.startEmptyMembers()
 	lost := f.submitChange(f.follower, f.buildChange("blocks", 0, 1))

@@ -72,6 +72,7 @@ type server struct {
 	memberNames  []string
 	logger       *slog.Logger
 	credentials  *pki.Credentials
+	changeIDBase changeIDBase
 	origins      *origin.Set
 	originClient *origin.Client
 	// isProbingOrigin admits one run of observeOriginFailure at a time.
@@ -176,6 +177,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		logger:               cmp.Or(config.Logger, slog.Default()),
 		credentials:          credentials,
 		origins:              origins,
+		changeIDBase:         changeIDBase{credentialsDirectory: config.CredentialsDirectory, caCreatedAt: credentials.GetCACreationTime()},
 		originClient:         origin.NewClient(credentials, "chunksched-scheduler"),
 		backgroundReads:      rate.NewLimiter(backgroundBytesPerSecond, objectBufferBytes),
 		events:               make(chan event, maxQueuedEvents),

@@ -87,6 +87,7 @@ func (m stateMachine) publishSettings() {
 		m.settings.Store(new(current.Settings()))
 		m.node.SetHeartbeatInterval(current.Settings().HeartbeatInterval)
 		m.credentials.SetRevokedNames(current.RevokedNodes())
+		m.changeIDBase.observeCluster(current.ClusterID())
 		m.isInitialized.Store(true)
 	}
 }

@@ -46,7 +46,8 @@ func (s *State) GetLastAdministrativeCall() uint64 {
 func (s *State) inheritCalls(replaced *State) {
 	s.calls.inheritReceipts(&replaced.calls)
 	s.lastAmbiguousChange = max(s.lastAmbiguousChange, replaced.lastAmbiguousChange)
-	if replaced.HasVersion3() && replaced.clusterID != s.clusterID {
+	_, err := replaced.GetChange(1)
+	if hasOffset := err != nil; replaced.HasVersion3() && replaced.clusterID != s.clusterID && !hasOffset {
 		s.lastAmbiguousChange = max(s.lastAmbiguousChange, replaced.lastChange)
 	}
 }
@@ -61,6 +62,7 @@ func (s *State) dispatchCall(command *pb.Command) error {
 		s.staged.Delete(command.GetSubmitChanges().GetStagingId())
 		return err
 	}
+	s.lastChange = cmp.Or(s.lastChange, call.GetChangeIdOffset())
 	if command.GetSubmitChanges() != nil {
 		return s.dispatchSubmissionCall(command)
 	}
