@@ -104,7 +104,8 @@ func (c *Client) putObject(ctx context.Context, dataset string, object Object, o
 	}
 	// A preview has an ID if its idempotency key repeats an earlier change.
 	addsVersion := preview.AddedCount > 0 && preview.Id == 0
-	if addsVersion && content.temporary != nil {
+	// A repair, which a restore admits, has the bytes of the current chunk.
+	if addsVersion && content.temporary != nil && !hasVisibleBytes(replaced, chunk) {
 		if err := c.refuseCompressedRerun(ctx, dataset, object, chunk, validation); err != nil {
 			return nil, err
 		}
@@ -152,6 +153,11 @@ func (c *Client) putObject(ctx context.Context, dataset string, object Object, o
 		}
 	}
 	return c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions)
+}
+
+func hasVisibleBytes(replaced replacedChunks, chunk *pb.ChunkSpec) bool {
+	visible, _ := replaced.listChunks() // After an error, the caller makes its check.
+	return len(visible) == 1 && visible[0].Chunk.Sha256 == chunk.Sha256
 }
 
 // findVersionWithEarlierGeneration returns the visible version that differs from chunk only

@@ -7,12 +7,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestPutRepairsTheObjectThatARestoreWaitsFor(t *testing.T) {
-	testenv.ExpectFailure(t, "(?s)the put was refused: .*a restore is in progress")
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, shortRetention)
 	w.runCommand("backup cluster.backup")
@@ -32,4 +29,9 @@ func TestPutRepairsTheObjectThatARestoreWaitsFor(t *testing.T) {
 	_, stderr, err := w.tryCommand("chunk put events original.jsonl --range 0:100")
 	require.NoError(t, err, "the put was refused: %s", stderr)
 	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
+	waitUntil(t, "the gateway serves the repaired chunk", func() bool {
+		rows, _, err := w.tryCommand("query events")
+		return err == nil && rows == string(content)
+	})
+	require.Equal(t, []string{worker.Name}, w.listHolders())
 }

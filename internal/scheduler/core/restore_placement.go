@@ -59,6 +59,10 @@ func (l *leader) advancePlacement(step *planner.Step) bool {
 		p.unplaced, p.downloadAt = l.listUnplacedVersions(), step.Now
 		p.missingCount = max(p.missingCount, countMissingReplicas(p.unplaced))
 	}
+	if slices.ContainsFunc(p.unplaced, func(version *state.Version) bool { return version.Phase != state.Visible }) {
+		// The repair of an object has replaced its version.
+		p.unplaced, p.progressAt, p.downloadAt = l.listUnplacedVersions(), step.Now, step.Now
+	}
 	p.unplaced = slices.DeleteFunc(p.unplaced, func(version *state.Version) bool {
 		return countListed(version) >= version.Floor() || l.isLossAccepted(version)
 	})
@@ -142,7 +146,7 @@ func (l *leader) explainPlacement() string {
 	case l.settings.PauseDownloads:
 		return reason + ", which needs 'resume downloads'"
 	case slices.ContainsFunc(p.unplaced, isUnrecoverable):
-		return reason + ", and an object is missing or wrong; repair it at the origin, restore another backup, or repeat the restore with --force"
+		return reason + ", and an object is missing or wrong; repair it at the origin or by 'chunk put', restore another backup, or repeat the restore with --force"
 	case p.needsDiscardedSpace:
 		return reason + ", and the workers are full; add workers, or run 'resume deletions': from one retention after the start of the restore, " +
 			"that drops copies of the discarded versions, and the last copy of one only if nothing else makes room"

@@ -91,7 +91,8 @@ func (s *State) getStoredObjectKey(version *Version, format pb.ChunkFormat) cont
 
 // isUploadOf reports whether version is an upload with the range, bytes and format of current.
 func (s *State) isUploadOf(version, current *Version) bool {
-	return version.Start == current.Start && version.hasSameBytes(current) && cmp.Or(version.declaredFormat, current.Format) == current.Format && s.isUpload(version.URL)
+	return version.Start == current.Start && version.Size == current.Size && version.hasSameBytes(current) &&
+		cmp.Or(version.declaredFormat, current.Format) == current.Format && s.isUpload(version.URL)
 }
 
 // storesChunkAgain reports whether version only repairs or repeats the object of current.

@@ -29,7 +29,7 @@ func (s *State) resolveChange(request *pb.ChangeRequest) (*Change, error) {
 	case err != nil:
 		return nil, err
 	case s.restoring:
-		return nil, Errorf(Unavailable, "a restore is in progress")
+		return s.resolveRepairDuringRestore(dataset, request)
 	case s.pendingChanges.Len() >= maxPendingChanges:
 		return nil, Errorf(Unavailable, "%d changes are pending, which is the limit", maxPendingChanges)
 	case request.GetRevertChange() != 0:

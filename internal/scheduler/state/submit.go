@@ -218,6 +218,10 @@ func (s *State) acceptChange(change *Change, receipts []receipt, recordsDeletion
 	s.touchChange(change)
 	if len(change.Adds) == 0 && len(change.Removes) == 0 && len(change.dependencies) == 0 {
 		s.endChange(change, &pb.Change{State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: s.number})
+	} else if s.restoring {
+		// See resolveRepairDuringRestore.
+		s.transaction.numbered = true
+		s.publishChange(change)
 	}
 	return s.GetChange(change.ID)
 }

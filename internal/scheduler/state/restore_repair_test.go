@@ -1,0 +1,33 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestRestoreAdmitsOnlyTheRepairOfAWrongObject(t *testing.T) {
+	f := newRerunFixture(t)
+	wrong, intact := f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1)
+	f.publishRequest(newAddition(f.uploadGeneration(wrong, 1), f.uploadGeneration(intact, 1)))
+	restoreAt(f.Fixture, encodeBackup(t, f.State), 0)
+	f.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: 1, ObjectState: state.ObjectWrong})
+	repair, number := f.uploadGeneration(wrong, 2), f.Number()
+	otherSize := copyWithURL(repair, repair.GetUrl())
+	otherSize.Size++
+	for _, request := range []*pb.ChangeRequest{
+		newAddition(f.uploadGeneration(intact, 2)), newAddition(f.uploadGeneration(f.NewChunk(0, 10, 1), 1)), newAddition(otherSize),
+		newAddition(repair, f.NewChunk(20, 30, 1)), newReplacement(0, 20, repair), newReplacement(0, 10),
+	} {
+		f.requireRefusal(request, "a restore is in progress")
+	}
+	status, err := f.Submit(newAddition(repair))
+	require.NoError(t, err)
+	assert.Equal(t, []uint64{number + 1, number + 1}, []uint64{status.GetSnapshot(), f.Number()})
+	f.reloadCheckpoint()
+	assert.NoError(t, f.CheckInvariants())
+}
