@@ -50,6 +50,7 @@ type Dataset struct {
 	writers  writerIndex
 	// deletedRanges indexes its entries of changeHistory.deletions.
 	deletedRanges rangeIndex
+	firstPending  firstPendingCache
 }
 
 // ToProto returns the dataset's definition.

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -20,4 +21,25 @@ func TestCorrectionOfTheOnlyChunkChangesOnlyAnOpaqueFormat(t *testing.T) {
 		f.requireAddition(chunk)
 		assert.Equal(t, step.expected, f.Dataset(statetest.DatasetName).Format)
 	}
+}
+
+func TestSearchForTheFirstChunkDoesNotRepeatItsScan(t *testing.T) {
+	const chunkCount = 20_000
+	f := newRerunFixture(t)
+	submit := &pb.SubmitChanges{}
+	for key := range int64(chunkCount) {
+		// The search passes over empty chunks, as it does over those of other datasets.
+		submit.Requests = append(submit.Requests, &pb.ChangeRequest{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(key, key+1, 0)}, AllowEmpty: true})
+	}
+	f.MustRun(&pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: submit}})
+	first, second := f.Put(f.NewChunk(-1, 0, 1)), f.Put(f.NewChunk(-2, -1, 1)).Adds[0]
+	started := time.Now()
+	for range 10 * chunkCount {
+		if f.FindUndetectedFirstVersion(second) != first.Adds[0] || time.Since(started) > 10*time.Second {
+			t.Fatal("the search is wrong or quadratic")
+		}
+	}
+	f.failChange(first)
+	assert.Nil(t, f.FindUndetectedFirstVersion(second))
+	assert.Same(t, second, f.FindUndetectedFirstVersion(f.Put(f.NewChunk(-3, -2, 1)).Adds[0]))
 }

@@ -28,6 +28,21 @@ func (d *Dataset) hasProvisionalFormat() bool { return !d.hasExplicitFormat && d
 
 // findFirstPendingVersion returns the first submitted of the dataset's pending head versions with bytes, or nil.
 func (s *State) findFirstPendingVersion(dataset *Dataset) *Version {
+	cache := &dataset.firstPending
+	if cache.lastChange != s.lastChange || cache.pendingCount != s.pendingChanges.Len() {
+		*cache = firstPendingCache{s.lastChange, s.pendingChanges.Len(), s.scanPendingVersions(dataset)}
+	}
+	return cache.version
+}
+
+// firstPendingCache is valid until a change is submitted or ends. Each waiting version needs it in each cycle.
+type firstPendingCache struct {
+	lastChange   uint64
+	pendingCount int
+	version      *Version
+}
+
+func (s *State) scanPendingVersions(dataset *Dataset) *Version {
 	for change := range s.PendingChanges() {
 		if change.Dataset != dataset {
 			continue
