@@ -38,8 +38,8 @@ const maxUploadCount = 3
 // gives each under 1 Gbit/s.
 const maxConcurrentTransfers = 8
 
-// obsoleteUploadError means that the origin no longer accepts an upload's URLs: the
-// object has been stored meanwhile, or the credentials that signed them have expired.
+// obsoleteUploadError means that an upload must be created again: its bytes arrived damaged, the
+// object has been stored meanwhile, or the credentials that signed its URLs have expired.
 type obsoleteUploadError struct{ error }
 
 // missingChecksumError means that the bucket requires a checksum on each part, as with Object Lock.
@@ -271,7 +271,7 @@ func (c *Client) sendToOrigin(request *http.Request) (*http.Response, error) {
 	switch {
 	case isTransientStatus(response.StatusCode) || code == origin.CodeRequestTimeout:
 		err = transientError{error: err}
-	case origin.IsWriteConflict(response.StatusCode) || origin.IsSignatureError(code, detail) || code == "NoSuchUpload":
+	case origin.IsWriteConflict(response.StatusCode) || origin.IsSignatureError(code, detail) || origin.IsChecksumMismatch(code) || code == "NoSuchUpload":
 		err = obsoleteUploadError{err}
 	case code == "InvalidObjectState":
 		err = archivedObjectError{err}

@@ -74,3 +74,15 @@ func TestPutRepeatsAnUploadWhoseCompletionWasAborted(t *testing.T) {
 		completionErrors: map[string]error{"1": connect.NewError(connect.CodeDataLoss, "the upload must be repeated")},
 	}))
 }
+
+func TestPutRepeatsAnUploadThatArrivedDamaged(t *testing.T) {
+	origin := serveRefusingOrigin(t, http.StatusBadRequest, "<Error><Code>BadDigest</Code></Error>")
+	var uploadCount atomic.Int32
+	assert.Equal(t, origin, putSortedRows(t, mockScheduler{createUpload: func(request *pb.CreateUploadRequest) *pb.CreateUploadResponse {
+		putURL := origin
+		if uploadCount.Add(1) == 1 {
+			putURL += "/refused"
+		}
+		return &pb.CreateUploadResponse{Url: putURL, Parts: []*pb.UploadPart{{PutUrl: putURL, Size: request.Size}}}
+	}}))
+}

@@ -154,7 +154,12 @@ func (b *s3Backend) inspectTarget(ctx context.Context, object location) (uploadT
 }
 
 func (b *s3Backend) deleteObject(ctx context.Context, object location) error {
-	return b.classifyError(b.core.RemoveObject(ctx, object.host, object.key, minio.RemoveObjectOptions{}))
+	err := b.core.RemoveObject(ctx, object.host, object.key, minio.RemoveObjectOptions{})
+	if response := minio.ToErrorResponse(err); IsSignatureError(response.Code, response.Message) {
+		// If the cause was this clock, the refusal's Date has corrected it.
+		err = b.core.RemoveObject(ctx, object.host, object.key, minio.RemoveObjectOptions{})
+	}
+	return b.classifyError(err)
 }
 
 // probeWrites returns errReadOnly if S3 denies this scheduler s3:PutObject, which the
@@ -252,7 +257,8 @@ func (b *s3Backend) completeUpload(ctx context.Context, object location, uploadI
 			return sizeErr
 		}
 	}
-	if IsWriteConflict(minio.ToErrorResponse(err).StatusCode) {
+	if response := minio.ToErrorResponse(err); IsWriteConflict(response.StatusCode) || IsChecksumMismatch(response.Code) {
+		_ = b.core.AbortMultipartUpload(ctx, object.host, object.key, uploadID) // It only frees the parts.
 		return fmt.Errorf("%w: %w", errUploadEnded, b.classifyError(err))
 	}
 	return b.classifyError(err)
@@ -262,6 +268,11 @@ func (b *s3Backend) completeUpload(ctx context.Context, object location, uploadI
 // exists, or because another write of it was in progress.
 func IsWriteConflict(status int) bool {
 	return status == http.StatusPreconditionFailed || status == http.StatusConflict
+}
+
+// IsChecksumMismatch reports whether an S3 error code means that other bytes arrived than the request stated.
+func IsChecksumMismatch(code string) bool {
+	return code == "BadDigest" || code == "XAmzContentChecksumMismatch"
 }
 
 func isS3Refusal(err error) bool {

@@ -56,6 +56,7 @@ func TestS3ErrorsThatARetryResolves(t *testing.T) {
 		expected connect.Code
 	}{
 		"RequestTimeout":    {http.StatusBadRequest, connect.CodeUnavailable},
+		"BadDigest":         {http.StatusBadRequest, connect.CodeDataLoss},
 		"InvalidPart":       {http.StatusBadRequest, connect.CodeFailedPrecondition},
 		"PermanentRedirect": {http.StatusMovedPermanently, connect.CodeFailedPrecondition},
 	} {
@@ -128,4 +129,21 @@ func TestWrongRegionNamesTheFlag(t *testing.T) {
 	})
 	_, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", []byte("x")), keepContentURL)
 	require.ErrorContains(t, err, "--s3-region to eu-west-1")
+}
+
+func TestDeletionFollowsAStepOfTheClockOfS3(t *testing.T) {
+	var offset atomic.Int64
+	set := newMockS3Set(t, func(writer http.ResponseWriter, request *http.Request) {
+		now := time.Now().Add(time.Duration(offset.Load()))
+		writer.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+		if signedAt, _ := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date")); now.Sub(signedAt).Abs() > 15*time.Minute {
+			http.Error(writer, formatS3Error("RequestTimeTooSkewed", "message"), http.StatusForbidden)
+		} else {
+			writer.WriteHeader(http.StatusNoContent)
+		}
+	})
+	for _, step := range []time.Duration{-23 * time.Hour, 23 * time.Hour} {
+		offset.Store(int64(step))
+		assert.NoError(t, set.DeleteObject(t.Context(), "s3://archive/blocks/object"), step)
+	}
 }

@@ -65,6 +65,7 @@ func (s *server) checkObject(ctx context.Context, check schedulercore.ObjectChec
 	if report.GetContentsWrong() || s.isObjectAtFault(check, err) {
 		report.State = state.ObjectWrong
 	} else {
+		report.Inconclusive = isInconclusive(check, err)
 		s.observeOriginFailure(&pb.ProbeOriginRequest{Object: check.Spec})
 	}
 	return report
@@ -72,6 +73,11 @@ func (s *server) checkObject(ctx context.Context, check schedulercore.ObjectChec
 
 func isContentsError(err error) bool {
 	return format.IsInvalid(err) || errors.Is(err, errOtherContents)
+}
+
+// isInconclusive returns pb.ObjectReport.Inconclusive.
+func isInconclusive(check schedulercore.ObjectCheck, err error) bool {
+	return origin.GetKind(err) == origin.KindObject && len(check.References) == 0
 }
 
 // isObjectAtFault reports whether err is a refusal that concerns this object, and not the whole origin.

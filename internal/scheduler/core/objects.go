@@ -47,6 +47,9 @@ const maxRecheckDelays = 30
 // before that fails its change.
 const minRefusalCycles = 30
 
+// minInconclusiveCycles replaces it if the host has no visible object, which would tell a missing one from an outage.
+const minInconclusiveCycles = 1800
+
 // runningChecks holds the checks that the driver has not answered.
 type runningChecks struct {
 	byVersion map[uint64]checkKind
@@ -78,8 +81,8 @@ type objectTask struct {
 	lastError    string
 	failureCount int
 	retryAt      time.Duration
-	// refusalDeadline is when an unbroken series of refusals becomes final, or zero.
-	refusalDeadline time.Duration
+	// The deadlines are when an unbroken series of refusals of either kind becomes final, or zero.
+	refusalDeadline, inconclusiveDeadline time.Duration
 }
 
 func (t *objectTable) getTask(version *state.Version) *objectTask {
@@ -322,6 +325,11 @@ func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration)
 		}
 	} else {
 		task.refusalDeadline = 0
+	}
+	if !isPending || !report.GetInconclusive() {
+		task.inconclusiveDeadline = 0
+	} else if task.inconclusiveDeadline = cmp.Or(task.inconclusiveDeadline, now+minInconclusiveCycles*l.settings.Cycle); now >= task.inconclusiveDeadline {
+		report.State = state.ObjectWrong
 	}
 	if isWrong && isPending || l.isAwaitingPublication(version) {
 		l.requestCycle(now)

@@ -209,3 +209,16 @@ func TestSuspectObjectDoesNotQueueBehindTheChecksOfAnUpgrade(t *testing.T) {
 	h.runFor(2 * time.Second)
 	assert.EqualValues(t, suspectVersion, h.answerCheck(state.ObjectWrong, wrongHashMessage).Version)
 }
+
+func TestInconclusiveRefusalsFailAChangeAfterHalfAnHour(t *testing.T) {
+	h := newPatchedHarness(t)
+	started := h.now
+	for ; h.getChange().GetState() == pb.ChangeState_CHANGE_STATE_PENDING && h.now-started < time.Hour; h.runFor(time.Second) {
+		if checks := h.checks; len(checks) > 0 {
+			h.checks = nil
+			h.core.ObjectChecked(&pb.ObjectReport{Version: checks[0].Version, State: state.ObjectUnchecked, Error: "status 404", Inconclusive: true}, h.now)
+		}
+	}
+	assert.Contains(t, h.getChange().GetError(), "status 404")
+	assert.InDelta(t, 30.5, (h.now - started).Minutes(), 0.5)
+}
