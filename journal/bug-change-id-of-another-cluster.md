@@ -8,8 +8,10 @@
 
 **Fix.** A change states its cluster, and a client sends the first one that it saw with every later call. A restore records the IDs that the replaced cluster issued, and those are refused without a cluster ID.
 
-**Still open.** The empty cluster knows nothing of the lost one, so it cannot refuse a bare ID from there. Random first IDs would close that, but programs and people rely on small ones. `TestBareChangeIDOfALostClusterIsRefused` shows it.
+The empty cluster cannot refuse the lost one's IDs, which it does not know, so it avoids them. It starts from the milliseconds since `init` if that was over an hour ago, or if a file beside the leader's credentials names another cluster.
 
-**Cost.** A `Client` that has used the empty cluster must be opened again after the restore.
+**Still open.** Without either sign, its start is identical to the first one. Only giving up small IDs in every cluster would close that, and would break the released documentation's commands for a new one. `TestBareChangeIDOfAClusterLostWithoutEvidenceIsRefused` shows it.
 
-**Tests.** `TestChangeIDOfAnotherClusterIsRefused`, `TestChangeIDOfAReplacedClusterNeedsItsClusterID`.
+**Cost.** A `Client` that has used the empty cluster must be opened again after the restore. A first cluster that is set up slowly has long IDs.
+
+**Tests.** `TestBareChangeIDOfALostClusterIsRefused`, `TestClusterOfAnOldCAStartsItsChangeIDsFromTheClock`, `TestChangeIDOfAnotherClusterIsRefused`, `TestChangeIDOfAReplacedClusterNeedsItsClusterID`.

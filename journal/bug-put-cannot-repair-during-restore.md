@@ -1,11 +1,13 @@
-# A put cannot repair the object that a restore waits for
+# A put could not repair the object that a restore waited for
 
 **Found by** an independent tester (a model) of restores.
 
-**Symptom.** A restore waits for a wrong object, and `chunk put` of the original file fails with "a restore is in progress".
+**Symptom.** `chunk put` of the original file failed with "a restore is in progress".
 
-**Cause.** A restore refuses every change, including the dry run before an upload.
+**Cause.** A restore refused every change. A put never overwrites an object: it uploads a new generation, which needs a new version.
 
-**Open.** Admitting the dry run is not enough. A put never overwrites an object: it uploads a new generation, which needs a new version during the restore. Overwriting the object at the origin, or `restore --force`, ends the wait.
+**Fix.** A restore admits a change that only stores again chunks with a wrong object and no listed copy. It enters the catalog at once, with the former root and format. No gateway gets a snapshot before the restore ends, and that waits for the new version's placement.
 
-**Test.** `TestPutRepairsTheObjectThatARestoreWaitsFor`, expected to fail.
+**Cost.** It needs an administrator's credentials, because publishers may have been revoked after the backup.
+
+**Tests.** `TestPutRepairsTheObjectThatARestoreWaitsFor`, `TestRestoreAdmitsOnlyTheRepairOfAWrongObject`.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
@@ -252,9 +253,19 @@ func TestChangeIDOfAReplacedClusterNeedsItsClusterID(t *testing.T) {
 }
 
 func TestBareChangeIDOfALostClusterIsRefused(t *testing.T) {
+	checkBareChangeID(t, func(*callFixture) {})
+}
+
+func TestBareChangeIDOfAClusterLostWithoutEvidenceIsRefused(t *testing.T) {
+	testenv.ExpectFailure(t, "the ID names another cluster's change")
+	checkBareChangeID(t, (*callFixture).forgetFirstCluster)
+}
+
+func checkBareChangeID(t *testing.T, beforeRestart func(*callFixture)) {
 	f := callFixture{cluster: newCluster(t, "10s")}
 	f.startEmptyMembers()
 	lost := f.submitChange(f.follower, f.buildChange("blocks", 0, 1))
+	beforeRestart(&f)
 	f.startEmptyMembers()
 	f.submitChange(f.follower, f.buildChange("blocks", 1, 1))
 	assert.Contains(t, f.callJSON("GetChange", fmt.Sprintf(`{"id": %d}`, lost.Id)), `"code"`, "the ID names another cluster's change")
