@@ -62,8 +62,22 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 // Submit commits one atomic change that adds objects already in the origin. An
 // addition replaces the chunk that has exactly its range.
 func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (*pb.Change, error) {
+	importHash := hashChunks(additions, options.Replace)
+	marker := c.openSubmissionMarker(dataset, importHash, options)
+	change, err := c.submitChange(ctx, dataset, additions, options, marker)
+	marker.recordOutcome(ctx, err)
+	return change, err
+}
+
+func (c *Client) submitChange(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions, marker *startMarker) (*pb.Change, error) {
 	request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions), DryRun: options.DryRun, AllowShrink: options.AllowShrink}
-	response, err := callScheduler(ctx, c, schedulerService.SubmitChange, request)
+	response, err := callScheduler(ctx, c, func(service schedulerService, ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
+		// A first call states no beginning, because its refusal must not count as a first run.
+		if marker.isRerun {
+			request.ImportHash, request.ElapsedMicroseconds = hashChunks(additions, options.Replace), getElapsedMicroseconds(marker.startedAt)
+		}
+		return service.SubmitChange(ctx, request)
+	}, request)
 	return response.GetChange(), err
 }
 

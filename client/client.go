@@ -65,7 +65,7 @@ type Config struct {
 
 	// credentials is set by LoadConfig, for renewal and for uploads to a file origin.
 	credentials *pki.Credentials
-	// credentialsDirectory also holds the files of putMarker.
+	// credentialsDirectory also holds the files of startMarker.
 	credentialsDirectory string
 }
 

@@ -36,6 +36,8 @@ type ImportOptions struct {
 	Atomic bool
 	// OnProgress, if not nil, receives the number of chunks submitted so far.
 	OnProgress func(chunkCount int)
+
+	marker *startMarker
 }
 
 // Import registers objects that are already in the origin, and returns the changes
@@ -44,13 +46,15 @@ type ImportOptions struct {
 // safe: a chunk that is identical to the current one is left alone, and one that a
 // later change has replaced or deleted is counted in Change.SkippedCount. An atomic
 // import with such a chunk is refused, and so is any import of only such chunks.
-func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions) ([]*pb.Change, error) {
+func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions) (changes []*pb.Change, err error) {
+	options.marker = c.openSubmissionMarker(dataset, hashChunks(chunks, options.Replace), options.ChangeOptions)
+	defer func() { options.marker.recordOutcome(ctx, err) }()
 	if !options.AllowShrink {
 		if err := c.refuseIncompleteImport(ctx, dataset, chunks, options); err != nil {
 			return nil, err
 		}
 	}
-	changes, err := c.submitImport(ctx, dataset, chunks, options)
+	changes, err = c.submitImport(ctx, dataset, chunks, options)
 	skippedCount := 0
 	for _, change := range changes {
 		skippedCount += int(change.GetSkippedCount())
@@ -68,7 +72,7 @@ func (c *Client) submitImport(ctx context.Context, dataset string, chunks []*pb.
 	case len(chunks) == 0:
 		return nil, errors.New("an import needs at least one chunk")
 	case options.Atomic || len(chunks) == 1:
-		change, err := c.Submit(ctx, dataset, chunks, options.ChangeOptions)
+		change, err := c.submitChange(ctx, dataset, chunks, options.ChangeOptions, options.marker)
 		if err != nil {
 			return nil, err
 		}
@@ -101,7 +105,7 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 		}
 	}
 	var batches []*pb.SubmitChangesRequest
-	batchBytes, importHash := maxBatchBytes, hashChunks(sorted)
+	batchBytes, importHash := maxBatchBytes, hashChunks(sorted, nil)
 	for group := range slices.Chunk(sorted, min(1+(len(sorted)-1)/targetChangeCount, maxChunksPerChange)) {
 		request := options.buildRequest(dataset, group)
 		if options.IdempotencyKey != "" {
@@ -120,9 +124,12 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 }
 
 // hashChunks identifies a manifest. The schedulers store the hash, so its inputs never change.
-func hashChunks(sorted []*pb.ChunkSpec) uint64 {
+func hashChunks(chunks []*pb.ChunkSpec, replace []*pb.KeyRange) uint64 {
 	hash := sha256.New()
-	for _, chunk := range sorted {
+	for _, keys := range replace {
+		_, _ = fmt.Fprintf(hash, "replace %d %d\n", keys.GetStart(), keys.GetEnd())
+	}
+	for _, chunk := range chunks {
 		_, _ = fmt.Fprintf(hash, "%d %d %d %d %q %q\n", chunk.Start, chunk.End, chunk.Size, chunk.Format, chunk.Sha256, chunk.Url) // A hash never fails.
 	}
 	return binary.BigEndian.Uint64(hash.Sum(nil))
@@ -152,7 +159,12 @@ func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesR
 	for _, request := range batches {
 		batch := request.Changes
 		request.DryRun, request.AllowShrink = options.DryRun, options.AllowShrink
-		response, err := callScheduler(ctx, c, schedulerService.SubmitChanges, request)
+		response, err := callScheduler(ctx, c, func(service schedulerService, ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
+			if options.marker.isRerun && len(changes) == 0 {
+				request.ElapsedMicroseconds = getElapsedMicroseconds(options.marker.startedAt)
+			}
+			return service.SubmitChanges(ctx, request)
+		}, request)
 		if err != nil {
 			return changes, err
 		}

@@ -57,7 +57,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	return change, err
 }
 
-func (c *Client) putObject(ctx context.Context, dataset string, object Object, options PutOptions, marker *putMarker) (*pb.Change, error) {
+func (c *Client) putObject(ctx context.Context, dataset string, object Object, options PutOptions, marker *startMarker) (*pb.Change, error) {
 	definition, err := c.GetDataset(ctx, dataset)
 	if err != nil {
 		return nil, err

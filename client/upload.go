@@ -93,8 +93,7 @@ func hashParts(ctx context.Context, parts []*pb.UploadPart, content io.ReaderAt)
 func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadRequest, startedAt time.Time) (*pb.CreateUploadResponse, error) {
 	request = proto.CloneOf(request)
 	sendAttempt := func(service schedulerService, ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
-		// The monotonic clock stops while the machine is suspended.
-		request.ElapsedMicroseconds = max(time.Since(startedAt), time.Since(startedAt.Round(0)), 0).Microseconds()
+		request.ElapsedMicroseconds = getElapsedMicroseconds(startedAt)
 		return service.CreateUpload(ctx, request)
 	}
 	for {

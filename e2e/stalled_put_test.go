@@ -42,14 +42,7 @@ func TestPutThatStallsBeforeItsFirstCallKeepsALaterChange(t *testing.T) {
 	w.runCommand("chunk import events correction.csv --wait")
 	assert.Contains(t, finishFirst(), "is outdated")
 
-	schedulers := dev.listNodes("scheduler")
-	w.waitUntilSchedulersRecover()
-	for _, scheduler := range schedulers {
-		killNode(t, scheduler)
-	}
-	for _, scheduler := range schedulers {
-		w.startNode(&scheduler)
-	}
+	w.restartSchedulers(dev, func() {})
 	assert.Contains(t, finishSecond(), "is outdated")
 	assert.Equal(t, buildRows(0, 100, 3), w.runCommand("query events"))
 	w.putChunk(0, 100, 4)
@@ -94,4 +87,37 @@ func (w workspace) listPutMarkers() []string {
 	paths, err := filepath.Glob(filepath.Join(config.Credentials, "put-*"))
 	require.NoError(w.t, err)
 	return paths
+}
+
+func TestRerunOfAnImportOrDeletionThatReachedNoSchedulerKeepsALaterCorrection(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	storeManifest := func(name string, revision int, records string) {
+		w.writeFile(name+".csv", manifestHeader+w.storeObject(dev, name, 0, 100, buildRows(0, 100, revision))+records)
+	}
+	storeManifest("single", 1, "")
+	storeManifest("batch", 2, w.storeObject(dev, "appended", 100, 200, buildRows(100, 200, 0)))
+	commands := []string{"chunk delete events --range 0:100", "chunk import events single.csv", "chunk import events batch.csv"}
+	w.restartSchedulers(dev, func() {
+		for _, command := range commands {
+			require.Contains(t, w.runFailingCommand("%s --timeout 2s", command), "last attempt")
+		}
+	})
+	w.putChunk(0, 100, 3)
+	assert.Contains(t, w.runFailingCommand("%s", commands[0]), "was submitted after it")
+	assert.Contains(t, w.runFailingCommand("%s", commands[1]), "is outdated")
+	w.runCommand("%s --wait", commands[2])
+	assert.Equal(t, buildRows(0, 100, 3)+buildRows(100, 200, 0), w.runCommand("query events"))
+}
+
+func (w workspace) restartSchedulers(dev *devCluster, duringOutage func()) {
+	schedulers := dev.listNodes("scheduler")
+	w.waitUntilSchedulersRecover()
+	for _, scheduler := range schedulers {
+		killNode(w.t, scheduler)
+	}
+	duringOutage()
+	for _, scheduler := range schedulers {
+		w.startNode(&scheduler)
+	}
 }

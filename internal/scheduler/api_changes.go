@@ -35,9 +35,6 @@ func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRe
 }
 
 func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
-	for _, change := range request.GetChanges() {
-		change.ImportHash = cmp.Or(change.GetImportHash(), request.GetImportHash())
-	}
 	submissions, err := s.submitChanges(ctx, request, request.GetChanges())
 	if err != nil {
 		return nil, err
@@ -68,6 +65,7 @@ func (s apiService) submitChanges(ctx context.Context, submission submissionRequ
 	}
 	refusals := make([]*state.Error, len(requests))
 	for index, request := range requests {
+		request.ImportHash = cmp.Or(request.GetImportHash(), submission.GetImportHash())
 		// An earlier client sends no call ID, and force is its only way to state that a shrink is intended.
 		if submission.GetAllowShrink() || request.GetForce() && submission.GetCallId() == "" {
 			request.AllowShrink = true

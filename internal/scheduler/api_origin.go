@@ -25,22 +25,17 @@ const (
 )
 
 func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
-	const maxMicroseconds = math.MaxInt64 / int64(time.Microsecond)
-	elapsed := request.GetElapsedMicroseconds()
-	if elapsed < 0 || elapsed > maxMicroseconds {
-		return nil, state.Errorf(state.Invalid, "elapsed_microseconds is %d, expected 0 to %d", elapsed, maxMicroseconds)
+	start, err := computeStartTime(request.GetElapsedMicroseconds())
+	if err != nil {
+		return nil, err
 	}
-	// The time in transit makes this too late, and never too early.
-	start := time.Now().Add(-time.Duration(elapsed) * time.Microsecond)
 	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
 		return nil, err
 	}
 	if count := len(request.GetReplace()); count > maxUploadRanges {
 		return nil, state.Errorf(state.Invalid, "replace has %d ranges, expected at most %d", count, maxUploadRanges)
 	}
-	s.mutex.Lock()
-	request.Beginning = s.timeline.findPosition(s.machine.State(), start).LimitTo(request.GetBeginning()).ToProto()
-	s.mutex.Unlock()
+	request.Beginning = s.findHistoryPosition(start).LimitTo(request.GetBeginning()).ToProto()
 	if request.GetRecordOnly() {
 		return &pb.CreateUploadResponse{}, s.recordUploadTarget(ctx, request)
 	}

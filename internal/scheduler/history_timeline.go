@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"sort"
 	"time"
 
@@ -55,4 +56,19 @@ func (t *historyTimeline) findPosition(current *state.State, start time.Time) st
 		return current.RewindPosition(sample.position, start)
 	}
 	return sample.position.AddDelay(start.Sub(sample.sequenceSince))
+}
+
+func (d *driver) findHistoryPosition(start time.Time) state.HistoryPosition {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.timeline.findPosition(d.machine.State(), start)
+}
+
+// computeStartTime is too late by the request's time in transit, and never too early.
+func computeStartTime(elapsedMicroseconds int64) (time.Time, error) {
+	const maxMicroseconds = math.MaxInt64 / int64(time.Microsecond)
+	if elapsedMicroseconds < 0 || elapsedMicroseconds > maxMicroseconds {
+		return time.Time{}, state.Errorf(state.Invalid, "elapsed_microseconds is %d, expected 0 to %d", elapsedMicroseconds, maxMicroseconds)
+	}
+	return time.Now().Add(-time.Duration(elapsedMicroseconds) * time.Microsecond), nil
 }

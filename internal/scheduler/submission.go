@@ -35,7 +35,8 @@ const (
 
 func isLargeSubmission(request proto.Message) bool {
 	submission, isSubmission := request.(submissionRequest)
-	return isSubmission && !submission.GetDryRun() && proto.Size(request) > largeSubmissionBytes
+	// A follower that lags would find too early a beginning.
+	return isSubmission && !submission.GetDryRun() && submission.GetElapsedMicroseconds() == 0 && proto.Size(request) > largeSubmissionBytes
 }
 
 // submissionRequest is a SubmitChangeRequest or a SubmitChangesRequest.
@@ -43,6 +44,8 @@ type submissionRequest interface {
 	changeCallRequest
 	GetDryRun() bool
 	GetAllowShrink() bool
+	GetImportHash() uint64
+	GetElapsedMicroseconds() int64
 }
 
 // listReceiptKeys has an empty key for a request with neither a call ID nor an idempotency key.
@@ -72,6 +75,13 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
+	}
+	if elapsed := submission.GetElapsedMicroseconds(); elapsed != 0 && call != nil {
+		start, err := computeStartTime(elapsed)
+		if err != nil {
+			return nil, err
+		}
+		call.Beginning = s.findHistoryPosition(start).ToProto()
 	}
 	caller := getCaller(ctx)
 	keys := listReceiptKeys(caller.Name, submission.GetCallId(), requests)

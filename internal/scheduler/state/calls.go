@@ -119,6 +119,9 @@ func (s *State) dispatchSubmissionCall(command *pb.Command) error {
 			if index < len(submit.GetRefusals()) {
 				refusal = cmp.Or(DecodeRefusal(submit.GetRefusals()[index]), refusal)
 			}
+			if beginning := command.GetCall().GetBeginning(); beginning != nil && refusal == nil {
+				s.recordEarlierBeginning(requests[index], beginning)
+			}
 			work += s.estimateWork(requests[index])
 			submission = s.submitRequest(requests[index], refusal, submit.GetAuthor(), command.GetRecordsDeletions())
 			// Without a call ID, the idempotency key's receipt covers a success, and a restore discards it with the change.

@@ -326,9 +326,9 @@ func (s *State) refuseRepeatedReplacement(change *Change) error {
 	}
 	firstRun := fmt.Sprint("change ", earlier.change)
 	if earlier.change == 0 && len(change.request.GetAdd()) > 0 {
-		firstRun = "a put whose upload began earlier"
+		firstRun = "an import, or a put whose upload began earlier"
 	} else if earlier.change == 0 {
-		firstRun = "a deletion that found no chunk"
+		firstRun = "a deletion that found no chunk or no scheduler"
 	}
 	return Errorf(Conflict, "the request repeats %s, and would remove chunk %d:%d (version %d), which was submitted after it. "+
 		"Nothing was changed; to remove it deliberately, set force (--force)", firstRun, newer.Start, newer.End, newer.ID)

@@ -25,11 +25,23 @@ func (s *State) recordUploadBeginning(target *pb.UploadTarget) {
 	if _, err := matchRemovals(version.Dataset, []*Version{version}, target.GetReplace()); err != nil {
 		return
 	}
-	beginning := HistoryPosition{s.lastChange, s.lastVersion, s.getNextUploadSequence()}.LimitTo(target.GetBeginning())
-	if len(target.GetReplace()) > 0 {
-		s.addFirstTombstone(tombstone{key: getReplacementKey(version.Dataset, []*Version{version}, target.GetReplace()), version: beginning.Version, sequence: beginning.Change + 1})
+	s.recordBeginning(version.getUploadKey(), version.Dataset, []*Version{version}, target.GetReplace(), target.GetBeginning())
+}
+
+// recordEarlierBeginning precedes a request whose job began at position, and left no record then.
+func (s *State) recordEarlierBeginning(request *pb.ChangeRequest, position *pb.HistoryPosition) {
+	dataset := s.Dataset(request.GetDataset())
+	if adds, err := parseAdditions(dataset, request.GetAdd()); err == nil && dataset != nil && request.GetImportHash() != 0 {
+		s.recordBeginning(getImportKey(dataset, request.GetImportHash()), dataset, adds, request.GetReplace(), position)
 	}
-	s.addFirstTombstone(tombstone{key: version.getUploadKey(), change: beginning.Change, version: beginning.Version, sequence: beginning.Sequence})
+}
+
+func (s *State) recordBeginning(key contentKey, dataset *Dataset, adds []*Version, replace []*pb.KeyRange, position *pb.HistoryPosition) {
+	beginning := HistoryPosition{s.lastChange, s.lastVersion, s.getNextUploadSequence()}.LimitTo(position)
+	if len(replace) > 0 {
+		s.addFirstTombstone(tombstone{key: getReplacementKey(dataset, adds, replace), version: beginning.Version, sequence: beginning.Change + 1})
+	}
+	s.addFirstTombstone(tombstone{key: key, change: beginning.Change, version: beginning.Version, sequence: beginning.Sequence})
 }
 
 func getImportKey(dataset *Dataset, importHash uint64) contentKey {

@@ -1232,9 +1232,13 @@ type SubmitChangeRequest struct {
 	// If not empty, another cluster refuses the call. See Change.cluster_id.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Sets ChangeRequest.allow_shrink, which 673dc45 refuses, whereas it ignores this field.
-	AllowShrink   bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowShrink bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
+	// Sets ChangeRequest.import_hash in the same way.
+	ImportHash uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
+	// With import_hash: as in CreateUploadRequest. It is recorded even if the change is refused.
+	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SubmitChangeRequest) Reset() {
@@ -1302,6 +1306,20 @@ func (x *SubmitChangeRequest) GetAllowShrink() bool {
 	return false
 }
 
+func (x *SubmitChangeRequest) GetImportHash() uint64 {
+	if x != nil {
+		return x.ImportHash
+	}
+	return 0
+}
+
+func (x *SubmitChangeRequest) GetElapsedMicroseconds() int64 {
+	if x != nil {
+		return x.ElapsedMicroseconds
+	}
+	return 0
+}
+
 type SubmitChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
@@ -1357,9 +1375,11 @@ type SubmitChangesRequest struct {
 	// Sets ChangeRequest.allow_shrink, which 673dc45 refuses, whereas it ignores this field.
 	AllowShrink bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
 	// Sets ChangeRequest.import_hash in the same way.
-	ImportHash    uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImportHash uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
+	// With import_hash: as in CreateUploadRequest. It is recorded even if the change is refused.
+	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SubmitChangesRequest) Reset() {
@@ -1430,6 +1450,13 @@ func (x *SubmitChangesRequest) GetAllowShrink() bool {
 func (x *SubmitChangesRequest) GetImportHash() uint64 {
 	if x != nil {
 		return x.ImportHash
+	}
+	return 0
+}
+
+func (x *SubmitChangesRequest) GetElapsedMicroseconds() int64 {
+	if x != nil {
+		return x.ElapsedMicroseconds
 	}
 	return 0
 }
@@ -4447,16 +4474,19 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
 	"generation\"\x18\n" +
-	"\x16CompleteUploadResponse\"\xbf\x01\n" +
+	"\x16CompleteUploadResponse\"\x93\x02\n" +
 	"\x13SubmitChangeRequest\x124\n" +
 	"\x06change\x18\x01 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x06change\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
 	"\acall_id\x18\x03 \x01(\tR\x06callId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
-	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\"E\n" +
+	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12\x1f\n" +
+	"\vimport_hash\x18\x06 \x01(\x06R\n" +
+	"importHash\x121\n" +
+	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\"E\n" +
 	"\x14SubmitChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xe3\x01\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x96\x02\n" +
 	"\x14SubmitChangesRequest\x126\n" +
 	"\achanges\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\achanges\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
@@ -4465,7 +4495,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
 	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12\x1f\n" +
 	"\vimport_hash\x18\x06 \x01(\x06R\n" +
-	"importHash\"N\n" +
+	"importHash\x121\n" +
+	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\"N\n" +
 	"\x15SubmitChangesResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.chunksched.v1.SubmitResultR\aresults\"S\n" +
 	"\fSubmitResult\x12-\n" +

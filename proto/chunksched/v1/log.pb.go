@@ -568,8 +568,10 @@ type Call struct {
 	PreviousCall uint64 `protobuf:"fixed64,5,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	// If the cluster has had no change yet, its change IDs start above this one.
 	ChangeIdOffset uint64 `protobuf:"varint,6,opt,name=change_id_offset,json=changeIdOffset,proto3" json:"change_id_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set for a submission with elapsed_microseconds.
+	Beginning     *HistoryPosition `protobuf:"bytes,7,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -642,6 +644,13 @@ func (x *Call) GetChangeIdOffset() uint64 {
 		return x.ChangeIdOffset
 	}
 	return 0
+}
+
+func (x *Call) GetBeginning() *HistoryPosition {
+	if x != nil {
+		return x.Beginning
+	}
+	return nil
 }
 
 // CallOutcome is the result of a call, or of one of its change requests.
@@ -2072,7 +2081,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x121\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03B\x04\x88\xb5\x18\x02R\x10unixMilliseconds\x12-\n" +
 	"\x04call\x18\x14 \x01(\v2\x13.chunksched.v1.CallB\x04\x88\xb5\x18\x03R\x04callB\t\n" +
-	"\acommand\"\xce\x01\n" +
+	"\acommand\"\x8c\x02\n" +
 	"\x04Call\x12\x1f\n" +
 	"\vreceipt_key\x18\x01 \x01(\fR\n" +
 	"receiptKey\x12!\n" +
@@ -2081,7 +2090,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12#\n" +
 	"\rprevious_call\x18\x05 \x01(\x06R\fpreviousCall\x12(\n" +
-	"\x10change_id_offset\x18\x06 \x01(\x04R\x0echangeIdOffset\"^\n" +
+	"\x10change_id_offset\x18\x06 \x01(\x04R\x0echangeIdOffset\x12<\n" +
+	"\tbeginning\x18\a \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"^\n" +
 	"\vCallOutcome\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12\x18\n" +
@@ -2270,11 +2280,11 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(*CommittedSubmission)(nil),   // 22: chunksched.v1.CommittedSubmission
 	(*Dataset)(nil),               // 23: chunksched.v1.Dataset
 	(*Settings)(nil),              // 24: chunksched.v1.Settings
-	(*BatchID)(nil),               // 25: chunksched.v1.BatchID
-	(*LeaderTimers)(nil),          // 26: chunksched.v1.LeaderTimers
-	(*ChangeRequest)(nil),         // 27: chunksched.v1.ChangeRequest
-	(*KeyRange)(nil),              // 28: chunksched.v1.KeyRange
-	(*HistoryPosition)(nil),       // 29: chunksched.v1.HistoryPosition
+	(*HistoryPosition)(nil),       // 25: chunksched.v1.HistoryPosition
+	(*BatchID)(nil),               // 26: chunksched.v1.BatchID
+	(*LeaderTimers)(nil),          // 27: chunksched.v1.LeaderTimers
+	(*ChangeRequest)(nil),         // 28: chunksched.v1.ChangeRequest
+	(*KeyRange)(nil),              // 29: chunksched.v1.KeyRange
 	(Reason)(0),                   // 30: chunksched.v1.Reason
 	(Liveness)(0),                 // 31: chunksched.v1.Liveness
 	(ChunkFormat)(0),              // 32: chunksched.v1.ChunkFormat
@@ -2302,36 +2312,37 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	6,  // 15: chunksched.v1.Command.forget_uploads:type_name -> chunksched.v1.NameList
 	3,  // 16: chunksched.v1.Command.record_outcome:type_name -> chunksched.v1.CallOutcome
 	2,  // 17: chunksched.v1.Command.call:type_name -> chunksched.v1.Call
-	24, // 18: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	25, // 19: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
-	6,  // 20: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
-	26, // 21: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
-	27, // 22: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
-	3,  // 23: chunksched.v1.SubmitChanges.refusals:type_name -> chunksched.v1.CallOutcome
-	27, // 24: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
-	11, // 25: chunksched.v1.RegisterUpload.target:type_name -> chunksched.v1.UploadTarget
-	28, // 26: chunksched.v1.UploadTarget.keys:type_name -> chunksched.v1.KeyRange
-	28, // 27: chunksched.v1.UploadTarget.replace:type_name -> chunksched.v1.KeyRange
-	29, // 28: chunksched.v1.UploadTarget.beginning:type_name -> chunksched.v1.HistoryPosition
-	18, // 29: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 30: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	30, // 31: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	31, // 32: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	19, // 33: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	32, // 34: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	33, // 35: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	34, // 36: chunksched.v1.Operation.former_state:type_name -> chunksched.v1.ReplicaState
-	35, // 37: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	22, // 38: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	36, // 39: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	3,  // 40: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 41: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	21, // 42: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	42, // [42:43] is the sub-list for method output_type
-	41, // [41:42] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 18: chunksched.v1.Call.beginning:type_name -> chunksched.v1.HistoryPosition
+	24, // 19: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	26, // 20: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
+	6,  // 21: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
+	27, // 22: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
+	28, // 23: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
+	3,  // 24: chunksched.v1.SubmitChanges.refusals:type_name -> chunksched.v1.CallOutcome
+	28, // 25: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
+	11, // 26: chunksched.v1.RegisterUpload.target:type_name -> chunksched.v1.UploadTarget
+	29, // 27: chunksched.v1.UploadTarget.keys:type_name -> chunksched.v1.KeyRange
+	29, // 28: chunksched.v1.UploadTarget.replace:type_name -> chunksched.v1.KeyRange
+	25, // 29: chunksched.v1.UploadTarget.beginning:type_name -> chunksched.v1.HistoryPosition
+	18, // 30: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 31: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	30, // 32: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	31, // 33: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	19, // 34: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	32, // 35: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	33, // 36: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	34, // 37: chunksched.v1.Operation.former_state:type_name -> chunksched.v1.ReplicaState
+	35, // 38: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	22, // 39: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	36, // 40: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	3,  // 41: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 42: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	21, // 43: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	43, // [43:44] is the sub-list for method output_type
+	42, // [42:43] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }

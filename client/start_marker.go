@@ -15,10 +15,10 @@ import (
 // markerTimeout is how long the hashing for a marker continues after the context of Put has ended.
 const markerTimeout = 500 * time.Millisecond
 
-// putMarker is a file beside the credentials. It stores the beginning of a put until a scheduler
+// startMarker is a file beside the credentials. It stores the beginning of a put or submission until a scheduler
 // has recorded it, so that a rerun has the date of a first run that reached no scheduler.
-// A read-only directory does not fail Put.
-type putMarker struct {
+// A read-only directory fails no call.
+type startMarker struct {
 	hashing     sync.WaitGroup
 	stopHashing context.CancelFunc
 	// The other fields are valid after hashing. path is empty if there is no file.
@@ -28,9 +28,9 @@ type putMarker struct {
 }
 
 // openPutMarker hashes in the background, because the put's own hashing needs an answer of a scheduler.
-func (c *Client) openPutMarker(ctx context.Context, dataset string, object Object, options PutOptions) *putMarker {
+func (c *Client) openPutMarker(ctx context.Context, dataset string, object Object, options PutOptions) *startMarker {
 	hashContext, stopHashing := context.WithCancel(context.WithoutCancel(ctx))
-	marker := &putMarker{startedAt: options.StartedAt, stopHashing: stopHashing}
+	marker := &startMarker{startedAt: options.StartedAt, stopHashing: stopHashing}
 	if marker.startedAt.IsZero() {
 		marker.startedAt = time.Now()
 	}
@@ -47,7 +47,22 @@ func (c *Client) openPutMarker(ctx context.Context, dataset string, object Objec
 	return marker
 }
 
-func (m *putMarker) openFile(path string) {
+// openSubmissionMarker takes the result of hashChunks.
+func (c *Client) openSubmissionMarker(dataset string, importHash uint64, options ChangeOptions) *startMarker {
+	marker := &startMarker{startedAt: time.Now(), stopHashing: func() {}}
+	// Put sets newObjects, and has its own marker.
+	if c.config.credentialsDirectory != "" && !options.DryRun && !options.newObjects {
+		marker.openFile(filepath.Join(c.config.credentialsDirectory, fmt.Sprintf("change-%s_%016x", url.PathEscape(dataset), importHash)))
+	}
+	return marker
+}
+
+// getElapsedMicroseconds is positive. It also reads the wall clock, because the monotonic one stops while the machine is suspended.
+func getElapsedMicroseconds(startedAt time.Time) int64 {
+	return max(time.Since(startedAt), time.Since(startedAt.Round(0)), time.Microsecond).Microseconds()
+}
+
+func (m *startMarker) openFile(path string) {
 	text, _ := os.ReadFile(path)
 	firstStart, err := time.Parse(time.RFC3339Nano, string(text))
 	if m.path, m.isRerun = path, err == nil && firstStart.Before(m.startedAt); m.isRerun {
@@ -57,13 +72,13 @@ func (m *putMarker) openFile(path string) {
 	}
 }
 
-func (m *putMarker) getStartTime() time.Time {
+func (m *startMarker) getStartTime() time.Time {
 	m.hashing.Wait()
 	return m.startedAt
 }
 
-// recordOutcome keeps the file after a transient failure. A refused put is no first run.
-func (m *putMarker) recordOutcome(ctx context.Context, err error) {
+// recordOutcome keeps the file after a transient failure. A refused call is no first run.
+func (m *startMarker) recordOutcome(ctx context.Context, err error) {
 	defer m.stopHashing()
 	isTransient := err != nil && (ctx.Err() != nil || errors.Is(err, ErrUnavailable) || isCredentialsRefusal(err))
 	if !isTransient {
@@ -74,7 +89,7 @@ func (m *putMarker) recordOutcome(ctx context.Context, err error) {
 	}
 }
 
-func (m *putMarker) removeFile() {
+func (m *startMarker) removeFile() {
 	if m.path != "" {
 		_ = os.Remove(m.path) // A scheduler keeps only the first beginning, so a remaining file has no effect.
 	}
