@@ -26,12 +26,12 @@ func TestPutRepairsTheObjectThatARestoreWaitsFor(t *testing.T) {
 	waitUntil(t, "the restore waits for the object", func() bool {
 		return strings.Contains(w.runCommand("status"), "an object is missing or wrong")
 	})
-	_, stderr, err := w.tryCommand("chunk put events original.jsonl --range 0:100")
-	require.NoError(t, err, "the put was refused: %s", stderr)
-	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
-	waitUntil(t, "the gateway serves the repaired chunk", func() bool {
-		rows, _, err := w.tryCommand("query events")
-		return err == nil && rows == string(content)
-	})
+	w.runCommand("pause downloads")
+	repair := runJSONCommand[changeStatus](w, "chunk put events original.jsonl --range 0:100")
+	require.Contains(t, w.runFailingCommand("change status %d --wait --timeout 5s", repair.ID), "which not every gateway serves yet")
+	w.runCommand("resume downloads")
+	w.runCommand("change status %d --wait", repair.ID)
+	require.False(t, w.getStatus().Restoring)
+	require.Equal(t, string(content), w.runCommand("query events"))
 	require.Equal(t, []string{worker.Name}, w.listHolders())
 }

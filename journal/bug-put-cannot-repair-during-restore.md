@@ -8,6 +8,8 @@
 
 **Fix.** A restore admits a change that only stores again chunks with a wrong object and no listed copy. It enters the catalog at once, with the former root and format. No gateway gets a snapshot before the restore ends, and that waits for the new version's placement.
 
+At first `--wait` then returned during the restore, because every gateway counted as lagging. A change is now served only after the restore, and the gateways' lag counts from its end.
+
 **Cost.** It needs an administrator's credentials, because publishers may have been revoked after the backup.
 
 **Tests.** `TestPutRepairsTheObjectThatARestoreWaitsFor`, `TestRestoreAdmitsOnlyTheRepairOfAWrongObject`.

@@ -90,10 +90,14 @@ func (l *leader) isGatewayLagging(tracker *gatewayTracker, now time.Duration) bo
 }
 
 // getServedNumber returns the lowest number among the gateways that are not lagging.
+// Gateways get no snapshot during a restore, so their lag counts from its end.
 func (l *leader) getServedNumber(now time.Duration) uint64 {
+	if l.state.IsRestoring() {
+		return 0
+	}
 	served := l.state.Number()
 	l.gateways.byName.Scan(func(_ string, tracker *gatewayTracker) bool {
-		if tracker.applied < served && !l.isGatewayLagging(tracker, now) {
+		if tracker.applied < served && (now < l.restore.gatewayDeadline || !l.isGatewayLagging(tracker, now)) {
 			served = tracker.applied
 		}
 		return true

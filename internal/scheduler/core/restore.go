@@ -31,6 +31,8 @@ const (
 type restoreProgress struct {
 	// duration is the time until measuredAt in which the fleet could send inventories.
 	duration, measuredAt time.Duration
+	// gatewayDeadline is when gateways have had the time to get the first snapshot.
+	gatewayDeadline time.Duration
 	// foreignNumber is the highest reported number that this history never reached.
 	foreignNumber uint64
 	// firstEpoch is the epoch at the start of the term.
@@ -113,6 +115,7 @@ func (l *leader) advanceRestore(step *planner.Step) {
 		l.restore.duration, l.restore.placement, l.restore.revocations = 0, restoredPlacement{}, nil
 		return
 	}
+	l.restore.gatewayDeadline = step.Now + l.settings.SilenceTimeout()
 	if !step.MassFailure {
 		l.restore.duration += min(step.Now-l.restore.measuredAt, l.settings.Cycle)
 	}
