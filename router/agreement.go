@@ -25,7 +25,7 @@ const (
 )
 
 // agreementStream returns the blocks of an engine's answer on which two operators agree.
-// It asks a further operator whenever those asked so far fail, differ or are slow.
+// It asks a further operator whenever those asked so far fail, differ or are slow, and then those that have failed.
 type agreementStream struct {
 	query  *Query
 	chunk  *Chunk
@@ -33,7 +33,8 @@ type agreementStream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	askedOperators []string
+	// requests has the latest request to each operator.
+	requests map[string]operatorRequest
 	// timeouts runs across blocks, so that a voter cannot evade it by sending each just in time.
 	timeouts *time.Ticker
 	// A voter is the goroutine that reads one operator's answer. votingOperators are those
@@ -41,14 +42,27 @@ type agreementStream struct {
 	voters          sync.WaitGroup
 	votingOperators []string
 	votes           chan vote
-	// failures are the errors of voters, and dissenters the workers whose answers lacked a quorum.
-	failures   []error
+	// failures are those of the latest requests, the oldest first, and dissenters the workers whose answers lacked a quorum.
+	failures   []voterFailure
 	dissenters []string
 
 	// accepted is the latest block with a quorum. Read consumes its data.
 	accepted    vote
 	firstWorker string
 	err         error
+}
+
+type operatorRequest struct {
+	// acceptedNumber is that of the accepted block at the time of the request.
+	acceptedNumber int
+	// isRepeat means that the previous request had the same acceptedNumber.
+	isRepeat bool
+}
+
+type voterFailure struct {
+	operator string
+	err      error
+	failedAt time.Time
 }
 
 // blockID identifies an answer up to and including one block.
@@ -72,7 +86,7 @@ type vote struct {
 
 // openAgreement returns once the first block has a quorum.
 func (q *Query) openAgreement(ctx context.Context, chunk *Chunk, target readTarget) (*Reader, error) {
-	s := &agreementStream{query: q, chunk: chunk, target: target, votes: make(chan vote)}
+	s := &agreementStream{query: q, chunk: chunk, target: target, votes: make(chan vote), requests: map[string]operatorRequest{}}
 	if operatorCount := len(s.listUnaskedOperators()); operatorCount < agreementQuorum {
 		return nil, fmt.Errorf("%w: version %d has replicas at only %d known operators; %s", ErrNoAgreement, chunk.Version, operatorCount, skipAgreementAdvice)
 	}
@@ -139,7 +153,7 @@ func (s *agreementStream) acceptNextBlock() error {
 				return next.err
 			case next.err != nil:
 				s.removeVoter(next.operator)
-				s.failures = append(s.failures, next.err)
+				s.failures = append(s.failures, voterFailure{operator: next.operator, err: next.err, failedAt: time.Now()})
 			case next.id.number <= s.accepted.id.number && !next.id.isLast:
 				// The voter has started late, or is slow.
 				next.proceed <- struct{}{}
@@ -181,7 +195,7 @@ func (s *agreementStream) rankReplicas() []*Worker {
 
 func (s *agreementStream) listUnaskedOperators() (operators []string) {
 	for _, worker := range s.rankReplicas() {
-		if worker.Operator != "" && !slices.Contains(s.askedOperators, worker.Operator) && !slices.Contains(operators, worker.Operator) {
+		if _, wasAsked := s.requests[worker.Operator]; worker.Operator != "" && !wasAsked && !slices.Contains(operators, worker.Operator) {
 			operators = append(operators, worker.Operator)
 		}
 	}
@@ -212,10 +226,11 @@ func (s *agreementStream) newError(unmatched []vote) error {
 		s.dissenters = append(s.dissenters, dissent.worker.Name)
 	}
 	var failureDetails []string
-	for _, err := range s.failures {
-		failureDetails = append(failureDetails, err.Error())
+	var causes []error
+	for _, entry := range s.failures {
+		failureDetails, causes = append(failureDetails, entry.err.Error()), append(causes, entry.err)
 	}
-	cause := chooseCause(s.failures)
+	cause := chooseCause(causes)
 	isTransient := errors.Is(cause, ErrOverloaded) || errors.Is(cause, ErrReplaced) || errors.Is(cause, ErrUnavailable)
 	if len(s.dissenters) > 0 {
 		failureDetails = append(failureDetails, skipAgreementAdvice)
@@ -227,15 +242,37 @@ func (s *agreementStream) newError(unmatched []vote) error {
 		ErrNoAgreement, s.chunk.Version, strings.Join(s.dissenters, ", "), strings.Join(failureDetails, "; "))
 }
 
-// startVoter returns false if every operator has been asked.
-func (s *agreementStream) startVoter() bool {
-	operators := s.listUnaskedOperators()
-	if len(operators) == 0 {
+// canRetry allows an operator two requests for each accepted block. The second
+// is for a worker that has returned while the other engines were computing.
+func (s *agreementStream) canRetry(entry voterFailure) bool {
+	request := s.requests[entry.operator]
+	switch {
+	case errors.Is(entry.err, ErrRejected) || errors.Is(entry.err, ErrNoEngine) || errors.Is(entry.err, ErrReplaced):
+		return false
+	case s.accepted.id.number > request.acceptedNumber:
+		return true
+	case request.isRepeat || errors.Is(entry.err, ErrOverloaded) || time.Since(entry.failedAt) < s.query.snapshot.Settings().SilenceTimeout():
 		return false
 	}
+	return slices.ContainsFunc(s.rankReplicas(), func(worker *Worker) bool {
+		return worker.Operator == entry.operator && worker.Liveness == pb.Liveness_LIVENESS_ALIVE
+	})
+}
+
+// startVoter returns false if no operator is left to ask.
+func (s *agreementStream) startVoter() bool {
 	target := s.target
-	target.operator = operators[0]
-	s.askedOperators, s.votingOperators = append(s.askedOperators, target.operator), append(s.votingOperators, target.operator)
+	if operators := s.listUnaskedOperators(); len(operators) > 0 {
+		target.operator = operators[0]
+	} else if index := slices.IndexFunc(s.failures, s.canRetry); index >= 0 {
+		target.operator = s.failures[index].operator
+		s.failures = slices.Delete(s.failures, index, index+1)
+	} else {
+		return false
+	}
+	previous, wasAsked := s.requests[target.operator]
+	s.requests[target.operator] = operatorRequest{acceptedNumber: s.accepted.id.number, isRepeat: wasAsked && previous.acceptedNumber == s.accepted.id.number}
+	s.votingOperators = append(s.votingOperators, target.operator)
 	s.voters.Go(func() { s.runVoter(target) })
 	return true
 }

@@ -1,8 +1,10 @@
 package router_test
 
 import (
+	"bytes"
 	"context"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -98,4 +100,52 @@ func TestAgreementWaitsForSuspectWorkersThatResume(t *testing.T) {
 	r.setWorkerFaults(pause, pause)
 	_, err := r.runEngine(true)
 	require.NoError(t, err)
+}
+
+// setFaultSequences gives each worker the faults at its index, one for each read, and then none.
+func (r *testRouter) setFaultSequences(sequences ...[]fakecluster.Fault) {
+	var mutex sync.Mutex
+	r.cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) (fault fakecluster.Fault) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for index, sequence := range sequences {
+			if r.cluster.Workers[index] == worker && len(sequence) > 0 {
+				fault, sequences[index] = sequence[0], sequence[1:]
+			}
+		}
+		return fault
+	})
+}
+
+func TestEngineAnswerOutlastsOneFailureOfEachHolder(t *testing.T) {
+	for name, requireAgreement := range map[string]bool{"agreement": true, "one engine": false} {
+		t.Run(name, func(t *testing.T) {
+			r := startRouter(t, map[string]string{"heartbeat_interval": "2s"}, router.Config{})
+			r.setFaultSequences([]fakecluster.Fault{{BreakAfter: 40000}}, []fakecluster.Fault{{BreakAfter: 70000}}, []fakecluster.Fault{{BreakAfter: 99000}})
+			answer, err := r.runEngine(requireAgreement)
+			require.NoError(t, err)
+			assert.True(t, bytes.Equal(expectedEngineAnswer, answer))
+		})
+	}
+}
+
+func TestAgreementAsksAReturnedOperatorBeforeTheFirstBlock(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "200ms"}, router.Config{})
+	absence := fakecluster.Fault{Status: http.StatusNotFound}
+	lateFailure := fakecluster.Fault{Delay: 4 * r.cluster.Snapshot().Settings().SilenceTimeout(), Status: http.StatusBadGateway}
+	r.setFaultSequences([]fakecluster.Fault{absence}, []fakecluster.Fault{lateFailure, absence})
+	_, err := r.runEngine(true)
+	require.NoError(t, err)
+}
+
+func TestRetriedOperatorDoesNotAgreeWithItself(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "2s"}, router.Config{})
+	breakage := fakecluster.Fault{BreakAfter: 40000}
+	r.setWorkerFaults(fakecluster.Fault{Alter: flipByte(50000), BreakAfter: 70000}, breakage, breakage)
+	answer, err := r.runEngine(true)
+	require.ErrorIs(t, err, router.ErrNoAgreement)
+	assert.True(t, bytes.HasPrefix(expectedEngineAnswer, answer))
+	for _, worker := range r.cluster.Workers {
+		assert.LessOrEqual(t, worker.ReadCount.Load(), int64(2))
+	}
 }

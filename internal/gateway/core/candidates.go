@@ -21,7 +21,7 @@ const (
 	candidatePending
 	// candidateFailed may succeed in a later round.
 	candidateFailed
-	// candidateExcluded cannot serve the version.
+	// candidateExcluded cannot serve the version, until expireExclusion.
 	candidateExcluded
 )
 
@@ -39,6 +39,23 @@ type candidate struct {
 	failure Outcome
 	// wasBusy means that the failure ended a transfer while the worker was completing others.
 	wasBusy bool
+	// isUnlisted means that the newest snapshot does not list the worker for the version.
+	isUnlisted bool
+}
+
+// expireExclusion admits the candidate to the next round, unless it has sent an invalid proof.
+func (c *candidate) expireExclusion() {
+	if c.state == candidateExcluded && c.failure != InvalidProof {
+		c.state = candidateFailed
+	}
+}
+
+// expireExclusions follows progress, which bounds the repeated attempts. A read can outlast
+// a worker's restart, or the repair of its copy.
+func (r *Read) expireExclusions() {
+	for index := range r.candidates {
+		r.candidates[index].expireExclusion()
+	}
 }
 
 // refreshCandidates adds the version's replicas in the pinned and the newest
@@ -56,6 +73,7 @@ func (r *Read) refreshCandidates() {
 	if newest != r.request.Snapshot {
 		if chunk := newest.Version(r.request.Chunk.Version); chunk != nil {
 			r.addCandidates(newest, chunk)
+			r.updateListings(chunk)
 		}
 		for index := range r.candidates {
 			entry := &r.candidates[index]
@@ -68,6 +86,18 @@ func (r *Read) refreshCandidates() {
 		if entry := &r.candidates[index]; entry.state != candidatePending && newest.IsRevoked(entry.worker.Name) {
 			entry.state = candidateExcluded
 		}
+	}
+}
+
+// updateListings ends the exclusion of each worker that chunk lists again.
+func (r *Read) updateListings(chunk *snapshot.Chunk) {
+	for index := range r.candidates {
+		entry := &r.candidates[index]
+		isListed := slices.Contains(chunk.Replicas, entry.worker.ID)
+		if isListed && entry.isUnlisted {
+			entry.expireExclusion()
+		}
+		entry.isUnlisted = !isListed
 	}
 }
 

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestBudgetLimitsEarlyRoundsButNoFailover(t *testing.T) {
@@ -131,4 +133,44 @@ func TestUnprovenReplicaWaitsForTheRetriesOfProvenOnes(t *testing.T) {
 		}
 		assert.Equal(t, test.expected, actual, "outcome %d for %s", test.outcome, test.outageDuration)
 	}
+}
+
+// runWithOnlyWorker finishes the read while every worker but id is unreachable.
+func (h *readHarness) runWithOnlyWorker(id uint32) {
+	h.runToEnd(func(attempt recordedAttempt) reply {
+		if attempt.worker.ID == id {
+			return reply{}
+		}
+		return reply{outcome: gatewaycore.Unreachable}
+	})
+}
+
+func TestProgressEndsEveryExclusionButThatOfAForger(t *testing.T) {
+	for outcome, expectedErr := range map[gatewaycore.Outcome]error{gatewaycore.Missing: nil, gatewaycore.Rejected: nil, gatewaycore.InvalidProof: gatewaycore.ErrNoReplica} {
+		fleet := buildFleet(t, 3, 1)
+		read := startRead(gatewaycore.NewSelector(fleet, ""), fleet, 0, 0)
+		read.finishLast(outcome)
+		read.finishLast(gatewaycore.Succeeded)
+		read.FailTransfer(gatewaycore.Broken, true, read.now)
+		read.runWithOnlyWorker(read.attempts[0].worker.ID)
+		assert.ErrorIs(t, read.err, expectedErr, "outcome %d", outcome)
+	}
+}
+
+func TestWaitingReadUsesAnExcludedWorkerThatIsListedAgain(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	selector := gatewaycore.NewSelector(fleet, "")
+	read := startRead(selector, fleet, 0, 0)
+	read.finishLast(gatewaycore.Missing)
+	read.finishLast(gatewaycore.Unreachable)
+	read.finishLast(gatewaycore.Unreachable)
+	ids := read.listWorkerIDs()
+	for _, replicas := range [][]uint32{ids[1:], ids} {
+		chunk := &pb.RoutingChunk{Version: 1, Dataset: "events", End: 1, Replicas: slices.Sorted(slices.Values(replicas)), VisibleFrom: 1}
+		fleet, _ = advanceSnapshot(t, fleet, &pb.SnapshotDelta{Chunks: []*pb.RoutingChunk{chunk}})
+		selector.SetSnapshot(fleet)
+		read.ObserveSnapshot(read.now)
+	}
+	read.runWithOnlyWorker(ids[0])
+	assert.NoError(t, read.err)
 }

@@ -11,7 +11,11 @@ const maxStallDoublings = 3
 
 // StartTransfer records that the driver starts to read the winner's answer, which may
 // have waited behind a query's earlier chunks. A driver without read-ahead need not call it.
-func (r *Read) StartTransfer(now time.Duration) { r.discountTransfer(now) }
+func (r *Read) StartTransfer(now time.Duration) {
+	if waitTime := r.discountTransfer(now); waitTime >= r.selector.getHeartbeatInterval() {
+		r.expireExclusions()
+	}
+}
 
 // discountTransfer excludes the time for which the read has had a winner from the timeout of
 // the retries: a worker that stalls must not use up the retries of the others.
@@ -32,12 +36,17 @@ func (r *Read) FailTransfer(outcome Outcome, progressed bool, now time.Duration)
 	winner.stalledTime += r.discountTransfer(now)
 	if progressed {
 		r.restartRetryPeriod()
+		r.expireExclusions()
 		winner.stalledTime = 0
 	} else {
 		// A header alone must not draw the read away from a working transfer again.
 		winner.throughput = 1
 	}
 	r.recordFailure(winner, outcome, 0, now)
+	if progressed && r.request.Operator == "" {
+		// The read of one operator fails at once instead, so that its driver can ask another.
+		winner.expireExclusion()
+	}
 	winner.wasBusy = r.selector.hasRecentCompletion(winner.worker.ID, now)
 	if winner.stalledTime >= retryHeartbeats*r.selector.getHeartbeatInterval() {
 		winner.state = candidateExcluded
