@@ -20,11 +20,11 @@ const backupWindowSize = 256 << 10
 // workerapi.MinPreemptedStall is for the caller to drain the socket buffers.
 const maxUnreadTime = workerapi.MinPreemptedStall / 4
 
-// The limits of bufferRemainder. maxAnswerMemory is for all queries of a Router.
+// The limits of bufferRemainder. maxBufferedAnswerSize exceeds the socket buffers of an unread connection.
+// maxAnswerMemory is for all queries of a Router.
 const (
 	maxBufferedAnswerSize = 16 << 20
 	maxAnswerMemory       = 128 << 20
-	bufferingTimeout      = workerapi.MinPreemptedStall / 2
 )
 
 // engineStream reads an engine's answer. A silent or trickling engine may be computing, and another may
@@ -81,6 +81,11 @@ func (s *engineStream) closeStream() {
 	s.closeWindow()
 	s.primary.closeStream()
 	s.cancelPrimary()
+	s.releaseBuffer()
+}
+
+func (s *engineStream) releaseBuffer() {
+	s.unread = nil
 	if s.reservedBytes > 0 {
 		s.primary.query.router.answerMemory.Release(s.reservedBytes)
 		s.reservedBytes = 0
@@ -88,8 +93,8 @@ func (s *engineStream) closeStream() {
 }
 
 // reopenLongAnswer precedes the first byte of an answer that has waited unread. Its worker may have aborted
-// it behind the bytes in the socket buffers, which no engine need repeat. The answer is kept only if it ends
-// within the limits of bufferRemainder, or arrives so slowly that it cannot have filled those buffers.
+// it behind the bytes in the socket buffers, which no engine need repeat. The answer is kept only if it ends,
+// continues beyond those buffers, or arrives so slowly that it cannot have filled them.
 func (s *engineStream) reopenLongAnswer() {
 	start, startedAt := s.primary.clonePosition(), time.Now()
 	data := make([]byte, backupWindowSize)
@@ -119,16 +124,16 @@ func (s *engineStream) reopenLongAnswer() {
 	*s = *reopened
 }
 
-// bufferRemainder appends the rest of the answer to data. It returns nil if the answer breaks or
-// exceeds a limit, after which the stream must be closed.
+// bufferRemainder appends to data all that the socket buffers can have held. It returns nil if the answer
+// breaks or no memory is free, after which the stream must be closed.
 func (s *engineStream) bufferRemainder(data []byte) []byte {
-	deadline := time.Now().Add(bufferingTimeout)
-	defer time.AfterFunc(bufferingTimeout, s.cancelPrimary).Stop()
+	deadline := time.Now().Add(s.primary.query.snapshot.Settings().AttemptTimeout())
 	s.primary.isResumeDisabled = true
-	for time.Now().Before(deadline) {
+	defer func() { s.primary.isResumeDisabled = false }()
+	for len(data) < maxBufferedAnswerSize && time.Now().Before(deadline) {
 		size := len(data)
 		if size == cap(data) {
-			if size >= maxBufferedAnswerSize || !s.primary.query.router.answerMemory.TryAcquire(int64(size)) {
+			if !s.primary.query.router.answerMemory.TryAcquire(int64(size)) {
 				return nil
 			}
 			s.reservedBytes += int64(size)
@@ -143,7 +148,7 @@ func (s *engineStream) bufferRemainder(data []byte) []byte {
 			return nil
 		}
 	}
-	return nil
+	return data
 }
 
 func (s *engineStream) Read(buffer []byte) (int, error) {
@@ -155,6 +160,9 @@ func (s *engineStream) Read(buffer []byte) (int, error) {
 	if len(s.unread) > 0 {
 		byteCount := copy(buffer, s.unread)
 		s.unread = s.unread[byteCount:]
+		if len(s.unread) == 0 {
+			s.releaseBuffer()
+		}
 		return byteCount, nil
 	}
 	if s.primary.offset == 0 || s.primary.err != nil {

@@ -153,13 +153,17 @@ func TestLongEngineAnswerIsRequestedAgainAfterWaitingUnread(t *testing.T) {
 }
 
 // requireOneEngineCall reads an intact answer of size bytes after it has waited unread.
-func requireOneEngineCall(t *testing.T, size int) {
+func requireOneEngineCall(t *testing.T, size int, trickleInterval time.Duration, isMemoryExhausted bool) {
 	r := startRouter(t, map[string]string{"heartbeat_interval": "10s", "repair_delay": "10m"}, router.Config{})
+	releaseMemory := func() {}
+	if isMemoryExhausted {
+		releaseMemory = r.ExhaustAnswerMemory()
+	}
 	expected := bytes.Repeat([]byte("0123456789"), size/10)
 	var requestCount atomic.Int64
 	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
 		requestCount.Add(1)
-		return fakecluster.Fault{Alter: func([]byte) []byte { return expected }}
+		return fakecluster.Fault{Alter: func([]byte) []byte { return expected }, TrickleInterval: trickleInterval, TrickleSize: 64 << 10}
 	})
 	query, chunk := r.pinNewest()
 	reader, err := query.OpenEngine(t.Context(), chunk, 0, 1, router.EngineRequest{SkipAgreement: true})
@@ -167,15 +171,24 @@ func requireOneEngineCall(t *testing.T, size int) {
 	answer, err := readAll(reader, err)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, answer))
+	releaseMemory()
 	require.True(t, r.IsAnswerMemoryFree())
 	require.EqualValues(t, 1, requestCount.Load(), "the answer was computed again")
 }
 
 func TestIntactEngineAnswerIsKeptAfterWaitingUnread(t *testing.T) {
-	requireOneEngineCall(t, 600_000)
+	requireOneEngineCall(t, 600_000, 0, false)
 }
 
 func TestEngineAnswerAboveTheBufferLimitIsComputedOnce(t *testing.T) {
+	requireOneEngineCall(t, 17<<20, 0, false)
+}
+
+func TestSlowEngineAnswerIsComputedOnce(t *testing.T) {
+	requireOneEngineCall(t, 2<<20, 100*time.Millisecond, false)
+}
+
+func TestEngineAnswerIsComputedOnceWithoutFreeBuffers(t *testing.T) {
 	testenv.ExpectFailure(t, "the answer was computed again")
-	requireOneEngineCall(t, 17<<20)
+	requireOneEngineCall(t, 600_000, 0, true)
 }

@@ -21,3 +21,9 @@ func (r *Router) IsAnswerMemoryFree() bool {
 	r.answerMemory.Release(maxAnswerMemory)
 	return true
 }
+
+// ExhaustAnswerMemory reserves all memory for buffered engine answers until release is called.
+func (r *Router) ExhaustAnswerMemory() (release func()) {
+	r.answerMemory.TryAcquire(maxAnswerMemory)
+	return func() { r.answerMemory.Release(maxAnswerMemory) }
+}

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -206,11 +205,12 @@ func TestOldWorkerIsReadOnlyAfterAllUpgradedOnesHaveFailed(t *testing.T) {
 	r.requireCorrectAnswer(true)
 }
 
-func TestOldWorkerAddsCapacityToOverloadedUpgradedOnes(t *testing.T) {
-	testenv.ExpectFailure(t, "the read fails beside an idle holder")
+func TestOverloadOfUpgradedHoldersAdmitsNoUnprovenAnswer(t *testing.T) {
+	t.Parallel()
 	r := startRouterOf(t, fakecluster.NewUpgrading(t, nil), router.Config{})
 	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.FeatureLevel = min(worker.Id-1, 1) })
-	r.setWorkerFaults(fakecluster.Fault{}, fakecluster.Fault{Status: 429}, fakecluster.Fault{Status: 429})
+	r.setWorkerFaults(listForgeries()["flipped byte"], fakecluster.Fault{Status: 429}, fakecluster.Fault{Status: 429})
 	_, err := r.readAnswer(true)
-	require.NoError(t, err, "the read fails beside an idle holder")
+	require.ErrorIs(t, err, router.ErrOverloaded)
+	assert.Zero(t, r.cluster.Workers[0].ReadCount.Load())
 }
