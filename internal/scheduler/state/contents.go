@@ -139,6 +139,9 @@ func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
 		next = ObjectVerified
 	}
 	version.Object = next
+	if next == ObjectVerified && s.HasVersion3() && s.isCollected(version.URL) {
+		s.cancelCollection(version.URL)
+	}
 	if next == ObjectWrong && version.Phase == Pending {
 		s.failVersion(version,
 			fmt.Sprintf("chunk %d:%d: the object %s is missing, or has another size or SHA-256", version.Start, version.End, version.URL))

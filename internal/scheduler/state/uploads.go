@@ -55,7 +55,7 @@ func (s *State) FindUpload(contentURL string) string {
 	found, prefix := "", getObjectName(contentURL)+"."
 	s.uploads.Ascend(prefix, func(name string, entry upload) bool {
 		// The history that a restore discarded may have collected an upload of an earlier epoch.
-		isIntact := !entry.isCollected && (entry.epoch == nodeprotocol.GetEpoch(s.number) || entry.referenceCount > 0)
+		isIntact := !s.isCollected(entry.url) && (entry.epoch == nodeprotocol.GetEpoch(s.number) || entry.referenceCount > 0)
 		if isIntact && strings.HasPrefix(entry.url, contentURL+".") {
 			found = entry.url
 		}
@@ -89,6 +89,8 @@ func (s *State) addUploadReferences(version *Version, count int) {
 		if entry, found := s.uploads.Get(getObjectName(objectURL)); found {
 			entry.referenceCount += count
 			entry.usedAt, entry.awaitsSubmission = s.elapsed, entry.awaitsSubmission && count < 0
+			// Only a restore references a collected upload. Its deletion then needs a new collection.
+			entry.isCollected = entry.isCollected && !s.HasVersion3()
 			s.setUpload(entry)
 		}
 	}
@@ -168,6 +170,15 @@ func (s *State) markCollected(entry upload) {
 	entry.isCollected = true
 	s.setUpload(entry)
 	s.history.tombstones.Set(newUploadTombstone(entry.url))
+}
+
+// cancelCollection follows the verification of a restored version's object, whose DELETE has failed or been undone.
+func (s *State) cancelCollection(objectURL string) {
+	s.history.tombstones.Delete(newUploadTombstone(objectURL))
+	if entry, _ := s.uploads.Get(getObjectName(objectURL)); entry.isCollected {
+		entry.isCollected = false
+		s.setUpload(entry)
+	}
 }
 
 func (s *State) applyForgetUploads(urls []string) {

@@ -78,3 +78,37 @@ func TestRestoredPendingChangeAwaitsTheCheckOfItsObject(t *testing.T) {
 	require.NoError(t, err)
 	assert.NotEmpty(t, restored.ExplainUnverified(restored.PendingChange(change.ID).Adds[0]), "workers may still have copies to confirm")
 }
+
+func TestRestoredUploadOutlastsAnEarlierCollection(t *testing.T) {
+	for _, isVerified := range []bool{false, true} {
+		f := statetest.New(t, nil)
+		workers, chunk := f.AddWorkers(3, 100), f.NewChunk(0, 1, 1)
+		chunk.Url = registerUpload(f, "first")
+		change := f.Put(chunk)
+		f.Start(change)
+		f.Place(change.Adds[0], workers...)
+		require.True(t, f.TryPublish(change))
+		backup := encodeBackup(t, f.State)
+		deleteChunk := func() {
+			deletion, err := f.Submit(&pb.ChangeRequest{Dataset: statetest.DatasetName, Replace: []*pb.KeyRange{{End: 1}}})
+			require.NoError(t, err)
+			require.True(t, f.TryPublish(f.PendingChange(deletion.GetId())))
+			f.ExpiredNumber = f.Number()
+			f.RunCycle(&pb.Operation{Kind: state.OpExpireVersion, Version: 1})
+		}
+		deleteChunk()
+		require.True(t, tryCollect(f, chunk.GetUrl(), 0)) // The DELETE request fails.
+
+		restoreAt(f, backup, 0)
+		f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+		f.SetSetting("pause_deletions", "false")
+		if isVerified {
+			f.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: 1, ObjectState: state.ObjectVerified})
+		}
+		deleteChunk()
+		assert.False(t, tryCollect(f, chunk.GetUrl(), time.Hour), "the object was just visible")
+		assert.True(t, f.IsInheritedUpload(&pb.OriginObject{Url: chunk.GetUrl()}))
+		_, err := f.Submit(&pb.ChangeRequest{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{chunk}, Force: true})
+		assert.Equal(t, isVerified, err == nil, "a change may name the object only if it is known to exist: %v", err)
+	}
+}
