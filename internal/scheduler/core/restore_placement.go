@@ -56,12 +56,12 @@ func (l *leader) advancePlacement(step *planner.Step) bool {
 	}
 	if len(p.unplaced) == 0 && p.missingCount > 0 {
 		// A new leader inherits only missingCount and progressAt.
-		p.unplaced, p.downloadAt = l.listUnplacedVersions(), step.Now
+		p.unplaced, p.downloadAt = l.listVersionsBelowFloor(), step.Now
 		p.missingCount = max(p.missingCount, countMissingReplicas(p.unplaced))
 	}
 	if slices.ContainsFunc(p.unplaced, func(version *state.Version) bool { return version.Phase != state.Visible }) {
 		// The repair of an object has replaced its version.
-		p.unplaced, p.progressAt, p.downloadAt = l.listUnplacedVersions(), step.Now, step.Now
+		p.unplaced, p.progressAt, p.downloadAt = l.listVersionsBelowFloor(), step.Now, step.Now
 	}
 	p.unplaced = slices.DeleteFunc(p.unplaced, func(version *state.Version) bool {
 		return countListed(version) >= version.Floor() || l.isLossAccepted(version)
@@ -73,7 +73,7 @@ func (l *leader) advancePlacement(step *planner.Step) bool {
 	if l.state.Totals().Count[state.Assigned] > 0 {
 		p.downloadAt = step.Now
 	}
-	if p.needsDiscardedSpace = step.NeedsDiscardedSpace; p.needsDiscardedSpace {
+	if p.needsDiscardedSpace = step.NeedsDiscardedSpace; p.needsDiscardedSpace || l.settings.PauseDownloads {
 		p.progressAt, p.downloadAt = step.Now, step.Now
 	}
 	isStalled := step.Now-p.downloadAt > idleHeartbeats*l.settings.HeartbeatInterval+2*l.settings.Cycle || step.Now-p.progressAt > floorDelays*l.settings.RepairDelay
@@ -118,9 +118,13 @@ func countMissingReplicas(versions []*state.Version) (count int) {
 }
 
 // listUnplacedVersions omits a version that has at least half of its floor: its other holders are only absent.
-func (l *leader) listUnplacedVersions() (versions []*state.Version) {
+func (l *leader) listUnplacedVersions() []*state.Version {
+	return slices.DeleteFunc(l.listVersionsBelowFloor(), func(version *state.Version) bool { return 2*countListed(version) >= version.Floor() })
+}
+
+func (l *leader) listVersionsBelowFloor() (versions []*state.Version) {
 	for version := range l.state.UnsettledVersions() {
-		if version.Phase == state.Visible && 2*countListed(version) < version.Floor() && !l.isLossAccepted(version) {
+		if version.Phase == state.Visible && countListed(version) < version.Floor() && !l.isLossAccepted(version) {
 			versions = append(versions, version)
 		}
 	}
