@@ -148,3 +148,35 @@ func TestRestoreAcceptsAnObjectThatWasRepairedAfterTheBackup(t *testing.T) {
 		return rows == string(content)
 	})
 }
+
+func TestPublisherWaitsUntilTheDiscardedChangesAreRepeated(t *testing.T) {
+	w := newWorkspace(t)
+	w.startWithRows(1, 1, "heartbeat_interval=1s")
+	config := strings.TrimSpace(w.runCommand("token create --dir cluster/pki --role publisher --name pipeline --dataset events"))
+	w.runCommand("backup cluster.backup")
+	w.runCommand("restore cluster.backup")
+	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
+	w.runCommand("chunk list events --config %s", config)
+	require.Contains(t, w.runFailingCommand("chunk delete events --range 0:100 --timeout 3s --config %s", config), "resume deletions")
+	assert.Contains(t, w.runCommand("status"), "publishers are paused")
+	w.runCommand("resume deletions")
+	w.runCommand("chunk delete events --range 0:100 --wait --config %s", config)
+	assert.NotContains(t, w.runCommand("status"), "publishers are paused")
+}
+
+func TestRestartedWorkersStillWitnessThatNobodyWasRevoked(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	w.runCommand("backup cluster.backup")
+	worker := dev.getNode("worker-1")
+	waitUntil(t, "the worker has stored its list", func() bool {
+		stored, _ := os.ReadFile(worker.DataDirectory + "/worker.json")
+		return strings.Contains(string(stored), "has_complete_revocations")
+	})
+	killNode(t, worker)
+	killNode(t, dev.getNode("gateway-1"))
+	w.runCommand("restore cluster.backup")
+	w.startNode(&worker)
+	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
+	assert.NotContains(t, w.runCommand("status"), "revocations")
+}

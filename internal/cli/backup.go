@@ -117,7 +117,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore FILE",
 		Short: "Replace the cluster's state by a backup",
 		Long: `Replace the cluster's state by a backup. Changes made after the backup are lost, so
-deletions stay paused until 'chunksched resume deletions'.`,
+deletions and publishers stay paused until 'chunksched resume deletions'.`,
 		Example: "  chunksched restore cluster.backup",
 		Args:    requireArguments("FILE"),
 	}
@@ -139,6 +139,7 @@ deletions stay paused until 'chunksched resume deletions'.`,
 		warnOfWrongObjects(call)
 		return call.print(map[string]uint64{"snapshot": snapshot}, func(output table) {
 			output.addLine("restored as snapshot %d; deletions are paused until 'chunksched resume deletions'", snapshot)
+			output.addLine("publishers wait for that command too: run it after the restore has ended and you have repeated the later changes")
 		})
 	})
 }

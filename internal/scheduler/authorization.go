@@ -92,9 +92,10 @@ func (s *server) authorizeCaller(next connect.ServerFunc) connect.ServerFunc {
 			return connect.Errorf(connect.CodePermissionDenied, "%s may not call %s", caller, spec.Procedure)
 		case spec.Schema == nil:
 			return connect.Errorf(connect.CodeUnimplemented, "unknown procedure %.200q", spec.Procedure)
-		case caller.Role == pki.RolePublisher && s.mayLackRevocations():
-			// The caller may have been revoked after the backup.
-			return connect.NewError(connect.CodeUnavailable, "a restore is in progress: `status` shows what it waits for")
+		case caller.Role == pki.RolePublisher:
+			if err := s.checkPublishersAdmitted(apiRules[spec.Procedure].isReadOnly); err != nil {
+				return err
+			}
 		}
 		return next(context.WithValue(ctx, callerKey{}, caller), spec, stream)
 	}

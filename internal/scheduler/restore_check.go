@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
@@ -103,8 +104,17 @@ func (s *server) checkRestoredObject(ctx context.Context, version *state.Version
 	}
 }
 
-func (s *server) mayLackRevocations() bool {
+// checkPublishersAdmitted fails until the operator has completed a restore.
+func (s *server) checkPublishersAdmitted(isReadOnly bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.machine.State().IsRestoring() || s.machine.State().AreRevocationsUnknown()
+	switch current := s.machine.State(); {
+	case current.IsRestoring() || current.AreRevocationsUnknown():
+		// The caller may have been revoked after the backup.
+		return connect.NewError(connect.CodeUnavailable, "a restore is in progress: `status` shows what it waits for")
+	case current.ArePublishersPaused() && !isReadOnly:
+		return connect.NewError(connect.CodeUnavailable,
+			"publishers are paused after a restore, until an administrator has repeated the discarded changes and run 'chunksched resume deletions'")
+	}
+	return nil
 }

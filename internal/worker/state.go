@@ -33,6 +33,8 @@ type storedState struct {
 	Leaving        bool     `json:"leaving"`
 	RevokedNodes   []string `json:"revoked_nodes"`
 	SchedulerNames []string `json:"scheduler_names,omitempty"`
+	// HasCompleteRevocations is false after an earlier release, which replaces RevokedNodes by a restored backup's.
+	HasCompleteRevocations bool `json:"has_complete_revocations,omitempty"`
 	// Refusals is nil while no copy is replaced.
 	Refusals *storedRefusals `json:"refusals,omitempty"`
 	// Limits are in force, and Configured are those of the last Config.
@@ -148,8 +150,11 @@ func (w *worker) requestSave() {
 // start, at each request, and when the worker stops.
 func (w *worker) saveStateChanges() {
 	saveState := func() error {
+		// The flag is stored after its list, and so loaded before it.
+		hasCompleteRevocations := w.hasCompleteRevocations.Load()
 		return w.state.updateState(func(state *storedState) {
 			state.RevokedNodes, state.SchedulerNames, state.Refusals = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames(), w.refusals.Load()
+			state.HasCompleteRevocations = hasCompleteRevocations
 		})
 	}
 	for isRunning := true; w.retryFileOperation("store the worker's state", saveState) && isRunning; {

@@ -46,9 +46,10 @@ type worker struct {
 	settings atomic.Pointer[settings.Settings]
 	metrics  metrics
 	// lastHeartbeatAt is a time of the core's clock, or zero.
-	lastHeartbeatAt atomic.Int64
-	revokedNodes    atomic.Pointer[[]string]
-	refusals        atomic.Pointer[storedRefusals]
+	lastHeartbeatAt        atomic.Int64
+	hasCompleteRevocations atomic.Bool
+	revokedNodes           atomic.Pointer[[]string]
+	refusals               atomic.Pointer[storedRefusals]
 	// hasReceivedAssignment stays true across sessions.
 	hasReceivedAssignment atomic.Bool
 	// saveRequests wakes saveStateChanges.
@@ -112,6 +113,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	}
 	state := w.state.getState()
 	w.revokedNodes.Store(&state.RevokedNodes)
+	w.hasCompleteRevocations.Store(state.HasCompleteRevocations)
 	w.refusals.Store(state.Refusals)
 	credentials.SetRevokedNames(state.RevokedNodes)
 	credentials.SetSchedulerNames(state.SchedulerNames)
@@ -148,6 +150,7 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 	config := workercore.Config{
 		Seed: rand.Uint64(), Spec: w.buildSpec(state.Limits), ConnectionWindow: connectionWindow,
 		ClusterID: w.store.ClusterID(), Number: max(state.Number, state.Epoch<<nodeprotocol.EpochShift), RevokedNodes: state.RevokedNodes, Leaving: state.Leaving,
+		HasCompleteRevocations: state.HasCompleteRevocations,
 	}
 	for _, held := range w.store.ListCopies() {
 		described := w.describeCopy(held)
@@ -242,6 +245,7 @@ func (w *worker) Connected() {
 func (w *worker) Received(update *pb.WorkerUpdate) {
 	var revoked []string
 	var hasRevoked bool
+	isComplete := w.hasCompleteRevocations.Load()
 	w.runEvent(func(now time.Duration) {
 		if w.reconnecting {
 			// The stream ignores a Reconnect during its handshake.
@@ -254,6 +258,7 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 			w.settings.Store(new(w.core.GetSettings()))
 			w.hasReceivedAssignment.CompareAndSwap(false, w.core.GetStatus().Incarnation != 0)
 			revoked, hasRevoked = w.core.GetRevokedNodes()
+			isComplete = w.core.HasCompleteRevocations()
 		} else if !w.reconnecting && !update.GetHeartbeat().GetRestoring() {
 			// Gateways get no heartbeats during a restore, and must not conclude that they are isolated.
 			w.lastHeartbeatAt.Store(int64(now))
@@ -267,6 +272,9 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 	if hasRevoked && !slices.Equal(revoked, *w.revokedNodes.Load()) {
 		w.revokedNodes.Store(&revoked)
 		w.credentials.SetRevokedNames(revoked)
+		w.requestSave()
+	}
+	if w.hasCompleteRevocations.Swap(isComplete) != isComplete {
 		w.requestSave()
 	}
 }

@@ -76,6 +76,7 @@ func (c *Core) sendReport(now time.Duration) {
 	if !c.hasHeartbeat && c.freshness.started {
 		// The scheduler may be restoring a backup that lacks some.
 		report.FormerRevocations = &pb.RevokedNames{Names: c.current.RevokedNodes()}
+		report.FormerHistoryStart = new(c.current.HistoryStart())
 	}
 	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {
 		c.leadingVersions = [2]uint64{c.reads.findHottest(), c.leadingVersions[0]}

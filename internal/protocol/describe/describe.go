@@ -90,6 +90,9 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 	if status.GetRestoring() || status.GetRestoreWaitingReason() != "" {
 		warnings = append(warnings, "a restore is waiting for "+cmp.Or(status.GetRestoreWaitingReason(), "the workers' inventories"))
 	}
+	if status.GetPublishersPaused() {
+		warnings = append(warnings, "publishers are paused: repeat the changes that followed the backup as an administrator, and then run 'resume deletions'")
+	}
 	if status.GetGateways() == 0 {
 		warnings = append(warnings, "no gateway is in contact")
 	}

@@ -16,8 +16,11 @@ const (
 	// No history that started at zero reaches minClockCounter, or passes the end of its epoch from maxClockCounter.
 	minClockCounter = 1 << 36
 	maxClockCounter = 1<<EpochShift - minClockCounter
-	// maxClockError is in ticks.
-	maxClockError = uint64(24 * time.Hour / clockTick)
+	// maxClockError is in ticks. Each of two clocks may be a day off.
+	maxClockError = uint64(48 * time.Hour / clockTick)
+	// counterMargin covers the commits that followed a known number, if the clock is behind that
+	// number and so cannot: ten in each second of maxClockError.
+	counterMargin = uint64(time.Hour / clockTick)
 )
 
 // GetEpoch returns the restore epoch of a commit number, version ID or change ID.
@@ -30,20 +33,30 @@ func getCounter(number uint64) uint64 { return number & (1<<EpochShift - 1) }
 func ComputeRestoredCounter(unixMilliseconds int64, knownNumbers ...uint64) uint64 {
 	counter := uint64(max((unixMilliseconds-clockOrigin)/clockTick.Milliseconds(), minClockCounter))
 	for _, number := range knownNumbers {
-		counter = max(counter, getCounter(number)+1)
+		if getCounter(number) >= counter {
+			counter = getCounter(number) + counterMargin
+		}
 	}
 	return min(counter, maxClockCounter)
 }
 
 // ComputeRaisedCounter returns the first counter of the epoch that the history of number
-// enters to exceed a node's reported number. A false report gains at most maxClockError.
+// enters to exceed a node's reported number. A false report gains at most maxClockError and counterMargin.
 func ComputeRaisedCounter(number, reported uint64) uint64 {
 	counter := getCounter(number)
 	if other := getCounter(reported); other >= counter && other < counter+maxClockError {
-		return other + 1
+		return max(counter, min(other+counterMargin, maxClockCounter))
 	}
 	return counter
 }
+
+// HasHigherCounter reports whether the counter of number exceeds that of current, by no more than wrong clocks explain.
+func HasHigherCounter(number, current uint64) bool {
+	return getCounter(number) > getCounter(current) && getCounter(number) < getCounter(current)+maxClockError
+}
+
+// ReplaceEpoch returns the number that has the same counter in epoch.
+func ReplaceEpoch(number, epoch uint64) uint64 { return epoch<<EpochShift + getCounter(number) }
 
 // IsAbandoned reports whether number is above current only because its history had more
 // restores, all of them before the restore that began the history of current.

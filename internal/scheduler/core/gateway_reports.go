@@ -41,6 +41,7 @@ func (t *gatewayTable) initialize(core *Core, now time.Duration) {
 
 func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duration) {
 	l.observeAbandonedGateway(report.GetApplied())
+	l.observeGatewayHistory(report)
 	l.receiveRevocations(report.GetName(), witness{gateway: report.GetName()}, report.GetFormerRevocations())
 	tracker, found := l.gateways.byName.Get(report.GetName())
 	if !found {

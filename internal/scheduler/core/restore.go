@@ -24,7 +24,7 @@ const (
 	maxEpochIncrease = 100
 	// minWitnessCount keeps one operator's workers from revoking a name or from expiring the cursors.
 	minWitnessCount = 2
-	// Nodes below restoreFeatureLevel ignore a restore in progress, and report no former revocations.
+	// Nodes below restoreFeatureLevel ignore a restore in progress.
 	restoreFeatureLevel = 2
 )
 
@@ -35,6 +35,11 @@ type restoreProgress struct {
 	gatewayDeadline time.Duration
 	// foreignNumber is the highest reported number that this history never reached.
 	foreignNumber uint64
+	// foreignCounter is the highest plausible counter of those numbers, in any epoch. It exceeds
+	// that of this history only if a clock was wrong.
+	foreignCounter uint64
+	// firstRetainedNumber is above every replacement whose retention a gateway saw end, or zero.
+	firstRetainedNumber uint64
 	// firstEpoch is the epoch at the start of the term.
 	firstEpoch uint64
 	// abandonedNumbers holds each operator's last number from an abandoned history.
@@ -46,16 +51,26 @@ type restoreProgress struct {
 }
 
 func (l *leader) observeNumber(number uint64) {
-	if number > l.state.Number() {
+	if number > l.state.Number() || nodeprotocol.HasHigherCounter(number, l.state.Number()) {
 		l.observeForeignNumber(number)
 	}
 }
 
 // observeForeignNumber takes a commit number or a version ID of another history.
 func (l *leader) observeForeignNumber(number uint64) {
-	isPlausible := nodeprotocol.GetEpoch(number) < l.restore.firstEpoch+maxEpochIncrease
-	if l.state.IsRestoring() && isPlausible {
-		l.restore.foreignNumber = max(l.restore.foreignNumber, number)
+	isPlausible := nodeprotocol.GetEpoch(max(number, l.state.Number())) < l.restore.firstEpoch+maxEpochIncrease
+	if !l.state.IsRestoring() || !isPlausible {
+		return
+	}
+	l.restore.foreignNumber = max(l.restore.foreignNumber, number)
+	if nodeprotocol.HasHigherCounter(number, l.state.Number()) {
+		l.restore.foreignCounter = max(l.restore.foreignCounter, nodeprotocol.ReplaceEpoch(number, 0))
+	}
+}
+
+func (l *leader) observeGatewayHistory(report *pb.GatewayReport) {
+	if l.state.IsRestoring() && report.FormerHistoryStart != nil {
+		l.restore.firstRetainedNumber = max(l.restore.firstRetainedNumber, report.GetFormerHistoryStart()+1)
 	}
 }
 
@@ -107,6 +122,9 @@ func (l *leader) advanceRestore(step *planner.Step) {
 	if numbers := l.restore.abandonedNumbers; len(numbers) > 0 && len(numbers) >= l.getMinWitnessCount() {
 		l.restore.foreignNumber = max(l.restore.foreignNumber, findQuorumNumber(slices.Collect(maps.Values(numbers)), l.getMinWitnessCount()))
 	}
+	if l.state.IsRestoring() && nodeprotocol.HasHigherCounter(l.restore.foreignCounter, l.state.Number()) {
+		l.restore.foreignNumber = nodeprotocol.ReplaceEpoch(l.restore.foreignCounter, nodeprotocol.GetEpoch(max(l.restore.foreignNumber, l.state.Number())))
+	}
 	if l.restore.foreignNumber > l.state.Number() {
 		step.Add(&pb.Operation{Kind: state.OpRaiseEpoch, Applied: l.restore.foreignNumber})
 		l.restore.foreignNumber, l.restore.abandonedNumbers = 0, nil
@@ -138,9 +156,13 @@ func (l *leader) finishRestore(step *planner.Step) {
 	}
 	// Barriers replicate the timer, so the next leader does not wait again.
 	l.restore.duration = max(l.restore.duration, l.getInventoryTimeout())
-	witnessCount, hasRevoked := l.recoverRevocations(true)
+	isInconclusive, hasRevoked := l.recoverRevocations(true)
 	if l.advancePlacement(step) && !hasRevoked {
-		step.Add(&pb.Operation{Kind: state.OpEndRestore, Amount: int64(l.countLackingWitnesses(witnessCount))})
+		operation := &pb.Operation{Kind: state.OpEndRestore, Applied: l.restore.firstRetainedNumber}
+		if isInconclusive {
+			operation.Amount = 1
+		}
+		step.Add(operation)
 	}
 }
 
@@ -163,7 +185,7 @@ func (l *leader) areInventoriesListed(step *planner.Step) bool {
 // explainRestore returns what the restore is waiting for, or "" if there is none.
 func (l *leader) explainRestore() string {
 	if l.state.AreRevocationsUnknown() {
-		return "the revocations that followed its backup, which nodes of an earlier release do not report; repeat them, and run 'resume deletions' to admit publishers"
+		return "the revocations that followed its backup, which too few nodes have reported; repeat them, and run 'resume deletions' to admit publishers"
 	}
 	if !l.state.IsRestoring() {
 		return ""

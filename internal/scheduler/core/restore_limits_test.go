@@ -93,6 +93,9 @@ func TestRestoreWithOutdatedWorkersAwaitsTheOperatorsRevocations(t *testing.T) {
 		h := startClockRestore(t, 3)
 		for _, worker := range h.workers {
 			worker.findings.Spec = &pb.WorkerSpec{FeatureLevel: featureLevel}
+			if featureLevel == 2 {
+				worker.findings.FormerRevocations = &pb.RevokedNames{}
+			}
 		}
 		h.runFor(time.Minute)
 		h.restartFromCheckpoint()

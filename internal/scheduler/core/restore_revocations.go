@@ -51,9 +51,9 @@ func (l *leader) receiveRevocations(nodeName string, source witness, reported *p
 	l.restore.revocations[nodeName] = revocationVote{source, reported.GetNames()}
 }
 
-// recoverRevocations returns the number of witnesses that have voted, and whether it has proposed a
-// revocation. Until hasInventories, an operator that has not voted counts against every name.
-func (l *leader) recoverRevocations(hasInventories bool) (voterCount int, hasProposed bool) {
+// recoverRevocations reports whether the vote may miss a revocation, and whether it has proposed
+// one. Until hasInventories, an operator that has not voted counts against every name.
+func (l *leader) recoverRevocations(hasInventories bool) (isInconclusive, hasProposed bool) {
 	witnesses, witnessesByName := map[witness]bool{}, map[string]map[witness]bool{}
 	for nodeName, vote := range l.restore.revocations {
 		if l.state.IsRevoked(nodeName) {
@@ -67,7 +67,7 @@ func (l *leader) recoverRevocations(hasInventories bool) (voterCount int, hasPro
 			witnessesByName[name][vote.witness] = true
 		}
 	}
-	voterCount = len(witnesses)
+	voterCount := len(witnesses)
 	for worker := range l.state.Workers() {
 		if !hasInventories && worker.Liveness != state.Dead {
 			witnesses[witness{operator: worker.Operator}] = true
@@ -79,33 +79,26 @@ func (l *leader) recoverRevocations(hasInventories bool) (voterCount int, hasPro
 		minCount = minWitnessCount
 	}
 	for _, name := range slices.Sorted(maps.Keys(witnessesByName)) {
-		isUndecided = isUndecided || !l.state.IsRevoked(name)
+		if l.state.IsRevoked(name) {
+			continue
+		}
+		isUndecided = true
 		count, witnessCount := len(witnessesByName[name]), len(witnesses)
 		if own, hasVoted := l.restore.revocations[name]; hasVoted && !witnessesByName[name][own.witness] {
 			// A node is not told of its own revocation.
 			witnessCount--
 		}
-		if count >= minCount && 2*count > witnessCount && !l.state.IsRevoked(name) {
+		if count >= minCount && 2*count > witnessCount {
 			l.core.output.Propose(&pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: name}}})
 			hasProposed = true
 		}
+		for source := range witnessesByName[name] {
+			// The other witnesses may have missed the revocation. One operator alone may be lying.
+			isInconclusive = isInconclusive || source.gateway != "" || count >= minCount
+		}
 	}
 	l.restore.areRevocationsRecovered = !hasProposed && (hasInventories || !isUndecided)
-	return voterCount, hasProposed
-}
-
-// countLackingWitnesses is zero unless nodes of an earlier release have left too few voters.
-func (l *leader) countLackingWitnesses(voterCount int) int {
-	hasOutdatedNode := slices.ContainsFunc(l.gateways.byName.Values(), func(gateway *gatewayTracker) bool {
-		return gateway.hasReported && gateway.featureLevel < restoreFeatureLevel
-	})
-	for worker := range l.state.Workers() {
-		hasOutdatedNode = hasOutdatedNode || worker.Session != 0 && worker.Spec.GetFeatureLevel() < restoreFeatureLevel
-	}
-	if !hasOutdatedNode {
-		return 0
-	}
-	return max(l.getMinWitnessCount()-voterCount, 0)
+	return isInconclusive || voterCount < minCount, hasProposed
 }
 
 // MustDelayCall reports whether running nodes may yet show that an administrator was revoked. Of an

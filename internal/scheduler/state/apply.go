@@ -153,15 +153,18 @@ func (s *State) applyUpdateSettings(values *pb.Settings) error {
 	}
 	// Deletions may have been resumed during the restore, so the confirmation need not change the setting.
 	_, setsPauseDeletions := values.GetValues()["pause_deletions"]
-	confirmsRevocations := s.areRevocationsUnknown && setsPauseDeletions && !updated.PauseDeletions
-	if updated == s.settings && !confirmsRevocations {
+	admitsPublishers := s.arePublishersPaused && setsPauseDeletions && !updated.PauseDeletions
+	if updated == s.settings && !admitsPublishers {
 		return nil
 	}
 	if updated.Retention() < s.settings.Retention() {
 		// Gateways may route by the former values for one more former retention.
 		s.heldRetention, s.heldSince = s.Retention(), s.transaction.number
 	}
-	s.settings, s.areRevocationsUnknown = updated, s.areRevocationsUnknown && !confirmsRevocations
+	if admitsPublishers {
+		s.arePublishersPaused, s.areRevocationsUnknown = false, false
+	}
+	s.settings = updated
 	s.touchSettings()
 	return nil
 }

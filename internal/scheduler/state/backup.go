@@ -75,16 +75,18 @@ func (s *State) raiseEpoch(reported uint64) bool {
 	return true
 }
 
-func (s *State) endRestore(lacksWitnesses bool) {
+// endRestore expires the replaced versions whose retention may have ended after the backup: no worker
+// has reported a copy, and they were replaced before firstRetainedNumber, which is zero if unknown.
+func (s *State) endRestore(mayLackRevocations bool, firstRetainedNumber uint64) {
 	s.restoring = false
 	if !s.HasVersion3() {
 		return
 	}
-	s.areRevocationsUnknown = lacksWitnesses
+	s.areRevocationsUnknown, s.arePublishersPaused = mayLackRevocations, true
 	// Gateways get no earlier number of this epoch.
 	s.historyStart = s.transaction.number
 	for _, version := range s.replaced.Values() {
-		if len(version.Replicas) == 0 {
+		if len(version.Replicas) == 0 && (firstRetainedNumber == 0 || version.ReplacedAt < firstRetainedNumber) {
 			s.expireVersion(version)
 		}
 	}
@@ -102,6 +104,10 @@ func (s *State) IsRestoreForced() bool { return s.isRestoreForced }
 // AreRevocationsUnknown reports whether the last restore could not recover the revocations that followed
 // its backup. The operator repeats them, and confirms that by resuming deletions after the restore has ended.
 func (s *State) AreRevocationsUnknown() bool { return s.areRevocationsUnknown }
+
+// ArePublishersPaused reports whether the operator may still repeat changes that a restore discarded. The
+// state cannot tell those from new ones, so they would undo the corrections that publishers made meanwhile.
+func (s *State) ArePublishersPaused() bool { return s.arePublishersPaused }
 
 func (s *State) recordEpochChange(firstNumber uint64) {
 	s.epochChanges = append(slices.Clip(s.epochChanges), &pb.EpochChange{PreviousNumber: s.number, FirstNumber: firstNumber})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -113,4 +114,35 @@ func TestRestoreKeepsTheReplacedVersionsThatWorkersHold(t *testing.T) {
 	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
 	assert.Equal(t, state.Replaced, retained.Phase)
 	assert.Nil(t, f.Version(dropped.ID), "its retention ended before the restore")
+}
+
+func TestRestoreWithASlowClockExceedsTheCommitsAfterItsBackup(t *testing.T) {
+	first, second := newPopulatedFixture(t), newEmptyFixture(t, "empty", state.CommandVersion)
+	restoreAt(first, encodeBackup(t, first.State), 0)
+	backup := encodeBackup(t, first.State)
+	first.AddWorkers(10, 10)
+	restoreAt(second, backup, -time.Hour)
+	assert.True(t, nodeprotocol.HasReached(second.Number(), first.Number()))
+}
+
+func TestRestoreWithASlowClockAndNoSharedNodeExceedsTheEarlierOne(t *testing.T) {
+	testenv.ExpectFailure(t, "the abandoned snapshot satisfies min_snapshot")
+	backup := encodeBackup(t, newPopulatedFixture(t).State)
+	first, second := newEmptyFixture(t, "first", state.CommandVersion), newEmptyFixture(t, "second", state.CommandVersion)
+	restoreAt(first, backup, 0)
+	restoreAt(second, backup, -time.Hour)
+	assert.False(t, nodeprotocol.HasReached(first.Number(), second.Number()), "the abandoned snapshot satisfies min_snapshot")
+}
+
+func TestRepeatedChangeKeepsAnAdministratorsLaterCorrection(t *testing.T) {
+	testenv.ExpectFailure(t, "the rerun replaces the correction")
+	f := newPopulatedFixture(t)
+	backup, discarded := encodeBackup(t, f.State), f.NewChunk(100, 101, 1)
+	f.Put(discarded)
+	f.State = newEmptyFixture(t, "empty", state.CommandVersion).State
+	restoreAt(f, backup, 0)
+	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+	f.Put(f.NewChunk(100, 101, 1))
+	_, err := f.Submit(&pb.ChangeRequest{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{discarded}})
+	assert.Error(t, err, "the rerun replaces the correction")
 }

@@ -52,7 +52,7 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 	isOtherCluster, backupVersion := current.HasVersion3() && current.clusterID != s.clusterID, s.commandVersion
 	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired && !isOtherCluster
 	s.number = s.enterEpoch(epoch, counter)
-	s.isRestoreForced, s.areRevocationsUnknown = options.GetForce(), false
+	s.isRestoreForced, s.areRevocationsUnknown, s.arePublishersPaused = options.GetForce(), false, false
 	s.usesSecondReleaseRules, s.lostNumber = current.usesSecondReleaseRules, 0
 	s.staged.Clear()
 	s.inheritCalls(current)
@@ -195,7 +195,7 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.historyStart, s.restoring, s.lostNumber = header.GetHistoryStart(), header.GetRestoring(), header.GetLostNumber()
 	s.revoked, s.gateways, s.silentGateways = header.GetRevokedNodes(), header.GetGateways(), header.GetSilentGateways()
 	s.isRestoreForced, s.areRevocationsUnknown, s.epochChanges = header.GetRestoreForced(), header.GetRevocationsUnknown(), header.GetEpochChanges()
-	s.drainedWorkers = header.GetDrainedWorkers()
+	s.drainedWorkers, s.arePublishersPaused = header.GetDrainedWorkers(), header.GetPublishersPaused()
 	s.proofsRequired, s.elapsed, s.commitTimes = header.GetProofsRequired(), time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
 	s.lastAmbiguousChange = header.GetLastAmbiguousChange()
 	for index, dataset := range header.GetDatasets() {

@@ -36,8 +36,8 @@ type State struct {
 	watermark uint64
 	restoring bool
 
-	isRestoreForced, areRevocationsUnknown bool
-	epochChanges                           []*pb.EpochChange
+	isRestoreForced, areRevocationsUnknown, arePublishersPaused bool
+	epochChanges                                                []*pb.EpochChange
 
 	// lostNumber is described in lost_commits.go.
 	lostNumber uint64

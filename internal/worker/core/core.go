@@ -32,6 +32,8 @@ type Config struct {
 	Number    uint64
 	// RevokedNodes is the last result of GetRevokedNodes.
 	RevokedNodes []string
+	// HasCompleteRevocations is the last result of the method of that name.
+	HasCompleteRevocations bool
 	// Refusals is the last result of TakeRefusals, which was RefusalsAge ago.
 	Refusals    Refusals
 	RefusalsAge time.Duration
@@ -168,7 +170,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		settings:         settings.Default(),
 		clusterID:        config.ClusterID,
 		highestNumber:    config.Number,
-		revocations:      revocationState{committed: config.RevokedNodes, isComplete: config.ClusterID != ""},
+		revocations:      revocationState{committed: config.RevokedNodes, isComplete: config.HasCompleteRevocations},
 		replicas:         make(map[uint64]replica, len(config.Copies)),
 		linkCounts:       map[uint32]int{},
 		downloads:        map[uint64]*download{},

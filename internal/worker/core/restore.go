@@ -53,8 +53,12 @@ func (r *revocationState) listNames() []string {
 	return slices.Concat(r.committed, r.former)
 }
 
+// HasCompleteRevocations reports whether GetRevokedNodes includes a list from outside a restore.
+func (c *Core) HasCompleteRevocations() bool { return c.revocations.isComplete }
+
+// listFormerRevocations returns nil if an empty list would be no evidence.
 func (c *Core) listFormerRevocations() *pb.RevokedNames {
-	if !c.isRestoring || !c.revocations.isComplete {
+	if !c.isRestoring || !c.revocations.isComplete && len(c.revocations.former) == 0 {
 		return nil
 	}
 	names := c.revocations.former

@@ -74,3 +74,17 @@ func TestRevocationsOutlastARestoreInProgress(t *testing.T) {
 	assert.Equal(t, []string{"early"}, sendRevocations(false, "early"))
 	assert.Nil(t, h.report.GetFormerRevocations())
 }
+
+func TestWorkerWithAnUnprovenListVotesAgainstNoRevocation(t *testing.T) {
+	for _, stored := range [][]string{nil, {"late"}} {
+		h := startWithListedCopy(t)
+		// An earlier release may have replaced the stored list by that of the backup.
+		h.config.RevokedNodes = stored
+		h.startProcess()
+		h.core.setRestoring(true)
+		h.core.revocations.setCommitted(nil, true)
+		vote := h.core.listFormerRevocations()
+		assert.Equal(t, stored != nil, vote != nil)
+		assert.ElementsMatch(t, stored, vote.GetNames())
+	}
+}

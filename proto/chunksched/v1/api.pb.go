@@ -2502,9 +2502,11 @@ type GetStatusResponse struct {
 	// fault is not theirs.
 	OriginProblem string `protobuf:"bytes,39,opt,name=origin_problem,json=originProblem,proto3" json:"origin_problem,omitempty"`
 	// Set, with the remedy, while publication is stopped because the schedulers have lost commits.
-	LostCommits   string `protobuf:"bytes,45,opt,name=lost_commits,json=lostCommits,proto3" json:"lost_commits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostCommits string `protobuf:"bytes,45,opt,name=lost_commits,json=lostCommits,proto3" json:"lost_commits,omitempty"`
+	// A restore has ended, and publishers' changes are unavailable until deletions are resumed.
+	PublishersPaused bool `protobuf:"varint,46,opt,name=publishers_paused,json=publishersPaused,proto3" json:"publishers_paused,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2815,6 +2817,13 @@ func (x *GetStatusResponse) GetLostCommits() string {
 		return x.LostCommits
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetPublishersPaused() bool {
+	if x != nil {
+		return x.PublishersPaused
+	}
+	return false
 }
 
 type WorkerProblem struct {
@@ -4568,7 +4577,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\x82\r\n" +
+	"\x10GetStatusRequest\"\xaf\r\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4614,7 +4623,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x12awaited_cluster_id\x18% \x01(\tR\x10awaitedClusterId\x124\n" +
 	"\x16restore_waiting_reason\x18& \x01(\tR\x14restoreWaitingReason\x12%\n" +
 	"\x0eorigin_problem\x18' \x01(\tR\roriginProblem\x12!\n" +
-	"\flost_commits\x18- \x01(\tR\vlostCommits\";\n" +
+	"\flost_commits\x18- \x01(\tR\vlostCommits\x12+\n" +
+	"\x11publishers_paused\x18. \x01(\bR\x10publishersPaused\";\n" +
 	"\rWorkerProblem\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc3\x01\n" +

@@ -341,8 +341,10 @@ type CheckpointHeader struct {
 	// The last restore could not recover revocations, and deletions have been paused since.
 	RevocationsUnknown bool           `protobuf:"varint,61,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
 	EpochChanges       []*EpochChange `protobuf:"bytes,62,rep,name=epoch_changes,json=epochChanges,proto3" json:"epoch_changes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A restore has ended, and deletions have not been resumed since.
+	PublishersPaused bool `protobuf:"varint,63,opt,name=publishers_paused,json=publishersPaused,proto3" json:"publishers_paused,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -569,6 +571,13 @@ func (x *CheckpointHeader) GetEpochChanges() []*EpochChange {
 		return x.EpochChanges
 	}
 	return nil
+}
+
+func (x *CheckpointHeader) GetPublishersPaused() bool {
+	if x != nil {
+		return x.PublishersPaused
+	}
+	return false
 }
 
 // EpochChange states that the numbers between its two belong to discarded histories.
@@ -1768,7 +1777,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0echange_details\x18\f \x01(\fH\x00R\rchangeDetails\x125\n" +
 	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06upload\x12K\n" +
 	"\fcall_receipt\x18\x0f \x01(\v2 .chunksched.v1.CallReceiptRecordB\x04\x88\xb5\x18\x03H\x00R\vcallReceiptB\b\n" +
-	"\x06record\"\xd1\t\n" +
+	"\x06record\"\x84\n" +
+	"\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1803,7 +1813,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0fdrained_workers\x182 \x03(\tB\x04\x88\xb5\x18\x03R\x0edrainedWorkers\x12+\n" +
 	"\x0erestore_forced\x18< \x01(\bB\x04\x88\xb5\x18\x03R\rrestoreForced\x125\n" +
 	"\x13revocations_unknown\x18= \x01(\bB\x04\x88\xb5\x18\x03R\x12revocationsUnknown\x12E\n" +
-	"\repoch_changes\x18> \x03(\v2\x1a.chunksched.v1.EpochChangeB\x04\x88\xb5\x18\x03R\fepochChanges\"Y\n" +
+	"\repoch_changes\x18> \x03(\v2\x1a.chunksched.v1.EpochChangeB\x04\x88\xb5\x18\x03R\fepochChanges\x121\n" +
+	"\x11publishers_paused\x18? \x01(\bB\x04\x88\xb5\x18\x03R\x10publishersPaused\"Y\n" +
 	"\vEpochChange\x12'\n" +
 	"\x0fprevious_number\x18\x01 \x01(\x04R\x0epreviousNumber\x12!\n" +
 	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\"U\n" +

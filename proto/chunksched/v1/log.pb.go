@@ -68,8 +68,8 @@ const (
 	OperationKind_OPERATION_KIND_END_RETENTION_HOLD OperationKind = 22
 	// applied: moves to an epoch above that number's, during a restore.
 	OperationKind_OPERATION_KIND_RAISE_EPOCH OperationKind = 23
-	// Inventories have rebuilt the replica records after a restore. amount: the witnesses that were
-	// lacking to recover revocations, because nodes run an earlier release.
+	// Inventories have rebuilt the replica records after a restore. amount: positive if revocations may
+	// be missing. applied: the first number whose replaced versions gateways still retain, or 0 if unknown.
 	OperationKind_OPERATION_KIND_END_RESTORE OperationKind = 24
 	// worker: ends a drain that only the worker has asked for.
 	OperationKind_OPERATION_KIND_UNDRAIN_WORKER OperationKind = 25

@@ -2175,8 +2175,10 @@ type GatewayReport struct {
 	UnservedVersions []uint64 `protobuf:"varint,16,rep,packed,name=unserved_versions,json=unservedVersions,proto3" json:"unserved_versions,omitempty"`
 	// As in Hello.
 	AppliedChecksum uint64 `protobuf:"fixed64,20,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set with former_revocations. The gateway's snapshot retains every version that was replaced after this number.
+	FormerHistoryStart *uint64 `protobuf:"varint,30,opt,name=former_history_start,json=formerHistoryStart,proto3,oneof" json:"former_history_start,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
@@ -2310,6 +2312,13 @@ func (x *GatewayReport) GetUnservedVersions() []uint64 {
 func (x *GatewayReport) GetAppliedChecksum() uint64 {
 	if x != nil {
 		return x.AppliedChecksum
+	}
+	return 0
+}
+
+func (x *GatewayReport) GetFormerHistoryStart() uint64 {
+	if x != nil && x.FormerHistoryStart != nil {
+		return *x.FormerHistoryStart
 	}
 	return 0
 }
@@ -3769,7 +3778,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xdd\x05\n" +
+	"\x06update\"\xad\x06\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3787,7 +3796,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x12former_revocations\x18\f \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\x12E\n" +
 	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\x12+\n" +
 	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12)\n" +
-	"\x10applied_checksum\x18\x14 \x01(\x06R\x0fappliedChecksum\"$\n" +
+	"\x10applied_checksum\x18\x14 \x01(\x06R\x0fappliedChecksum\x125\n" +
+	"\x14former_history_start\x18\x1e \x01(\x04H\x00R\x12formerHistoryStart\x88\x01\x01B\x17\n" +
+	"\x15_former_history_start\"$\n" +
 	"\fRevokedNames\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
 	"\fVersionReads\x12\x18\n" +
@@ -4115,6 +4126,7 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
 	}
+	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{}
 	file_chunksched_v1_node_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,96 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func (h *harness) sendFirstGatewayReport(report *pb.GatewayReport) {
+	report.Sequence = 1
+	require.NoError(h.t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(report.GetApplied()), h.now))
+	h.core.ReceiveGatewayReport(gatewayStream, report, h.now)
+}
+
+func TestRestoreWithASlowClockExceedsTheCountersOfItsNodes(t *testing.T) {
+	for _, clockError := range []time.Duration{time.Hour, 47 * time.Hour} {
+		for epoch := range uint64(3) {
+			h := startClockRestore(t, 3)
+			// A restarted worker knows only the first number of its epoch.
+			stored := epoch<<nodeprotocol.EpochShift + nodeprotocol.ComputeRestoredCounter(restoreTime.Add(clockError).UnixMilli())
+			h.workers[0].findings.Applied, h.workers[1].findings.Applied = stored, 1<<nodeprotocol.EpochShift
+			h.runFor(3 * time.Second)
+			h.workers[0].findings.Applied, h.workers[1].findings.Applied = 0, 0
+			h.runFor(time.Minute)
+			require.False(t, h.machine.State().IsRestoring())
+			assert.True(t, nodeprotocol.HasReached(h.machine.State().Number(), stored+500_000), "epoch %d, clock error %v", epoch, clockError)
+		}
+	}
+}
+
+func TestOneWorkersCountersCannotExhaustTheEpochs(t *testing.T) {
+	h := startClockRestore(t, 10)
+	for range 150 {
+		h.workers[0].findings.Applied = h.machine.State().Number()%(1<<nodeprotocol.EpochShift) + 1000
+		h.runFor(time.Second)
+	}
+	assert.False(t, h.machine.State().IsRestoring())
+	assert.LessOrEqual(t, nodeprotocol.GetEpoch(h.machine.State().Number()), uint64(102))
+}
+
+func TestRestoreReportsRevocationsThatItCannotDecide(t *testing.T) {
+	none, leaked := &pb.RevokedNames{}, &pb.RevokedNames{Names: []string{"leaked"}}
+	for name, test := range map[string]struct {
+		gateway   *pb.RevokedNames
+		workers   []*pb.RevokedNames
+		isUnknown bool
+	}{
+		"no witness":             {nil, nil, true},
+		"only a gateway":         {leaked, nil, true},
+		"outvoted gateway":       {leaked, []*pb.RevokedNames{none, none, none}, true},
+		"two outvoted operators": {none, []*pb.RevokedNames{leaked, leaked, none, none}, true},
+		"one outvoted operator":  {none, []*pb.RevokedNames{leaked, none, none}, false},
+		"majority":               {leaked, []*pb.RevokedNames{leaked, leaked, none}, false},
+	} {
+		h := startClockRestore(t, 4)
+		for index, names := range test.workers {
+			h.workers[index].findings.FormerRevocations = names
+		}
+		for _, worker := range h.workers {
+			worker.findings.Spec = &pb.WorkerSpec{FeatureLevel: nodeprotocol.FeatureLevel}
+		}
+		h.sendFirstGatewayReport(&pb.GatewayReport{FormerRevocations: test.gateway})
+		h.runFor(time.Minute)
+		require.False(t, h.machine.State().IsRestoring(), name)
+		assert.Equal(t, test.isUnknown, h.machine.State().AreRevocationsUnknown(), name)
+	}
+}
+
+func TestRestoreKeepsTheReplacedVersionsThatGatewaysRetain(t *testing.T) {
+	for _, isRetained := range []bool{false, true} {
+		h := newHarness(t, 3)
+		h.submitChunkWithRoot(3, nil, trueRoot)
+		h.completeChunk(trueRoot, trueRoot, trueRoot)
+		h.deleteChunk()
+		h.runFor(3 * time.Second)
+		require.Equal(t, state.Replaced, h.getVersion().Phase)
+		historyStart := h.getVersion().ReplacedAt
+		if isRetained {
+			historyStart--
+		}
+		h.restoreBackup(h.encodeBackup(), h.machine.State(), &pb.RestoreOptions{})
+		for index := range h.workers {
+			h.restartInEpoch(index, 0)
+		}
+		h.sendFirstGatewayReport(&pb.GatewayReport{FormerHistoryStart: &historyStart})
+		h.runFor(time.Minute)
+		require.False(t, h.machine.State().IsRestoring())
+		assert.Equal(t, isRetained, h.getVersion() != nil)
+	}
+}

@@ -1,0 +1,15 @@
+# A change that was repeated after a restore undid a later correction
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** A publisher corrected a range as soon as the restore had ended. The operator then repeated a discarded, older correction of it, which replaced the newer one without a warning.
+
+**Cause.** The restore discards the keys and tombstones by which a rerun is recognized, and publishers were admitted before the operator's step.
+
+**Fix.** Publishers' changes are unavailable until `resume deletions` follows the end of the restore. `status`, the output of `restore` and the error say so. The alternative, to refuse each second change of a range until then, would also refuse the repetition of two discarded corrections.
+
+**Cost.** Publishers wait for the operator, who repeats the changes with an administrator's credentials.
+
+**What remains.** An administrator's job can still publish first. After the loss of all disks, a new put and then a rerun are the same requests as a rerun and then a new put, with the contents exchanged, so no rule can order them. Schedulers that kept their disks could carry the discarded tombstones over; that was not tried.
+
+**Tests.** `TestPublisherWaitsUntilTheDiscardedChangesAreRepeated`. `TestRepeatedChangeKeepsAnAdministratorsLaterCorrection` is expected to fail.
