@@ -2173,6 +2173,8 @@ type GatewayReport struct {
 	OutvotedWorkers []*WorkerFault `protobuf:"bytes,15,rep,name=outvoted_workers,json=outvotedWorkers,proto3" json:"outvoted_workers,omitempty"`
 	// Replaced versions of which a read has tried every replica, repeated for one attempt timeout.
 	UnservedVersions []uint64 `protobuf:"varint,16,rep,packed,name=unserved_versions,json=unservedVersions,proto3" json:"unserved_versions,omitempty"`
+	// Set every five heartbeat intervals, even if it is empty.
+	ServingWorkers *ServingWorkers `protobuf:"bytes,17,opt,name=serving_workers,json=servingWorkers,proto3" json:"serving_workers,omitempty"`
 	// As in Hello.
 	AppliedChecksum uint64 `protobuf:"fixed64,20,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
 	// Set with former_revocations. The gateway's snapshot retains every version that was replaced after this number.
@@ -2309,6 +2311,13 @@ func (x *GatewayReport) GetUnservedVersions() []uint64 {
 	return nil
 }
 
+func (x *GatewayReport) GetServingWorkers() *ServingWorkers {
+	if x != nil {
+		return x.ServingWorkers
+	}
+	return nil
+}
+
 func (x *GatewayReport) GetAppliedChecksum() uint64 {
 	if x != nil {
 		return x.AppliedChecksum
@@ -2367,6 +2376,51 @@ func (x *RevokedNames) GetNames() []string {
 	return nil
 }
 
+// ServingWorkers have admitted a read of the gateway, or sent it bytes, since its previous list.
+type ServingWorkers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workers       []uint32               `protobuf:"varint,1,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServingWorkers) Reset() {
+	*x = ServingWorkers{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServingWorkers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServingWorkers) ProtoMessage() {}
+
+func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServingWorkers.ProtoReflect.Descriptor instead.
+func (*ServingWorkers) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ServingWorkers) GetWorkers() []uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
 type VersionReads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2377,7 +2431,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2443,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2456,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2460,7 +2514,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2526,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2539,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2636,7 +2690,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2702,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2715,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2759,7 +2813,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2825,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2838,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -2867,7 +2921,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2933,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2946,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -2988,7 +3042,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3054,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3067,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3076,7 +3130,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3142,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3155,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3184,7 +3238,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3250,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3263,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3279,7 +3333,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3345,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3358,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3329,7 +3383,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3395,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3408,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 type ProbeOriginRequest struct {
@@ -3367,7 +3421,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3433,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3446,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3410,7 +3464,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3476,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3489,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 // The fields are those of the leader's own check.
@@ -3452,7 +3506,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3518,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3531,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -3527,7 +3581,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3593,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3606,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3584,7 +3638,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3650,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3663,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -3778,7 +3832,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xad\x06\n" +
+	"\x06update\"\xf5\x06\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3795,12 +3849,15 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\x12J\n" +
 	"\x12former_revocations\x18\f \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\x12E\n" +
 	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\x12+\n" +
-	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12)\n" +
+	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12F\n" +
+	"\x0fserving_workers\x18\x11 \x01(\v2\x1d.chunksched.v1.ServingWorkersR\x0eservingWorkers\x12)\n" +
 	"\x10applied_checksum\x18\x14 \x01(\x06R\x0fappliedChecksum\x125\n" +
 	"\x14former_history_start\x18\x1e \x01(\x04H\x00R\x12formerHistoryStart\x88\x01\x01B\x17\n" +
 	"\x15_former_history_start\"$\n" +
 	"\fRevokedNames\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"*\n" +
+	"\x0eServingWorkers\x12\x18\n" +
+	"\aworkers\x18\x01 \x03(\rR\aworkers\"G\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -3951,7 +4008,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -3981,38 +4038,39 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*GatewayUpdate)(nil),           // 25: chunksched.v1.GatewayUpdate
 	(*GatewayReport)(nil),           // 26: chunksched.v1.GatewayReport
 	(*RevokedNames)(nil),            // 27: chunksched.v1.RevokedNames
-	(*VersionReads)(nil),            // 28: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 29: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 30: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 31: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 32: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 33: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 34: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 35: chunksched.v1.LeaderTimers
-	(*BatchID)(nil),                 // 36: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 37: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 38: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 39: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 40: chunksched.v1.HashObjectRequest
-	(*InspectWorkerRequest)(nil),    // 41: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 42: chunksched.v1.InspectWorkerResponse
-	nil,                             // 43: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 44: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 45: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 46: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 47: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 48: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 49: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 50: chunksched.v1.WorkerSpec
-	(ChunkFormat)(0),                // 51: chunksched.v1.ChunkFormat
-	(TransferSource)(0),             // 52: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 53: google.protobuf.Duration
-	(*Dataset)(nil),                 // 54: chunksched.v1.Dataset
-	(Liveness)(0),                   // 55: chunksched.v1.Liveness
-	(ObjectState)(0),                // 56: chunksched.v1.ObjectState
+	(*ServingWorkers)(nil),          // 28: chunksched.v1.ServingWorkers
+	(*VersionReads)(nil),            // 29: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 30: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 31: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 32: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 33: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 34: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 35: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 36: chunksched.v1.LeaderTimers
+	(*BatchID)(nil),                 // 37: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 38: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 39: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 40: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 41: chunksched.v1.HashObjectRequest
+	(*InspectWorkerRequest)(nil),    // 42: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 43: chunksched.v1.InspectWorkerResponse
+	nil,                             // 44: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 45: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 46: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 47: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 48: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 49: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 50: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 51: chunksched.v1.WorkerSpec
+	(ChunkFormat)(0),                // 52: chunksched.v1.ChunkFormat
+	(TransferSource)(0),             // 53: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 54: google.protobuf.Duration
+	(*Dataset)(nil),                 // 55: chunksched.v1.Dataset
+	(Liveness)(0),                   // 56: chunksched.v1.Liveness
+	(ObjectState)(0),                // 57: chunksched.v1.ObjectState
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	45, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	46, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	13, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -4021,82 +4079,83 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	11, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	46, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	45, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	47, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	46, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
 	10, // 11: chunksched.v1.Assignment.commit_ages:type_name -> chunksched.v1.CommitAge
-	47, // 12: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	48, // 12: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	12, // 13: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	48, // 14: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	49, // 15: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	31, // 16: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	49, // 14: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	50, // 15: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	32, // 16: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	20, // 17: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	50, // 18: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	51, // 18: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	16, // 19: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	17, // 20: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	18, // 21: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
 	14, // 22: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
 	15, // 23: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
 	27, // 24: chunksched.v1.WorkerReport.former_revocations:type_name -> chunksched.v1.RevokedNames
-	51, // 25: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
+	52, // 25: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 26: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	47, // 27: chunksched.v1.UnknownCopy.former_state:type_name -> chunksched.v1.ReplicaState
+	48, // 27: chunksched.v1.UnknownCopy.former_state:type_name -> chunksched.v1.ReplicaState
 	1,  // 28: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	52, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	31, // 30: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	53, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	32, // 30: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	23, // 31: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	12, // 32: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
 	2,  // 33: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
 	26, // 34: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
 	3,  // 35: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	29, // 36: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	30, // 36: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
 	5,  // 37: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	4,  // 38: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	28, // 39: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	53, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	29, // 39: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	54, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	15, // 41: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	15, // 42: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
 	27, // 43: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
 	15, // 44: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	45, // 45: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	54, // 46: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	31, // 47: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	32, // 48: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	30, // 49: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	51, // 50: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	55, // 51: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	51, // 52: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	36, // 53: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	13, // 54: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	26, // 55: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	34, // 56: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	56, // 57: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	51, // 58: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	43, // 59: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	44, // 60: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	48, // 61: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	48, // 62: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	23, // 63: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 64: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	24, // 65: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	19, // 66: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	21, // 67: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	33, // 68: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	38, // 69: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	40, // 70: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	41, // 71: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 72: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	25, // 73: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	20, // 74: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	22, // 75: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	37, // 76: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	39, // 77: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	34, // 78: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	42, // 79: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	72, // [72:80] is the sub-list for method output_type
-	64, // [64:72] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	28, // 45: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
+	46, // 46: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	55, // 47: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	32, // 48: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	33, // 49: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	31, // 50: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	52, // 51: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	56, // 52: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	52, // 53: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	37, // 54: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	13, // 55: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	26, // 56: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	35, // 57: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	57, // 58: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	52, // 59: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	44, // 60: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	45, // 61: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	49, // 62: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	49, // 63: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	23, // 64: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 65: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	24, // 66: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	19, // 67: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	21, // 68: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	34, // 69: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	39, // 70: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	41, // 71: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	42, // 72: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 73: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	25, // 74: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	20, // 75: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	22, // 76: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	38, // 77: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	40, // 78: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	35, // 79: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	43, // 80: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	73, // [73:81] is the sub-list for method output_type
+	65, // [65:73] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4127,14 +4186,14 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_Schedulers)(nil),
 	}
 	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[27].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
