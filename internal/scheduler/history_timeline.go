@@ -32,7 +32,8 @@ func (t *historyTimeline) resetSamples(current *state.State, now time.Time) {
 // recordCommand follows the application of a command that a leader stamped with unixMilliseconds.
 func (t *historyTimeline) recordCommand(current *state.State, unixMilliseconds int64, now time.Time) {
 	last, position := t.samples[len(t.samples)-1], current.GetHistoryPosition()
-	if unixMilliseconds == 0 || position == last.position {
+	// Of the commands without a time, only the changes of command version 1 count. They get the last sample's time.
+	if unixMilliseconds == 0 && position.Change == last.position.Change || position == last.position {
 		return
 	}
 	// A replayed command is older than now. One from a clock that is ahead is not newer.

@@ -42,3 +42,12 @@ func TestTimelineFindsTheLastChangeBeforeAPutBegan(t *testing.T) {
 		assert.Less(t, timeline.findPosition(f.State, getTime(35)).Sequence, timeline.findPosition(f.State, getTime(36)).Sequence, name)
 	}
 }
+
+func TestChangeWithoutATimePrecedesEveryLaterPut(t *testing.T) {
+	f := statetest.NewAtVersion(t, 1, nil)
+	var timeline historyTimeline
+	timeline.resetSamples(f.State, time.Now())
+	change := f.Put(f.NewChunk(0, 10, 1))
+	timeline.recordCommand(f.State, 0, time.Now())
+	assert.Equal(t, change.ID, timeline.findPosition(f.State, time.Now()).Change)
+}
