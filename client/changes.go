@@ -96,6 +96,12 @@ func (c *Client) GetChange(ctx context.Context, id uint64) (*pb.Change, error) {
 
 // CancelChange cancels a pending change, which fails those that depend on it and do not wholly replace it.
 func (c *Client) CancelChange(ctx context.Context, id uint64) (*pb.Change, error) {
+	if c.config.ClusterID != "" {
+		// An earlier release ignores the cluster ID, which only its answer shows.
+		if _, err := c.GetChange(ctx, id); err != nil {
+			return nil, err
+		}
+	}
 	response, err := callScheduler(ctx, c, schedulerService.CancelChange, &pb.CancelChangeRequest{Id: id})
 	return response.GetChange(), err
 }

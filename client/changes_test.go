@@ -196,3 +196,12 @@ func TestBackupIsRetriedOnlyBeforeItsFirstByte(t *testing.T) {
 	assert.Equal(t, "whole backup", backup.String())
 	assert.ErrorContains(t, newTestClient(t, serveSchedulers(t, interrupted, healthy)).Backup(t.Context(), &backup), "interrupted after 4 bytes")
 }
+
+func TestChangeIsNotCancelledOnASchedulerThatIgnoresTheClusterID(t *testing.T) {
+	client := newTestClient(t, serveSchedulers(t, mockScheduler{getChange: func(id uint64) (*pb.Change, error) { return &pb.Change{Id: id}, nil }}))
+	client.config.ClusterID = "other"
+	_, err := client.CancelChange(t.Context(), 1)
+	assert.ErrorContains(t, err, "cannot check the cluster ID")
+	_, err = client.Revert(t.Context(), 1, RevertOptions{})
+	assert.ErrorContains(t, err, "cannot check the cluster ID")
+}

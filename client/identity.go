@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -29,6 +30,9 @@ func setFieldIfDefined(request proto.Message, name protoreflect.Name, value prot
 // later requests of another, so it fails only for a call that began before that response.
 func (c *Client) bindCluster(response any) error {
 	id := findChange(response).GetClusterId()
+	if _, isLookup := response.(*pb.GetChangeResponse); isLookup && id == "" && c.config.ClusterID != "" {
+		return errors.New("the leader is of an earlier release, and cannot check the cluster ID: upgrade the schedulers, or omit it")
+	}
 	if id == "" || c.clusterID.CompareAndSwap(nil, &id) || *c.clusterID.Load() == id {
 		return nil
 	}

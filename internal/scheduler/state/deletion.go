@@ -31,7 +31,12 @@ func (s *State) recordDeletion(change *Change, run tombstone) {
 		return
 	}
 	entry := deletion{dataset: change.Dataset, submitVersion: s.lastVersion}
+	isUnforcedDeletion := s.HasVersion3() && len(change.request.GetAdd()) == 0 && !change.request.GetForce()
 	if earlier, isRepeated := s.findEarlierReplacement(change); isRepeated && s.findNewerRemoval(change, earlier) == nil {
+		if _, found := s.history.deletions.Get(earlier.change); isUnforcedDeletion && !found && earlier.sequence != 0 && earlier.sequence <= change.Dataset.deletedBy {
+			// In a rebuild it counts as of its first run, which found no chunk and so outdated none.
+			return
+		}
 		mayInherit := s.HasVersion3() && !change.isConditional && s.PendingChange(earlier.change) != nil
 		if s.isInEffect(change.Dataset, earlier.change) && !mayInherit {
 			return

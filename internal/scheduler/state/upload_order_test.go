@@ -163,3 +163,16 @@ func TestKeyOfAnImportWithOneUploadRefusesOtherURLs(t *testing.T) {
 	f.requireRefusal(buildImport(1, copyWithURL(imported, "http://origin.test/moved")), "has other contents")
 	assert.Equal(t, first.GetId(), f.publishRequest(buildImport(2, imported)).GetId())
 }
+
+func TestRebuildDatesADeletionByAFirstRunThatFoundNoChunk(t *testing.T) {
+	f := newRerunFixture(t)
+	failed, last := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
+	f.failChange(f.Put(failed))
+	f.requireRefusal(newReplacement(0, 10), "has no chunk")
+	f.publishRequest(newImportPart(1, last))
+	f.recreateDataset(pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED)
+	f.requireAddition(failed)
+	f.publishRequest(newReplacement(0, 10))
+	f.reloadCheckpoint()
+	assert.Empty(t, f.publishRequest(newImportPart(1, last)).GetSkipReason(), "the rebuild skipped the last chunk")
+}
