@@ -11,7 +11,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/cli"
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // TestMain runs a real cluster for the example. Its nodes run this test binary.
@@ -50,6 +49,6 @@ func runWithCluster(m *testing.M) error {
 	if err := os.Setenv("CHUNKSCHED_CONFIG", filepath.Join(directory, localcluster.ClientConfigFile)); err != nil {
 		return err
 	}
-	testenv.RunTests(m)
+	m.Run()
 	return nil
 }

@@ -21,7 +21,6 @@ import (
 
 	// The import makes go test discard cached results when the binary changes.
 	_ "github.com/fathom-archive/chunksched/internal/cli"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 const (
@@ -48,7 +47,7 @@ func buildAndRun(m *testing.M) error {
 	if output, err := exec.Command("go", "build", "-o", binaryPath, "../cmd/chunksched").CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
 	}
-	testenv.RunTests(m)
+	m.Run()
 	return nil
 }
 

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 const faultDrop = "drop"
@@ -31,7 +29,7 @@ func TestMain(m *testing.M) {
 			log.Fatal(err)
 		}
 	}
-	testenv.RunTests(m)
+	m.Run()
 }
 
 // configureNetwork routes table 7 to a link whose peer discards every packet. A blackhole route would give the sender an error.

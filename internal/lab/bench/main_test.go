@@ -9,10 +9,7 @@ import (
 
 	_ "github.com/fathom-archive/chunksched/internal/cli" // It makes the test cache depend on the nodes' code.
 	"github.com/fathom-archive/chunksched/internal/lab/bench"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
-
-func TestMain(m *testing.M) { testenv.RunTests(m) }
 
 // newOptions builds the real binary. It has no race detector, which twenty
 // processes could not afford on two cores.

@@ -1,3 +1,4 @@
+// Package testenv marks the tests that have requirements of the machine, and those that are expected to fail.
 package testenv
 
 import (

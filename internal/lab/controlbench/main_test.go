@@ -1,9 +1,0 @@
-package controlbench_test
-
-import (
-	"testing"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-)
-
-func TestMain(m *testing.M) { testenv.RunTests(m) }

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package testenv
-
-func canHoldClusters(string) bool { return false }
