@@ -44,6 +44,9 @@ One run with `-race` passed, and so did the property tests with 3,000 cases each
 Seen once each under steal and left: `TestAnswerThatIsReadyAfterTheDeadlineIsSent`, probably by a pause beyond the gateway's 1 s for writing, and a fifth dial in `TestStalledWorkerGetsFewHandshakes`, which now has a reserved port on the guess
 that another test dialed it. With `TMPDIR` on the capped disk, the suite failed 3 of 3 runs before the later fixes, and was not run there again.
 
+The real-time tests later returned to an uncapped disk. Their eight packages ran there six times on 20 cores, at load averages of 80 to 350, and the open-loop scenarios once. Three runs and the scenarios passed. One lost its Go build cache. Two failed an election test that failed as often in memory, and was then fixed.
+One of those two also had three undiagnosed failures: a Parquet example timed out, `TestMigrationKeepsCopiesBetweenTheStartsOfWorkers` counted a second hash of one object, and `TestMissingObjectOfAVisibleChunkIsReported` got `chunk_unavailable` after its put. The last two then passed 12 of 12 runs on the disk, and 12 of 12 in memory.
+
 ## Faults of the product
 
 | symptom | cause | fix |
