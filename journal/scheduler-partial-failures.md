@@ -43,3 +43,7 @@ Raft waits for each heartbeat's response, so at 220 ms round trips the gaps reac
 ## The model, corrected
 
 The model now creates a mark only once the node holds committed entries up to every reported position, and checks every pair for deadlock again. States that differ only in incarnation numbers are merged. So the small models include the bootstrap, and the rule with marks is checked with three restarts and one disk fault (7.8 million states), and with four terms (13.8 million). Three restarts with two disk faults exhausted 16 GB before the merging, and did not finish in 200 s after it. That model and five large ones still run without marks, and eight large ones without the bootstrap.
+
+## The model, reduced
+
+States that differ only in unused votes or answers are merged, a peer that knows no usable incarnation learns the current one at once, and a state is skipped if it is known with more remaining faults. Each omitted part of the rule still gives its counterexample. Every model of the whole rule now includes the bootstrap. Three restarts with two disk faults have 3.9 million states with marks, and run in CI; the package takes 45 s of CPU time. Fourteen large models pass with marks, the largest with 229 million states. The fifteenth (two terms, two entries, three restarts, two disk faults) found no violation with marks in 27 minutes and 32 GB, but did not finish, so it still runs without them.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isLarge = flag.Bool("large", false, "check the large configurations, which take about 15 minutes on 8 cores and up to 40 GB")
+var isLarge = flag.Bool("large", false, "check the large configurations, which take about 25 minutes on 8 cores and up to 40 GB")
 
 var smallModels = []model{
 	{maxTerm: 2, maxLogLength: 2, budget: budget{diskFaults: 1}},
@@ -25,7 +25,8 @@ var smallModels = []model{
 var largeModels = []model{
 	{maxTerm: 4, maxLogLength: 1, budget: budget{diskFaults: 1, diskCopies: 1}},
 	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 3, diskFaults: 1}},
-	{maxTerm: 2, maxLogLength: 2, budget: budget{restarts: 3, diskFaults: 2}},
+	// With marks, this one needs over 30 GB, and over an hour of CPU time.
+	{maxTerm: 2, maxLogLength: 2, budget: budget{restarts: 3, diskFaults: 2}, omission: omitMarks},
 	{maxTerm: 3, maxLogLength: 2, budget: budget{restarts: 1, diskFaults: 2}},
 	{maxTerm: 4, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1}},
 	{maxTerm: 3, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1, delayedRequests: 1}},
