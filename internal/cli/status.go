@@ -51,6 +51,11 @@ func reportOutage(call invocation, statusErr error) error {
 			leader, summary = scheduler.Name, "the leader has not committed in time"
 		}
 	}
+	if outage.Cause == "" {
+		summary = "the leader has not answered in time"
+		outage.Cause = fmt.Sprintf("the schedulers commit, but the call failed: %v", statusErr)
+		outage.Remedy = "repeat the command; if it fails again, check the firewall and the MTU on the paths to the leader"
+	}
 	result := convertMessage(outage)
 	result["leader"] = leader
 	err = call.print(result, func(output table) {

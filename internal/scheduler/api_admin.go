@@ -34,7 +34,9 @@ func (s apiService) ListNodes(ctx context.Context, _ *pb.ListNodesRequest) (*pb.
 func (s apiService) ListSchedulers(ctx context.Context, _ *pb.ListSchedulersRequest) (*pb.ListSchedulersResponse, error) {
 	members := s.node.ListMembers(ctx)
 	response := &pb.ListSchedulersResponse{Schedulers: convertMembers(members)}
-	if !s.hasRecentCommit() {
+	// Commits also arrive from a leader that accepts no connection.
+	reachesLeader := slices.ContainsFunc(members, func(member consensus.Member) bool { return member.State == consensus.StateLeader })
+	if !s.hasRecentCommit() || !reachesLeader {
 		response.Cause, response.Remedy = consensus.DiagnoseOutage(members)
 	}
 	return response, nil

@@ -51,6 +51,8 @@ type Node struct {
 	calls            callMonitor
 	// abandonedTerm is the latest term in which this node gave up leadership.
 	abandonedTerm atomic.Uint64
+	// unreachableLeader is nil unless the last probe failed; see connectivity.go.
+	unreachableLeader atomic.Pointer[peer]
 
 	// ctx ends at Close or at a fatal error.
 	ctx        context.Context
@@ -165,6 +167,7 @@ func (n *Node) run() {
 	n.goroutines.Go(func() { n.adaptElectionTimeout(instance) })
 	n.goroutines.Go(func() { n.watchCommits(instance) })
 	n.goroutines.Go(n.probeProposer)
+	n.goroutines.Go(n.probeLeader)
 	n.goroutines.Go(n.storeHeartbeatInterval)
 	for _, peer := range n.peers {
 		n.goroutines.Go(func() { n.requestPreVotes(instance, peer) })

@@ -9,8 +9,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
-// This file replaces a leader that cannot commit. Raft's heartbeats depend on neither
-// its main goroutine nor the state machine, so they would prevent an election.
+// This file replaces a leader that cannot commit, or cannot be reached. Raft's heartbeats depend
+// on neither its main goroutine nor the state machine, so they would prevent an election.
 
 const (
 	// A commit may take this many times the latency of the disks and of a peer's state machine.
@@ -97,24 +97,32 @@ func (n *Node) countProgress() uint64 {
 func (n *Node) watchCommits(instance *raft.Raft) {
 	var lastCount uint64
 	var abandonedAt time.Time
-	timeout, progressAt := n.getTimeouts().stall, time.Now()
+	timeout, progressAt, reachableAt := n.getTimeouts().stall, time.Now(), time.Now()
 	for ctxtime.Sleep(n.ctx, n.getTimeouts().election) {
 		term, count := instance.CurrentTerm(), n.countProgress()
 		if count != lastCount || !n.proposals.hasPending() {
 			lastCount, progressAt = count, time.Now()
 		}
+		isUnreachable := n.canLead(instance, term) && n.isUnreachableLeader()
+		if !isUnreachable {
+			reachableAt = time.Now()
+		}
 		if time.Since(abandonedAt) > stallBackoffLifetimeRatio*timeout {
 			timeout = n.getTimeouts().stall
 		}
 		callLatency, _ := n.calls.getLatencies()
-		stall := max(time.Since(progressAt), callLatency)
+		stall := max(time.Since(progressAt), time.Since(reachableAt), callLatency)
 		if !n.canLead(instance, term) || stall <= timeout+n.getExpectedCommitTime() {
 			continue
 		}
 		n.abandonTerm(term)
 		// The cause may be one that every leader has, such as slow links.
 		timeout, abandonedAt = 2*timeout, time.Now()
-		n.goroutines.Go(func() { n.logger.Error("cannot commit; giving up leadership", "term", term, "duration", stall) })
+		message := "cannot commit; giving up leadership"
+		if isUnreachable {
+			message = "neither other scheduler can connect to this one; giving up leadership"
+		}
+		n.goroutines.Go(func() { n.logger.Error(message, "term", term, "duration", stall) })
 	}
 }
 

@@ -69,6 +69,8 @@ type nodeStatus struct {
 	HistoryID string `json:"history_id"`
 	// IsDiskComplete means that the process is known to have started with every entry that its name had stored.
 	IsDiskComplete bool `json:"is_disk_complete"`
+	// UnreachableLeader names the leader if only the other follower accepts this node's connections.
+	UnreachableLeader string `json:"unreachable_leader,omitempty"`
 }
 
 // confirmsIncarnation reports whether id is the latest incarnation of name. A node that may
@@ -91,6 +93,9 @@ func (n *Node) buildStatus() *nodeStatus {
 	}
 	status.HistoryID = n.applier.getHistoryID()
 	status.IsDiskComplete = !n.recovery.mayHaveLostEntries()
+	if leader := n.unreachableLeader.Load(); leader != nil {
+		status.UnreachableLeader = leader.name
+	}
 	status.DiskLatency, _ = n.store.disk.getLatency()
 	_, status.CallLatency = n.calls.getLatencies()
 	return status
