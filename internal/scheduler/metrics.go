@@ -122,7 +122,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"command_version", "Committed version of the state machine's rules.", float64(status.CommandVersion)},
 		{"proofs_required", "1 once every worker must prove its reads.", convertBool(status.ProofsRequired)},
 		{"versions_without_root", "Visible versions whose reads cannot be verified yet.", float64(status.VersionsWithoutRoot)},
-		{"faulty_workers", "Workers that are quarantined, whose downloads keep failing, or whose engine was outvoted.", float64(len(status.FaultyWorkers))},
+		{"faulty_workers", "Workers that are quarantined, that gateways cannot reach, whose downloads keep failing, or whose engine was outvoted.", float64(len(status.FaultyWorkers))},
 		{"quarantined_workers", "Workers whose copies count toward no floor because of a fault.", float64(quarantinedCount)},
 		{"silent_gateways", "Gateways that have stopped reporting.", float64(len(status.SilentGateways))},
 		{"origin_failing", "1 while so many workers fail to download from the origin that the fault is not theirs.", convertBool(status.OriginProblem != "")},

@@ -25,8 +25,9 @@ const (
 // its period of leadership is dropped, as is the core's record of it.
 func (s *server) Probe(name, address string, session uint64) {
 	period := s.leadership
-	// The first failure is committed at once, so that the worker learns of a wrong address.
-	hasFailedBefore := s.machine.State().WorkerByName(name).ProbeError != ""
+	// The first failure of an incarnation is committed at once, so that the worker learns of a wrong address.
+	worker := s.machine.State().WorkerByName(name)
+	isRepeated := worker.Reachable || worker.ProbeError != ""
 	s.tasks.Go(func() {
 		if s.probeSlots.Acquire(s.ctx, 1) != nil {
 			return
@@ -38,7 +39,7 @@ func (s *server) Probe(name, address string, session uint64) {
 			return
 		}
 		err := s.probeWorker(name, address)
-		if err != nil && hasFailedBefore && s.passesOnPeer(&pb.InspectWorkerRequest{Name: name, Address: address}, s.getTimeout()) {
+		if err != nil && isRepeated && s.passesOnPeer(&pb.InspectWorkerRequest{Name: name, Address: address}, s.getTimeout()) {
 			err = nil
 		}
 		s.probeSlots.Release(1)

@@ -137,11 +137,13 @@ func TestStreamProtocolErrors(t *testing.T) {
 	require.NoError(t, sendGatewayReport(withoutHello, &pb.GatewayReport{}))
 	assertCode(t, connect.CodeInvalidArgument, drainStream(withoutHello.Receive), "Hello")
 
-	replaced := c.openGatewayStream(m, "duplicate", newHello())
-	_, err := replaced.Receive()
-	require.NoError(t, err)
-	current := c.openGatewayStream(m, "duplicate", newHello())
-	assertCode(t, connect.CodeUnavailable, drainStream(replaced.Receive), "another stream")
+	current := silent
+	for range 16 {
+		current = c.openGatewayStream(m, "duplicate", newHello())
+		_, err := current.Receive()
+		require.NoError(t, err)
+	}
+	assertCode(t, connect.CodeUnavailable, drainStream(c.openGatewayStream(m, "duplicate", newHello()).Receive), "its own token")
 	assertCode(t, connect.CodeDeadlineExceeded, drainStream(silent.Receive), "no Hello")
 
 	// This uses another scheduler, which then ends the streams of its gateways.

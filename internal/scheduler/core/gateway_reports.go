@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -9,20 +11,29 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// maxSequenceGap is more reports than can be lost while a gateway counts as in contact.
-const maxSequenceGap = 1 << 20
+const (
+	// maxSequenceGap is more reports than can be lost while a gateway counts as in contact.
+	maxSequenceGap = 1 << 20
+	// maxGatewayProcesses exceeds the streams that all schedulers accept for one name.
+	maxGatewayProcesses = 4 * maxGatewayStreams
+)
 
-// gatewayTable holds the gateways in contact. Barriers replicate their names, so
-// that a new leader knows whom a change must reach before it counts as served.
+// gatewayTable holds the gateway processes in contact. A name has several after a restart, or if
+// they share a token. Barriers replicate the name of each, so that a new leader knows how many
+// a change must reach before it counts as served.
 type gatewayTable struct {
-	byName    btree.Map[string, *gatewayTracker]
+	byName    btree.Map[string, []*gatewayTracker]
 	isChanged bool
 }
 
+// gatewayTracker describes one process.
 type gatewayTracker struct {
-	site              string
+	name, site        string
 	featureLevel      uint32
 	sequence, applied uint64
+	// startNumber was a silence timeout old when the process first reported, without a snapshot.
+	// It starts on a number that is committed after that report, and so serves nothing older.
+	startNumber uint64
 	// hasReported is false for a gateway that is known only from an earlier term.
 	hasReported bool
 	// differsSince is the time of the first of its consecutive reports of a lost snapshot, or zero.
@@ -35,29 +46,67 @@ type gatewayTracker struct {
 
 func (t *gatewayTable) initialize(core *Core, now time.Duration) {
 	for _, name := range core.state.Gateways() {
-		t.byName.Set(name, &gatewayTracker{firstHeardAt: now, heardAt: resumeTimer(core.timers.GetGatewaySilenceMilliseconds()[name], now)})
+		processes, _ := t.byName.Get(name)
+		heardAt := resumeTimer(core.timers.GetGatewaySilenceMilliseconds()[name], now)
+		t.byName.Set(name, append(processes, &gatewayTracker{name: name, firstHeardAt: now, heardAt: heardAt}))
 	}
+}
+
+// listProcesses returns the trackers in the order of their names.
+func (t *gatewayTable) listProcesses() []*gatewayTracker { return slices.Concat(t.byName.Values()...) }
+
+// listProcessNames repeats a name for each of its processes.
+func (t *gatewayTable) listProcessNames() (names []string) {
+	for _, tracker := range t.listProcesses() {
+		names = append(names, tracker.name)
+	}
+	return names
+}
+
+func compareHeardAt(a, b *gatewayTracker) int { return cmp.Compare(a.heardAt, b.heardAt) }
+
+// isSenderOf relies on the random first sequence of each process.
+func (t *gatewayTracker) isSenderOf(report *pb.GatewayReport) bool {
+	return t.hasReported && min(report.GetSequence()-t.sequence, t.sequence-report.GetSequence()) <= maxSequenceGap
+}
+
+// trackGatewayProcess returns the tracker of the report's sender, which it adds if necessary.
+func (l *leader) trackGatewayProcess(report *pb.GatewayReport, now time.Duration) *gatewayTracker {
+	processes, _ := l.gateways.byName.Get(report.GetName())
+	index := slices.IndexFunc(processes, func(tracker *gatewayTracker) bool { return tracker.isSenderOf(report) })
+	if index >= 0 {
+		return processes[index]
+	}
+	// Under a shared name, a process without a snapshot is an additional one rather than a restart.
+	isStarting := report.GetApplied() == 0
+	index = slices.IndexFunc(processes, func(tracker *gatewayTracker) bool { return !tracker.hasReported })
+	if index >= 0 && (!isStarting || len(processes) == 1) {
+		processes[index].sequence = report.GetSequence()
+		return processes[index]
+	}
+	tracker := &gatewayTracker{name: report.GetName(), sequence: report.GetSequence(), firstHeardAt: now}
+	if isStarting {
+		tracker.startNumber = l.core.commitTimes.GetNumberAt(now - l.settings.SilenceTimeout())
+	}
+	if len(processes) >= maxGatewayProcesses {
+		processes = processes[1:]
+	}
+	l.gateways.byName.Set(tracker.name, append(processes, tracker))
+	l.gateways.isChanged = true
+	return tracker
 }
 
 func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duration) {
 	l.observeAbandonedGateway(report.GetApplied())
 	l.observeGatewayHistory(report)
 	l.receiveRevocations(report.GetName(), witness{gateway: report.GetName()}, report.GetFormerRevocations())
-	tracker, found := l.gateways.byName.Get(report.GetName())
-	if !found {
-		tracker, l.gateways.isChanged = &gatewayTracker{}, true
-		l.gateways.byName.Set(report.GetName(), tracker)
-	}
+	tracker := l.trackGatewayProcess(report, now)
 	age := tracker.sequence - report.GetSequence()
 	if age > 0 && age <= maxSequenceGap {
 		// A later batch has overtaken this one.
 		return
 	}
 	tracker.site, tracker.featureLevel = truncateMessage(report.GetSite()), report.GetFeatureLevel()
-	// A process starts at a random sequence, so a jump either way is a restart.
-	if !found || report.GetSequence()-tracker.sequence > maxSequenceGap {
-		tracker.firstHeardAt = now
-	}
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported = true
 	l.observeGatewaySnapshot(report, tracker, now)
@@ -74,11 +123,14 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 
 func (l *leader) expireSilentGateways(now time.Duration) {
 	limit := l.getSilenceLimit(l.settings.SilenceTimeout(), now)
-	names, trackers := l.gateways.byName.KeyValues()
-	for i, tracker := range trackers {
-		if tracker.heardAt < limit {
-			l.gateways.byName.Delete(names[i])
-			l.gateways.isChanged = true
+	names, processesByName := l.gateways.byName.KeyValues()
+	for index, processes := range processesByName {
+		remaining := slices.DeleteFunc(processes, func(tracker *gatewayTracker) bool { return tracker.heardAt < limit })
+		l.gateways.isChanged = l.gateways.isChanged || len(remaining) < len(processes)
+		if len(remaining) == 0 {
+			l.gateways.byName.Delete(names[index])
+		} else {
+			l.gateways.byName.Set(names[index], remaining)
 		}
 	}
 }
@@ -97,11 +149,12 @@ func (l *leader) getServedNumber(now time.Duration) uint64 {
 		return 0
 	}
 	served := l.state.Number()
-	l.gateways.byName.Scan(func(_ string, tracker *gatewayTracker) bool {
-		if tracker.applied < served && (now < l.restore.gatewayDeadline || !l.isGatewayLagging(tracker, now)) {
-			served = tracker.applied
+	for _, processes := range l.gateways.byName.Scan {
+		for _, tracker := range processes {
+			if number := max(tracker.applied, tracker.startNumber); number < served && (now < l.restore.gatewayDeadline || !l.isGatewayLagging(tracker, now)) {
+				served = number
+			}
 		}
-		return true
-	})
+	}
 	return served
 }

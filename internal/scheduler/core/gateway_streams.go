@@ -14,6 +14,13 @@ const maxUnacknowledged = 16
 // maxSharedSnapshotAge is the number of deltas that may follow Core.sharedSnapshot.
 const maxSharedSnapshotAge = 64
 
+// These limit the streams of one name, whose processes share its rate of reports. The lower limit
+// applies to a process without a snapshot: unlike a running one, it serves nothing while it is refused.
+const (
+	maxGatewayStreamsAtStart = 16
+	maxGatewayStreams        = 64
+)
+
 type gatewayStream struct {
 	streamHeader
 	featureLevel uint32
@@ -39,6 +46,9 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	if err := c.CheckNotAwaitingRestore(now); err != nil && hello.GetClusterId() == "" {
 		return err
 	}
+	if count := len(c.gateways.byName[name]); count >= maxGatewayStreams || count >= maxGatewayStreamsAtStart && hello.GetApplied() == 0 {
+		return state.Errorf(state.Unavailable, "gateway %q already has %d streams to this scheduler: give each gateway its own token", name, count)
+	}
 	welcome.AwaitsRestore = c.getAwaitedClusterID(now) != ""
 	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
 	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
@@ -46,7 +56,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	}
 	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, featureLevel: hello.GetFeatureLevel()}
 	stream.appliedChecksum = hello.GetAppliedChecksum()
-	c.gateways.add(stream, c.output)
+	c.gateways.add(stream)
 	c.synchronizeGateway(stream)
 	return nil
 }

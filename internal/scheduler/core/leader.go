@@ -150,13 +150,14 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		l.nextBarrierAt = advanceDeadline(l.nextBarrierAt, l.getBarrierPeriod(), now)
 		barrier.Watermark = l.workers.computeWatermark()
 		l.expireSilentGateways(now)
+		l.detectGatewayPartition(now)
 		l.commitTimers(barrier, now)
 	}
 	for _, source := range l.sources {
 		barrier.Batches = append(barrier.Batches, source.id)
 	}
 	if l.gateways.isChanged {
-		barrier.Gateways, l.gateways.isChanged = &pb.NameList{Names: l.gateways.byName.Keys()}, false
+		barrier.Gateways, l.gateways.isChanged = &pb.NameList{Names: l.gateways.listProcessNames()}, false
 	}
 	l.core.output.Propose(&pb.Command{CommandVersion: l.core.getRaisedCommandVersion(), Command: &pb.Command_Barrier{Barrier: barrier}})
 }

@@ -34,6 +34,8 @@ type workerTable struct {
 	changed, proposed []*workerTracker
 	// massFailureAt is when over a third of the fleet became silent, or never.
 	massFailureAt time.Duration
+	// hasGatewayPartition means that gateways report many workers that a scheduler reaches.
+	hasGatewayPartition bool
 }
 
 type workerTracker struct {
@@ -198,13 +200,20 @@ func (t *workerTable) expireTrackers(current, next pb.Liveness, limit time.Durat
 // detectMassFailure derives its start from the workers' silence, so a failover does not restart it.
 func (l *leader) detectMassFailure() {
 	t := &l.workers
-	suspectCount := t.byLiveness[state.Suspect].Len()
-	toleratedCount := (suspectCount + t.byLiveness[state.Alive].Len()) / 3
+	if 2*t.byLiveness[state.Suspect].Len() <= t.byLiveness[state.Alive].Len() {
+		t.massFailureAt = timeline.Never
+		return
+	}
+	// A worker is expected to stop once it is drained.
+	failed := slices.DeleteFunc(slices.Collect(t.iterateTrackers(state.Suspect)), func(tracker *workerTracker) bool {
+		return tracker.worker.Draining && countRemainingReplicas(tracker.worker) == 0
+	})
+	toleratedCount := (len(failed) + t.byLiveness[state.Alive].Len()) / 3
 	switch {
-	case suspectCount <= toleratedCount:
+	case len(failed) <= toleratedCount:
 		t.massFailureAt = timeline.Never
 	case t.massFailureAt == timeline.Never:
-		t.massFailureAt = slices.Collect(t.iterateTrackers(state.Suspect))[toleratedCount].heardAt + l.settings.SilenceTimeout()
+		t.massFailureAt = failed[toleratedCount].heardAt + l.settings.SilenceTimeout()
 	}
 }
 

@@ -178,3 +178,15 @@ func TestCopyOfAnotherObjectUnderAKnownIDIsNeverRecorded(t *testing.T) {
 	assert.False(t, h.getRecord(0).Reconciled)
 	assert.Len(t, h.getRecord(1).Versions, 1)
 }
+
+func TestStoppingDrainedWorkersIsNoMassFailure(t *testing.T) {
+	h := newHarness(t, 10)
+	for _, worker := range h.workers[:4] {
+		h.apply(&pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: worker.name, Draining: true}}})
+	}
+	for _, worker := range h.workers[:5] {
+		worker.isSilent = true
+	}
+	h.runFor(125 * time.Second)
+	assert.Equal(t, state.Dead, h.getRecord(4).Liveness, "the worker that failed is replaced after repair_delay")
+}

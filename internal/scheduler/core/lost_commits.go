@@ -88,7 +88,7 @@ func (l *leader) advanceLossCheck(now time.Duration) bool {
 	}
 	if l.loss.awaitsGateways {
 		isAwaited := func(gateway *gatewayTracker) bool { return !gateway.hasReported }
-		if now-l.startedAt >= l.grace.length || !slices.ContainsFunc(l.gateways.byName.Values(), isAwaited) {
+		if now-l.startedAt >= l.grace.length || !slices.ContainsFunc(l.gateways.listProcesses(), isAwaited) {
 			l.loss.awaitsGateways, l.extraBarrierAt = false, now
 		}
 	}

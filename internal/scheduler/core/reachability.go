@@ -1,11 +1,20 @@
 package core
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+)
+
+const (
+	// A worker that gateways report, and that passes its probe, is probed again after repair_delay / repeatedProbeDivisor.
+	repeatedProbeDivisor = 4
+	// A minority of the gateways overrules the schedulers' probes for at most one worker in
+	// disputedFleetDivisor. Beyond that, the network of those gateways is the likelier cause.
+	disputedFleetDivisor = 20
 )
 
 // reachability is the evidence on whether a worker's advertised address works.
@@ -15,6 +24,8 @@ type reachability struct {
 	nextProbeAt time.Duration
 	// probeResult is that of the last probe until it is committed: "" for success.
 	probeResult *string
+	// confirmedUntil limits the validity of a successful probe that a gateway's report had started.
+	confirmedUntil time.Duration
 	// gatewayFailures holds when each gateway last failed to reach the worker.
 	gatewayFailures map[string]time.Duration
 	// deferredSource forwarded the latest report, at deferredAt, if the worker was then unreachable.
@@ -36,11 +47,11 @@ func (l *leader) acceptDeferredReport(tracker *workerTracker, now time.Duration)
 	r.deferredSource = nil
 }
 
-// probeWorker probes an address that no scheduler has reached in this incarnation.
+// probeWorker probes an address that no scheduler has reached in this incarnation, or that a gateway cannot reach.
 func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
 	r, worker := &tracker.reachability, tracker.worker
 	isProbeUnresolved := r.isProbing || r.probeResult != nil
-	if !worker.Reachable && !isProbeUnresolved && now >= r.nextProbeAt {
+	if (!worker.Reachable || l.countGatewayFailures(tracker, now) > 0) && !isProbeUnresolved && now >= r.nextProbeAt {
 		r.isProbing = true
 		l.core.output.Probe(worker.Name, worker.Spec.GetAddress(), worker.Session)
 	}
@@ -61,6 +72,10 @@ func (c *Core) ProbeFinished(name string, session uint64, err error, now time.Du
 	}
 	r := &tracker.reachability
 	r.isProbing, r.nextProbeAt, r.probeResult = false, now+c.leader.settings.HeartbeatInterval, &message
+	if err == nil && tracker.worker.Reachable {
+		r.nextProbeAt = max(r.nextProbeAt, now+c.leader.settings.RepairDelay/repeatedProbeDivisor)
+		r.confirmedUntil = r.nextProbeAt + c.leader.settings.SilenceTimeout()
+	}
 	c.leader.workers.markChanged(tracker)
 	c.leader.acceptDeferredReport(tracker, now)
 }
@@ -128,16 +143,48 @@ func (l *leader) recordGatewayFailures(name string, gateway *gatewayTracker, wor
 	}
 }
 
-// isUnreachable reports whether the last probe failed, or whether two gateways,
-// and a tenth of all, currently cannot reach it. A sole gateway suffices.
+// countGatewayFailures returns the number of gateways that currently cannot reach the worker.
+func (l *leader) countGatewayFailures(tracker *workerTracker, now time.Duration) int {
+	l.expireGatewayReports(tracker.reachability.gatewayFailures, now)
+	return len(tracker.reachability.gatewayFailures)
+}
+
+// isReportedByGateways needs two gateways, and a tenth of all. A sole gateway suffices.
+func (l *leader) isReportedByGateways(tracker *workerTracker, now time.Duration) bool {
+	gatewayCount := l.gateways.byName.Len()
+	return l.countGatewayFailures(tracker, now) >= max(min(gatewayCount, 2), gatewayCount/10, 1)
+}
+
+// isDisputed reports whether a scheduler reaches a worker that gateways report.
+func (l *leader) isDisputed(tracker *workerTracker, now time.Duration) bool {
+	return now < tracker.reachability.confirmedUntil && tracker.worker.Reachable && l.isReportedByGateways(tracker, now)
+}
+
+func (l *leader) detectGatewayPartition(now time.Duration) {
+	disputedCount := 0
+	for _, tracker := range l.workers.byName {
+		if l.isDisputed(tracker, now) {
+			disputedCount++
+		}
+	}
+	l.workers.hasGatewayPartition = disputedCount > max(len(l.workers.byName)/disputedFleetDivisor, 1)
+}
+
+// explainReachability returns "" unless gateways report a worker that a scheduler reaches.
+func (l *leader) explainReachability(worker *state.Worker, now time.Duration) string {
+	tracker := l.workers.byName[worker.Name]
+	if !l.isDisputed(tracker, now) {
+		return ""
+	}
+	return fmt.Sprintf("%d of %d gateways cannot reach it, although a scheduler can", l.countGatewayFailures(tracker, now), l.gateways.byName.Len())
+}
+
+// isUnreachable reports whether the last probe failed, or whether gateways report the worker.
+// During a partition of gateways, that takes most of them.
 func (l *leader) isUnreachable(tracker *workerTracker, now time.Duration) bool {
 	r := &tracker.reachability
-	if len(r.gatewayFailures) > 0 {
-		l.expireGatewayReports(r.gatewayFailures, now)
-		gatewayCount := l.gateways.byName.Len()
-		if len(r.gatewayFailures) >= max(min(gatewayCount, 2), gatewayCount/10, 1) {
-			return true
-		}
+	if l.isReportedByGateways(tracker, now) && (!l.workers.hasGatewayPartition || 2*len(r.gatewayFailures) > l.gateways.byName.Len()) {
+		return true
 	}
 	if r.probeResult != nil && *r.probeResult == "" {
 		return false

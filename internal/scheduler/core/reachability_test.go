@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -63,4 +64,50 @@ func TestReturningWorkerIsJudgedOnlyByReportsThatFollowItsReturn(t *testing.T) {
 	require.True(t, h.getRecord(0).IsEligible())
 	h.reportUnreachable(0, h.machine.State().Number(), 10*time.Second)
 	assert.Equal(t, state.Suspect, h.getRecord(0).Liveness)
+}
+
+// reportFromGateways lets the first reporterCount of gatewayCount gateways report the first workerCount workers as unreachable.
+func (h *harness) reportFromGateways(reporterCount, gatewayCount, workerCount int, duration time.Duration) {
+	for range duration / time.Second {
+		batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+		for gatewayIndex := range gatewayCount {
+			report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", gatewayIndex), Applied: h.machine.State().Number()}
+			for index := 0; index < workerCount && gatewayIndex < reporterCount; index++ {
+				report.UnreachableWorkers = append(report.UnreachableWorkers, h.getRecord(index).ID)
+			}
+			batch.Gateways = append(batch.Gateways, report)
+		}
+		h.core.ReceiveBatch(batch, h.now)
+		h.runFor(time.Second)
+	}
+}
+
+func TestWorkerThatOneGatewayReportsIsProbedAgain(t *testing.T) {
+	h := newHarness(t, 4)
+	h.reportFromGateways(1, 2, 1, 10*time.Second)
+	require.True(t, h.getRecord(0).IsEligible())
+
+	h.workers[0].isUnreachable = true
+	h.reportFromGateways(1, 2, 1, 160*time.Second)
+	assert.Contains(t, h.getRecord(0).ProbeError, "connection refused")
+	assert.Equal(t, state.Dead, h.getRecord(0).Liveness)
+
+	h.workers[0].isUnreachable = false
+	h.runFor(10 * time.Second)
+	assert.True(t, h.getRecord(0).IsEligible())
+}
+
+func TestPartitionOfAMinorityOfGatewaysLeavesWorkersAlive(t *testing.T) {
+	h := newHarness(t, 12)
+	for range 300 {
+		h.reportFromGateways(2, 8, 3, time.Second)
+		require.EqualValues(t, 12, h.getStatus().GetAliveWorkers())
+	}
+	require.Len(t, h.getStatus().GetFaultyWorkers(), 3)
+	assert.Contains(t, h.getStatus().GetFaultyWorkers()[0].GetReason(), "2 of 8 gateways cannot reach it")
+
+	h.reportFromGateways(5, 8, 3, 10*time.Second)
+	assert.EqualValues(t, 3, h.getStatus().GetSuspectWorkers(), "most gateways report three workers")
+	h.reportFromGateways(2, 8, 1, 15*time.Second)
+	assert.EqualValues(t, 1, h.getStatus().GetSuspectWorkers(), "a minority reports one worker")
 }

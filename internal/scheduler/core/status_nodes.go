@@ -25,7 +25,7 @@ func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
 			status.AliveWorkers++
 		}
 		status.CapacityBytes += worker.Spec.GetCapacity()
-		if problem := l.explainWorker(worker); problem != "" {
+		if problem := l.explainWorker(worker, now); problem != "" {
 			status.FaultyWorkers = append(status.FaultyWorkers, &pb.WorkerProblem{Name: worker.Name, Reason: problem})
 		}
 		if worker.Draining {
@@ -35,8 +35,8 @@ func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
 			status.LaggingWorkers++
 		}
 	}
-	for _, tracker := range l.gateways.byName.Values() {
-		if l.isGatewayLagging(tracker, now) {
+	for _, processes := range l.gateways.byName.Scan {
+		if l.describeGateway(processes, now).GetLagging() {
 			status.LaggingGateways++
 		}
 	}
@@ -55,7 +55,7 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 			Name: worker.Name, Operator: worker.Operator, Spec: worker.Spec, Status: worker.ToStatus(),
 			Lagging: tracker.isLagging, Applied: tracker.applied,
 			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[state.Listed], RetiredBytes: usage.Bytes[state.Retired] + usage.Bytes[state.Dropping],
-			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[state.Assigned]), Problem: l.explainWorker(worker),
+			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[state.Assigned]), Problem: l.explainWorker(worker, now),
 		}
 		if rate, isMeasured := l.planner.GetDownloadRate(worker); isMeasured {
 			info.DownloadRate = &rate
@@ -63,8 +63,8 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 		nodes.Workers = append(nodes.Workers, info)
 	}
 	slices.SortFunc(nodes.Workers, func(a, b *pb.WorkerInfo) int { return cmp.Compare(a.GetName(), b.GetName()) })
-	for name, tracker := range l.gateways.byName.Scan {
-		nodes.Gateways = append(nodes.Gateways, &pb.GatewayInfo{Name: name, Applied: tracker.applied, Lagging: l.isGatewayLagging(tracker, now), Site: tracker.site})
+	for _, processes := range l.gateways.byName.Scan {
+		nodes.Gateways = append(nodes.Gateways, l.describeGateway(processes, now))
 	}
 	for _, name := range l.listSilentGateways() {
 		nodes.Gateways = append(nodes.Gateways, &pb.GatewayInfo{Name: name, Silent: true})
@@ -73,16 +73,23 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 	return nodes, nil
 }
 
-func (l *leader) explainWorker(worker *state.Worker) string {
+// describeGateway takes the processes of one name. It is lagging if any of them is.
+func (l *leader) describeGateway(processes []*gatewayTracker, now time.Duration) *pb.GatewayInfo {
+	latest := slices.MaxFunc(processes, compareHeardAt)
+	isLagging := slices.ContainsFunc(processes, func(tracker *gatewayTracker) bool { return l.isGatewayLagging(tracker, now) })
+	return &pb.GatewayInfo{Name: latest.name, Applied: latest.applied, Lagging: isLagging, Site: latest.site}
+}
+
+func (l *leader) explainWorker(worker *state.Worker, now time.Duration) string {
 	if worker.IsQuarantined() {
 		return "quarantined: " + worker.QuarantineReason
 	}
-	return joinReasons(l.planner.ExplainWorker(worker), l.faults.explainOutvoting(worker))
+	return joinReasons(l.planner.ExplainWorker(worker), joinReasons(l.faults.explainOutvoting(worker), l.explainReachability(worker, now)))
 }
 
 // listSilentGateways omits those that have returned since the last barrier.
 func (l *leader) listSilentGateways() []string {
-	return slices.DeleteFunc(slices.Clone(l.state.SilentGateways()), func(name string) bool {
+	return slices.DeleteFunc(slices.Compact(slices.Clone(l.state.SilentGateways())), func(name string) bool {
 		_, isInContact := l.gateways.byName.Get(name)
 		return isInContact
 	})
@@ -110,8 +117,8 @@ func (l *leader) listSites() []*pb.SiteInfo {
 			site.AliveWorkers++
 		}
 	}
-	for _, tracker := range l.gateways.byName.Scan {
-		getSite(tracker.site).Gateways++
+	for _, processes := range l.gateways.byName.Scan {
+		getSite(slices.MaxFunc(processes, compareHeardAt).site).Gateways++
 	}
 	if slices.Equal(sites.Keys(), []string{""}) {
 		return nil

@@ -1,6 +1,6 @@
 package core
 
-import "github.com/fathom-archive/chunksched/internal/scheduler/state"
+import "slices"
 
 // streamHeader is what the streams of workers and gateways have in common.
 type streamHeader struct {
@@ -19,26 +19,21 @@ type stream interface {
 	getHeader() *streamHeader
 }
 
-// streamSet holds at most one stream for each node, in a deterministic order.
+// streamSet holds streams in a deterministic order.
 type streamSet[S stream] struct {
 	all    []S
 	byID   map[StreamID]S
-	byName map[string]S
+	byName map[string][]S
 }
 
-// add closes the node's earlier stream, if there is one.
-func (s *streamSet[S]) add(added S, output Output) {
+func (s *streamSet[S]) add(added S) {
 	header := added.getHeader()
 	if s.byID == nil {
-		s.byID, s.byName = map[StreamID]S{}, map[string]S{}
-	}
-	if earlier, found := s.byName[header.name]; found {
-		s.remove(earlier.getHeader().id)
-		output.CloseStream(earlier.getHeader().id, state.Errorf(state.Unavailable, "node %q has opened another stream", header.name))
+		s.byID, s.byName = map[StreamID]S{}, map[string][]S{}
 	}
 	header.index = len(s.all)
 	s.all = append(s.all, added)
-	s.byID[header.id], s.byName[header.name] = added, added
+	s.byID[header.id], s.byName[header.name] = added, append(s.byName[header.name], added)
 }
 
 func (s *streamSet[S]) remove(id StreamID) {
@@ -52,7 +47,10 @@ func (s *streamSet[S]) remove(id StreamID) {
 	clear(s.all[last:])
 	s.all = s.all[:last]
 	delete(s.byID, id)
-	delete(s.byName, header.name)
+	s.byName[header.name] = slices.DeleteFunc(s.byName[header.name], func(other S) bool { return other == removed })
+	if len(s.byName[header.name]) == 0 {
+		delete(s.byName, header.name)
+	}
 }
 
 func (s *streamSet[S]) listHeaders() []*streamHeader {

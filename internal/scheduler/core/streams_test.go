@@ -28,6 +28,7 @@ func TestGatewayGetsDeltasAFullSnapshotOrNothingOlder(t *testing.T) {
 	first := h.commitNumber()
 	second := h.commitNumber()
 	openStream := func(applied uint64) {
+		h.core.StreamClosed(gatewayStream)
 		h.gatewayUpdates, h.fullSnapshots = nil, nil
 		require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(applied), h.now))
 	}

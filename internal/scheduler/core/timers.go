@@ -65,7 +65,7 @@ func (l *leader) renewFormerIntervalNodes(now time.Duration) {
 			l.workers.setVerdict(tracker, state.Alive)
 		}
 	}
-	for _, tracker := range l.gateways.byName.Scan {
+	for _, tracker := range l.gateways.listProcesses() {
 		if l.formerInterval.isUsedBy(tracker.applied, now) {
 			tracker.heardAt = now
 		}
@@ -102,7 +102,7 @@ func (l *leader) discountPause(pause, now time.Duration) {
 	for _, tracker := range l.workers.byName {
 		tracker.heardAt = min(tracker.heardAt+pause, now)
 	}
-	for _, tracker := range l.gateways.byName.Values() {
+	for _, tracker := range l.gateways.listProcesses() {
 		tracker.heardAt = min(tracker.heardAt+pause, now)
 	}
 	if l.isInGrace(now - pause) {
@@ -147,7 +147,8 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 		}
 		timers.WorkerSilenceMilliseconds[tracker.worker.ID] = (now - tracker.heardAt).Milliseconds()
 	}
-	for name, tracker := range l.gateways.byName.Scan {
+	for name, processes := range l.gateways.byName.Scan {
+		tracker := slices.MaxFunc(processes, compareHeardAt)
 		if isSilent(tracker.heardAt) {
 			timers.GatewaySilenceMilliseconds[name] = (now - tracker.heardAt).Milliseconds()
 		}

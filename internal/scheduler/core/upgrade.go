@@ -79,7 +79,7 @@ func (l *leader) advanceUpgrade(step *planner.Step) {
 
 // hasOutdatedGateway is also true while a gateway in contact has not reported in this term.
 func (l *leader) hasOutdatedGateway() bool {
-	return slices.ContainsFunc(l.gateways.byName.Values(), func(gateway *gatewayTracker) bool { return gateway.featureLevel < proofsFeatureLevel })
+	return slices.ContainsFunc(l.gateways.listProcesses(), func(gateway *gatewayTracker) bool { return gateway.featureLevel < proofsFeatureLevel })
 }
 
 // CheckDatasetDeletion refuses it while a gateway would serve a deleted dataset as an empty one.
@@ -87,10 +87,9 @@ func (c *Core) CheckDatasetDeletion() error {
 	if c.leader == nil {
 		return ErrNotLeader
 	}
-	names, trackers := c.leader.gateways.byName.KeyValues()
-	for index, tracker := range trackers {
+	for _, tracker := range c.leader.gateways.listProcesses() {
 		if tracker.hasReported && tracker.featureLevel < proofsFeatureLevel {
-			return newOutdatedGatewayError(names[index])
+			return newOutdatedGatewayError(tracker.name)
 		}
 	}
 	return nil

@@ -149,7 +149,7 @@ func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker)
 	}
 	if result := tracker.reachability.probeResult; result != nil {
 		// Failures differ in details such as port numbers, which are not worth a commit.
-		if !worker.Reachable && (*result == "" || worker.ProbeError == "") {
+		if *result == "" && !worker.Reachable || *result != "" && worker.ProbeError == "" {
 			step.Add(&pb.Operation{Kind: state.OpRecordProbe, Worker: worker.ID, Incarnation: worker.Incarnation, Message: *result})
 		} else {
 			tracker.reachability.probeResult = nil

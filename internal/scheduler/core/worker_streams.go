@@ -40,9 +40,20 @@ func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.He
 		return err
 	}
 	if !c.namesOtherCluster(hello) {
-		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator, featureLevel: hello.GetFeatureLevel()}, c.output)
+		if earlier := c.findWorkerStream(name); earlier != nil {
+			c.closeStream(earlier.id, state.Errorf(state.Unavailable, "node %q has opened another stream", name))
+		}
+		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator, featureLevel: hello.GetFeatureLevel()})
 	}
 	c.output.SendToWorker(id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}})
+	return nil
+}
+
+// findWorkerStream returns the worker's only stream, or nil.
+func (c *Core) findWorkerStream(name string) *workerStream {
+	if streams := c.workers.byName[name]; len(streams) > 0 {
+		return streams[0]
+	}
 	return nil
 }
 
@@ -149,7 +160,7 @@ func (c *Core) pushAssignments(commit *Commit, now time.Duration) {
 	// maxDeltaEntries keeps a delta below the message limit.
 	const maxDeltaEntries = 400
 	for _, delta := range commit.Assignments {
-		stream := c.workers.byName[delta.Worker.Name]
+		stream := c.findWorkerStream(delta.Worker.Name)
 		if stream == nil {
 			continue
 		}
