@@ -21,22 +21,31 @@ const (
 
 // probeLeader maintains n.unreachableLeader until Close.
 func (n *Node) probeLeader() {
-	for ctxtime.Sleep(n.ctx, 2*n.getTimeouts().query) {
-		n.unreachableLeader.Store(n.findUnreachableLeader())
+	for {
+		name, _ := n.GetLeader()
+		if !ctxtime.Sleep(n.ctx, 2*n.getTimeouts().query) {
+			return
+		}
+		n.unreachableLeader.Store(n.findUnreachableLeader(name))
 	}
+}
+
+func (n *Node) isCurrentLeader(name string) bool {
+	current, _ := n.GetLeader()
+	return current == name
 }
 
 // findUnreachableLeader returns nil if the other follower accepts no connection either:
 // the fault is then this node's, or one that a new leader would have too.
-func (n *Node) findUnreachableLeader() *peer {
-	name, _ := n.GetLeader()
+func (n *Node) findUnreachableLeader(name string) *peer {
 	leader, isPeer := n.peers[name]
-	if !isPeer || n.canConnect(leader) {
+	// A new leader is not probed in its first interval, in which all nodes reconnect.
+	if !isPeer || !n.isCurrentLeader(name) || n.canConnect(leader) {
 		return nil
 	}
 	// A leader that has ended is replaced within this time.
 	ctxtime.Sleep(n.ctx, n.getTimeouts().query)
-	if current, _ := n.GetLeader(); current != name {
+	if !n.isCurrentLeader(name) {
 		return nil
 	}
 	for _, other := range n.peers {
