@@ -14,4 +14,4 @@ Making a displaced process unready was rejected: processes on different schedule
 
 **Limit.** A new leader that inherits one process of a name takes the first to report for it. If a second process starts during that very election, the first is unknown until it reports. Waiting instead would delay `--wait` by 16 s after every restart of a whole cluster.
 
-**Tests.** `TestServedNumberWaitsForEveryProcessOfAGatewayName`, `TestEndedProcessOfARestartedGatewayIsForgotten`, `TestGatewayProcessesWithOneNameKeepTheirStreamsUpToALimit`.
+**Tests.** `TestServedNumberWaitsForEveryProcessOfAGatewayName`, `TestEndedProcessOfARestartedGatewayIsForgotten`, `TestSilenceOfAnEndedGatewayProcessAddsUpAcrossLeaders`, `TestGatewayProcessesWithOneNameKeepTheirStreamsUpToALimit`.

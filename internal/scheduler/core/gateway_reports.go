@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -47,9 +48,17 @@ type gatewayTracker struct {
 func (t *gatewayTable) initialize(core *Core, now time.Duration) {
 	for _, name := range core.state.Gateways() {
 		processes, _ := t.byName.Get(name)
-		heardAt := resumeTimer(core.timers.GetGatewaySilenceMilliseconds()[name], now)
+		heardAt := resumeTimer(core.timers.GetGatewaySilenceMilliseconds()[formatTimerKey(name, len(processes))], now)
 		t.byName.Set(name, append(processes, &gatewayTracker{name: name, firstHeardAt: now, heardAt: heardAt}))
 	}
+}
+
+// formatTimerKey names a process in pb.LeaderTimers. Index 0 is the one that was heard last.
+func formatTimerKey(name string, index int) string {
+	if index == 0 {
+		return name
+	}
+	return fmt.Sprintf("%s#%d", name, index)
 }
 
 // listProcesses returns the trackers in the order of their names.

@@ -97,3 +97,17 @@ func TestGatewayProcessesWithOneNameKeepTheirStreamsUpToALimit(t *testing.T) {
 	require.NoError(t, openStream(64, 1))
 	assert.Empty(t, h.closed)
 }
+
+func TestSilenceOfAnEndedGatewayProcessAddsUpAcrossLeaders(t *testing.T) {
+	h := newHarness(t, 1)
+	h.reportProcess(0, h.machine.State().Number())
+	number := h.commitNumber()
+	for second := range 40 {
+		if second%5 == 4 {
+			h.core.BecomeLeader(1, h.now)
+		}
+		h.reportProcess(1, number)
+		h.runFor(time.Second)
+	}
+	assert.Equal(t, number, h.core.GetServedNumber(h.now))
+}

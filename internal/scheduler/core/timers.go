@@ -148,9 +148,10 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 		timers.WorkerSilenceMilliseconds[tracker.worker.ID] = (now - tracker.heardAt).Milliseconds()
 	}
 	for name, processes := range l.gateways.byName.Scan {
-		tracker := slices.MaxFunc(processes, compareHeardAt)
-		if isSilent(tracker.heardAt) {
-			timers.GatewaySilenceMilliseconds[name] = (now - tracker.heardAt).Milliseconds()
+		for index, tracker := range slices.SortedFunc(slices.Values(processes), compareHeardAt) {
+			if isSilent(tracker.heardAt) {
+				timers.GatewaySilenceMilliseconds[formatTimerKey(name, len(processes)-1-index)] = (now - tracker.heardAt).Milliseconds()
+			}
 		}
 	}
 	barrier.Timers = timers
