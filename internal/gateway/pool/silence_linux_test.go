@@ -52,6 +52,15 @@ func TestConnectDoesNotWaitForARetransmission(t *testing.T) {
 
 func TestOnlyAnUnacknowledgedRequestIsLost(t *testing.T) {
 	t.Parallel()
+	checkRequestLoss(t, http.MethodGet, nil)
+}
+
+func TestUnacknowledgedRequestWithAShortBodyIsLost(t *testing.T) {
+	t.Parallel()
+	checkRequestLoss(t, http.MethodPost, make([]byte, maxBufferedBodySize))
+}
+
+func checkRequestLoss(t *testing.T, method string, body []byte) {
 	accepted := make(chan net.Conn, 1)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/slow" {
@@ -72,11 +81,13 @@ func TestOnlyAnUnacknowledgedRequestIsLost(t *testing.T) {
 		connection, err := pool.Acquire(t.Context(), Target{"worker", server.Listener.Addr().String()}, 0)
 		require.NoError(t, err)
 		defer connection.Release()
-		require.NoError(t, connection.Send(&httpcodec.Request{Method: http.MethodGet, URI: path}))
+		require.NoError(t, connection.Send(&httpcodec.Request{Method: method, URI: path, Body: body}))
 		connection.SetDeadline(time.Now().Add(30 * time.Second))
 		if err = connection.AwaitHeaderOrLoss(); err == nil {
 			_, err = connection.ReadResponse()
 		}
+		// Release discards a connection whose writer has not reported yet.
+		require.Eventually(t, func() bool { return len(connection.bodySent) == cap(connection.bodySent) }, time.Minute, time.Millisecond)
 		return connection.MayBeStale(), err
 	}
 	for _, path := range []string{"/", "/slow"} {
