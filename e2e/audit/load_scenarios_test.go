@@ -183,6 +183,7 @@ func logSpeedViolations(t *testing.T, h *history) {
 	clear(result.violations)
 	result.checkLoadRules()
 	for rule, messages := range result.violations {
-		t.Logf("not enforced: %d violations of %q", len(messages), rule)
+		// .ci/open-loop searches for the prefix.
+		t.Logf("speed rule: %d violations of %q, the first: %.1500s", len(messages), rule, messages[0])
 	}
 }
