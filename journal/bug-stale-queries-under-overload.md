@@ -23,3 +23,5 @@ The earlier test also required the minimum limit under overload, and a settled g
 - The limit's lower bound included the answers of 10 ms. It no longer does while the next client is overloaded.
 - Any running query kept the upper bound above the minimum. It is now four times the running queries.
 - An overload ended a second after its last refusal. That is now 850 ms.
+
+In one simultaneous run of `proxies overload --duration 8s` on a shared machine, the six goodputs were 6,637, 7,216, 8,145, 85, 84 and 76 answers a second before, and 6,345, 7,457, 7,716, 85, 81 and 72 after.
