@@ -91,5 +91,5 @@ Each run is "seed: violations (mean cores that other processes took)". Some buil
 | `surge` | 500 | 5 + 1 | gate | 9101: 1263 avoidable, 3027 deadline, 1 response (3.3) |
 | `surge` | 500 | 5 + 1 | last | 3: pass (1.5); 2: pass (1.2) |
 
-`.ci/open-loop` ran once at a load average of 230, where 13 of its 17 runs violated a speed rule. It therefore enforces them only on an otherwise idle machine.
+`.ci/open-loop` ran once at a load average of 230, where 12 of its 17 runs violated a speed rule. It therefore enforces them only on an otherwise idle machine.
 Its first eight runs were repeated twice on 12 cores in all: 15 had no violation, and `stalls` once had 17 avoidable failures and a late answer. That scenario now has its own cores.
