@@ -17,7 +17,7 @@ No run violated a rule other than the four that depend on speed.
 | R | the limit is reset when an outage ends | No gain. |
 | C | a connection counts as stalled after 2.5 s, not 250 ms | No gain. |
 
-The recorded configurations have 4 cores (`silences` and `pauses` at 1,000, `stalls` at 700), 5 + 1, or 8. Those with 2 or 3 cores are the variants without spare CPU time, and those at 200 are CI's.
+The recorded configurations have 4 cores (`silences` and `pauses` at 1,000, `stalls` at 700), 5 + 1, or 8. Those with 2 or 3 cores are the variants without spare CPU time, and those at 200 were trials for CI.
 Each run is "seed: violations (mean cores that other processes took)". Some builds had a trace of the gate, and six runs a profiler.
 
 | scenario | rate | cores | build | runs |
@@ -93,3 +93,4 @@ Each run is "seed: violations (mean cores that other processes took)". Some buil
 
 `.ci/open-loop` ran once at a load average of 230, where 12 of its 17 runs violated a speed rule. It therefore enforces them only on an otherwise idle machine.
 Its first eight runs were repeated twice on 12 cores in all: 15 had no violation, and `stalls` once had 17 avoidable failures and a late answer. That scenario now has its own cores.
+In two further repetitions, on disk and with the other seven on nine cores, 13 had none. `silences` had 5 and 7 late answers and one avoidable failure, and `pauses` one late answer, so both keep the rate of 100 in CI.
