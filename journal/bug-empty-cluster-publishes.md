@@ -6,8 +6,8 @@
 
 **Cause.** Refused nodes counted only until the first publication, so that a volunteer could not stop a real cluster.
 
-**Fix.** A refused gateway counts afterwards too, in a cluster that was never restored and has no gateway in contact. The put still succeeds, and is repeated after the restore like every change that followed the backup; `TestClusterThatAwaitsARestorePublishesNothing` is expected to fail.
+**Fix.** A refused gateway counts afterwards too, in a cluster that was never restored and has no gateway in contact. Such a cluster also refuses every change, which no gateway would serve and the restore would discard.
 
-**Cost.** A deliberately rebuilt cluster starts no gateway until the former one's are stopped.
+**Cost.** A deliberately rebuilt cluster starts no gateway, and accepts no change, until the former one's are stopped.
 
-**Test.** `TestPublicationDoesNotHideAGatewayOfTheLostCluster`.
+**Test.** `TestPublicationDoesNotHideAGatewayOfTheLostCluster`, `TestOnlyARunningForeignGatewayStopsChanges` and `TestEmptySchedulersDoNotPassForTheLostCluster`.

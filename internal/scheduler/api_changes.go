@@ -63,6 +63,7 @@ func (s apiService) submitChanges(ctx context.Context, submission submissionRequ
 	if err := state.CheckKnownFields(&pb.SubmitChangesRequest{Changes: requests}); err != nil {
 		return nil, err
 	}
+	_, clusterErr := readLocal(s.server, func(now time.Duration) (any, error) { return nil, s.core.CheckNoGatewayAwaitsRestore(now) })
 	refusals := make([]*state.Error, len(requests))
 	for index, request := range requests {
 		request.ImportHash = cmp.Or(request.GetImportHash(), submission.GetImportHash())
@@ -70,7 +71,7 @@ func (s apiService) submitChanges(ctx context.Context, submission submissionRequ
 		if submission.GetAllowShrink() || request.GetForce() && submission.GetCallId() == "" {
 			request.AllowShrink = true
 		}
-		if err := s.admitChange(ctx, submission.GetClusterId(), request); err != nil {
+		if err := cmp.Or(s.admitChange(ctx, submission.GetClusterId(), request), clusterErr); err != nil {
 			if refusals[index] = convertRefusal(err); refusals[index] == nil {
 				return nil, err
 			}

@@ -80,7 +80,7 @@ func (c *Core) findWaitingNode(now time.Duration) foreignNode {
 	switch {
 	case !c.hasPublished() && now < c.foreignNode.expiresAt:
 		return c.foreignNode
-	case !c.wasRestored() && len(c.state.Gateways()) == 0 && now < c.foreignGateway.expiresAt:
+	case c.CheckNoGatewayAwaitsRestore(now) != nil:
 		return c.foreignGateway
 	}
 	return foreignNode{}
@@ -96,8 +96,17 @@ func (c *Core) CheckNotAwaitingRestore(now time.Duration) error {
 	case node.clusterID == "":
 		return nil
 	case c.hasPublished():
-		return state.Errorf(state.Conflict, "these schedulers have no gateway, and gateway %q belongs to cluster %q: restore that cluster's backup, or stop the gateway", node.name, node.clusterID)
+		return c.CheckNoGatewayAwaitsRestore(now)
 	}
 	return state.Errorf(state.Conflict, "these schedulers have no chunks, and node %q belongs to cluster %q: restore that cluster's backup; "+
 		"or, if this cluster is meant to be new, stop that cluster's gateways and publish a chunk", node.name, node.clusterID)
+}
+
+// CheckNoGatewayAwaitsRestore fails while the only gateways are another cluster's. None would serve a change.
+func (c *Core) CheckNoGatewayAwaitsRestore(now time.Duration) error {
+	if c.wasRestored() || len(c.state.Gateways()) > 0 || now >= c.foreignGateway.expiresAt {
+		return nil
+	}
+	return state.Errorf(state.Conflict, "these schedulers have no gateway, and gateway %q belongs to cluster %q: restore that cluster's backup, or stop the gateway",
+		c.foreignGateway.name, c.foreignGateway.clusterID)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -96,11 +95,12 @@ func TestUnusedNodesOfAnEmptyClusterJoinTheReturnedOne(t *testing.T) {
 	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "running", hello, h.now))
 }
 
-func TestClusterThatAwaitsARestorePublishesNothing(t *testing.T) {
-	testenv.ExpectFailure(t, "the chunk is published")
+func TestOnlyARunningForeignGatewayStopsChanges(t *testing.T) {
 	h := newHarness(t, 3)
+	require.Error(t, h.core.OpenWorkerStream(99, "leftover", "leftover", newForeignHello(false), h.now))
+	require.NoError(t, h.core.CheckNoGatewayAwaitsRestore(h.now))
 	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "former", newForeignHello(false), h.now))
-	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
-	assert.Zero(t, h.machine.Snapshot().VersionCount(), "the chunk is published")
+	require.ErrorContains(t, h.core.CheckNoGatewayAwaitsRestore(h.now), "stop the gateway")
+	h.runFor(time.Minute)
+	assert.NoError(t, h.core.CheckNoGatewayAwaitsRestore(h.now))
 }
