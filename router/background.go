@@ -11,6 +11,8 @@ import (
 // attemptGroup is what the background attempts of one read share.
 type attemptGroup struct {
 	pool *workerclient.Pool
+	// selector, if not nil, receives the outcomes of cancelled attempts.
+	selector *gatewaycore.Selector
 	// rank orders the attempts that wait for a connection.
 	rank time.Duration
 	// connectTimeout is the time for which a dial that times out is repeated. Dials are shared,
@@ -106,14 +108,18 @@ func (b *backgroundRun) deliverResult() {
 	select {
 	case b.results <- b.attempt:
 	case <-b.needed.Done():
+		if b.selector != nil {
+			b.selector.RecordOutcome(b.attempt.worker.ID, b.attempt.outcome)
+		}
 		b.attempt.drainBody(b.ctx)
 		b.attempt.releaseConnection()
 	}
 }
 
 // cancelAfter sends no further request, and interrupts one that has been sent after gracePeriod.
-// It calls onTimeout if the request is still running after a gracePeriod other than zero.
-func (b *backgroundRun) cancelAfter(gracePeriod time.Duration, onTimeout func()) {
+// It calls onTimeout if the request is still running after a gracePeriod other than zero,
+// and postpones the interruption by its result.
+func (b *backgroundRun) cancelAfter(gracePeriod time.Duration, onTimeout func() time.Duration) {
 	b.abandon()
 	wasQueued := b.pool.RemoveWaiter(&b.waiter)
 	if wasQueued || gracePeriod == 0 {
@@ -122,9 +128,8 @@ func (b *backgroundRun) cancelAfter(gracePeriod time.Duration, onTimeout func())
 	}
 	time.AfterFunc(gracePeriod, func() {
 		if b.ctx.Err() == nil {
-			onTimeout()
+			time.AfterFunc(onTimeout(), b.abort)
 		}
-		b.abort()
 	})
 }
 

@@ -30,7 +30,7 @@ func (s *replicaStream) StartAttempt(index int, worker *Worker, kind gatewaycore
 func (s *replicaStream) startInBackground(started *attempt) {
 	if s.group.results == nil {
 		connectTimeout := s.query.snapshot.Settings().AttemptTimeout()
-		s.group = attemptGroup{pool: s.query.router.pool, rank: s.query.rank, connectTimeout: connectTimeout, results: make(chan *attempt)}
+		s.group = attemptGroup{pool: s.query.router.pool, selector: s.query.router.selector, rank: s.query.rank, connectTimeout: connectTimeout, results: make(chan *attempt)}
 	}
 	started.run = s.group.startRun(started)
 }
@@ -39,14 +39,17 @@ func (s *replicaStream) startInBackground(started *attempt) {
 // may finish for one heartbeat interval, to keep its connection: under load, a
 // handshake for each hedge or timeout would cause more of both.
 func (s *replicaStream) CancelAttempt(index int) {
-	selector := s.query.router.selector
+	router, selector := s.query.router, s.query.router.selector
 	var gracePeriod time.Duration
 	if s.target.kind != kindEngine {
 		gracePeriod = selector.Snapshot().Settings().HeartbeatInterval
 	}
 	s.attempts[index].cancelled = true
 	workerID, version := s.attempts[index].worker.ID, s.chunk.Version
-	s.attempts[index].run.cancelAfter(gracePeriod, func() { selector.RecordUnansweredRead(workerID, version) })
+	s.attempts[index].run.cancelAfter(gracePeriod, func() time.Duration {
+		selector.RecordUnansweredRead(workerID, version)
+		return selector.ExtendCancelledAttempt(workerID, router.getTime())
+	})
 }
 
 // TryRestart implements gatewaycore.ReadOutput.

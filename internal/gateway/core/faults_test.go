@@ -13,6 +13,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -164,4 +165,43 @@ func TestFewRequestsLeaveTheSite(t *testing.T) {
 
 func TestCutOffSiteReadsFromItsSuspectWorker(t *testing.T) {
 	assert.Less(t, countRemoteAttempts(t, buildSites(t, pb.Liveness_LIVENESS_SUSPECT), timeline.Never), 50)
+}
+
+func TestWorkerIsListedAsServingWhileItsTransferAdvances(t *testing.T) {
+	h := newServingHarness(buildFleet(t, 3, 1))
+	read := startRead(h.Selector(), h.Snapshot(), 1, h.now)
+	read.finishLast(gatewaycore.Overloaded)
+	read.finishLast(gatewaycore.Succeeded)
+	waitForList := func() []uint32 {
+		for range nodeprotocol.ServingReportHeartbeats {
+			h.acknowledge(h.getLastReport().Sequence, 1)
+			h.advanceTime(heartbeatInterval)
+			if serving := h.getLastReport().ServingWorkers; serving != nil {
+				return serving.Workers
+			}
+		}
+		require.FailNow(t, "no report has serving_workers")
+		return nil
+	}
+	assert.Equal(t, read.listWorkerIDs()[1:], waitForList())
+	read.RecordReceivedBytes(h.now)
+	assert.Equal(t, read.listWorkerIDs()[1:], waitForList())
+	assert.Empty(t, waitForList())
+}
+
+func TestWorkerThatIsAlwaysOverloadedIsReportedRepeatedly(t *testing.T) {
+	h := newServingHarness(buildFleet(t, 3, 1))
+	sequences := map[uint64]bool{}
+	for h.now < 2*time.Minute {
+		startRead(h.Selector(), h.Snapshot(), uint64(h.now), h.now).runToEnd(func(attempt recordedAttempt) reply {
+			return reply{outcome: [3]gatewaycore.Outcome{gatewaycore.Overloaded}[attempt.worker.ID-1], delay: time.Millisecond}
+		})
+		h.advanceTime(100 * time.Millisecond)
+		report := h.getLastReport()
+		h.acknowledge(report.Sequence, 1)
+		if len(report.UnansweredReads) > 0 && h.now > time.Minute {
+			sequences[report.Sequence] = true
+		}
+	}
+	assert.GreaterOrEqual(t, len(sequences), 5, "reports in the second minute")
 }

@@ -43,6 +43,8 @@ type Read struct {
 	areProvenRetriesExhausted bool
 	// winner is the index of the candidate that last succeeded.
 	winner int
+	// servingRecordedAt is when the winner was last recorded as serving.
+	servingRecordedAt time.Duration
 	// sampleBytes of its answer have taken sampleTime since the last throughput sample.
 	sampleBytes int64
 	sampleTime  time.Duration
@@ -200,6 +202,7 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 		}
 		entry.state = candidateReady
 		r.selector.addPending(entry.worker.ID, -1)
+		r.selector.RecordOutcome(entry.worker.ID, outcome)
 		if outcome == Succeeded {
 			r.acceptWinner(index, now)
 			return true
@@ -207,7 +210,7 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 		r.discountPause(now)
 		r.recordFailure(entry, outcome, 0, now)
 		if !r.request.Engine && (outcome == Overloaded || outcome == Broken) && !r.selector.hasRecentCompletion(entry.worker.ID, now) {
-			// Only an audit can tell an overloaded worker from one that never serves.
+			// Only the leader can tell an overloaded worker from one that never serves.
 			r.selector.RecordUnansweredRead(entry.worker.ID, r.request.Chunk.Version)
 		}
 		r.continueRead(RetryAttempt, now)
@@ -218,7 +221,7 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 
 func (r *Read) acceptWinner(index int, now time.Duration) {
 	r.winner, r.sampleBytes, r.sampleTime = index, 0, 0
-	r.discountedUntil = now
+	r.discountedUntil, r.servingRecordedAt = now, now
 	winner := &r.candidates[index]
 	if !r.request.Engine {
 		r.selector.recordLatency(winner.worker.ID, max(now-winner.startedAt, 1), now)
@@ -265,6 +268,10 @@ func (r *Read) Cancel() {
 func (r *Read) cancelAttempt(entry *candidate) {
 	entry.state = candidateReady
 	r.selector.addPending(entry.worker.ID, -1)
+	if r.request.Engine {
+		// Its engine may have been computing.
+		r.selector.recordServingWorker(entry.worker.ID)
+	}
 	r.output.CancelAttempt(entry.attempt)
 }
 

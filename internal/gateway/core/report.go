@@ -71,6 +71,7 @@ func (c *Core) sendReport(now time.Duration) {
 		WorkerFaults:       faults,
 		Site:               c.selector.site,
 		UnservedVersions:   c.selector.listUnservedVersions(now),
+		ServingWorkers:     c.selector.takeServingWorkers(now),
 	}
 	report.UnansweredReads, report.OutvotedWorkers = c.selector.takeReportedReads()
 	if !c.hasHeartbeat && c.freshness.started {

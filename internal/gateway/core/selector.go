@@ -44,7 +44,9 @@ type workerHealth struct {
 	reachableUntil time.Duration
 	// reachedAt is the time of the last answer to a read or a probe, if wasReached is set.
 	reachedAt time.Duration
-	refusals  refusalScore
+	// extendedUntil is the end of the last ExtendCancelledAttempt.
+	extendedUntil time.Duration
+	refusals      refusalScore
 	// pendingCount is the number of attempts without an answer yet.
 	pendingCount int32
 	failureCount uint8
@@ -52,6 +54,8 @@ type workerHealth struct {
 	ejectionCount uint8
 	ejected       bool
 	wasReached    bool
+	// These are reset by takeServingWorkers.
+	hasServed, wasOverloaded bool
 }
 
 // Selector holds what all reads of a gateway share: the newest snapshot, each
@@ -76,6 +80,8 @@ type Selector struct {
 	unansweredReads, outvotedReads []*pb.WorkerFault
 	// unservedAt holds, by replaced version, when a read last had no replica left to try.
 	unservedAt map[uint64]time.Duration
+	// servingReportAt is when takeServingWorkers is next due.
+	servingReportAt time.Duration
 }
 
 // NewSelector returns a selector without observations. site may be empty.

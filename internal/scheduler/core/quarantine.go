@@ -16,8 +16,8 @@ import (
 )
 
 // This file decides whose copies count toward no floor. A worker is quarantined on its
-// own statement (a disk error or a false root), after a failed audit, or when several
-// gateways report it at once. The report of one gateway, or of any number of workers,
+// own statement (a disk error or a false root), after a failed audit, when it serves no gateway
+// (unanswered_reads.go), or when several gateways report it at once. The report of one gateway, or of any number of workers,
 // only starts an audit. Only a passed audit ends the quarantine of a worker that can prove reads.
 
 const (
@@ -45,6 +45,7 @@ type faultTable struct {
 	// areWorkersNeeded caches needsQuarantinedWorkers until needExpiresAt.
 	areWorkersNeeded bool
 	needExpiresAt    time.Duration
+	servingReports   servingReports
 }
 
 type faultRecord struct {
@@ -56,6 +57,7 @@ type faultRecord struct {
 	// accusedVersion and kind describe the latest fault.
 	accusedVersion uint64
 	kind           pb.WorkerFaultKind
+	unanswered     unansweredReads
 
 	// Until outvotedUntil, status names the worker for its engine's answer on outvotedVersion.
 	outvotedUntil   time.Duration
@@ -113,8 +115,11 @@ func (l *leader) receiveGatewayFaults(report *pb.GatewayReport, now time.Duratio
 		}
 	}
 	for _, read := range report.GetUnansweredReads() {
-		l.requestAudit(read, report.GetApplied())
+		if record := l.requestAudit(read, report.GetApplied()); record != nil {
+			l.countUnansweredRead(record, report.GetName(), now)
+		}
 	}
+	l.receiveServingWorkers(report, now)
 	for _, fault := range report.GetWorkerFaults() {
 		record := l.requestAudit(fault, report.GetApplied())
 		if record != nil {
@@ -137,14 +142,19 @@ func (l *leader) receiveWorkerFaults(tracker *workerTracker, report *pb.WorkerRe
 func (l *leader) addQuarantineOperations(step *planner.Step) {
 	fleetSize := len(l.workers.byName) - l.workers.byLiveness[state.Dead].Len()
 	remainingCount := max(int(maxUnauditedShare*float64(fleetSize)), 1) - l.faults.countQuarantined()
+	l.expireServingReports(step.Now)
 	operationLimit := len(step.Operations) + maxVerdictsPerCycle
 	for _, record := range l.faults.Values() {
 		if len(step.Operations) == operationLimit {
 			return
 		}
 		l.expireGatewayReports(record.gatewayReports, step.Now)
-		if len(record.gatewayReports) >= minAccusingGateways && record.verdict == nil && remainingCount > 0 {
-			l.quarantineWorker(record.worker, describeGatewayReports(record))
+		reason := l.reviewUnansweredReads(record)
+		if len(record.gatewayReports) >= minAccusingGateways {
+			reason = describeGatewayReports(record)
+		}
+		if reason != "" && record.verdict == nil && remainingCount > 0 {
+			l.quarantineWorker(record.worker, reason)
 			remainingCount--
 		}
 		l.reviewFaultRecord(step, record)

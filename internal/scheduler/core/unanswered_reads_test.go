@@ -1,0 +1,59 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestWorkerThatServesNoGatewayIsQuarantinedWithoutAFailedAudit(t *testing.T) {
+	// Only the worker at index 0 refuses reads.
+	type gateway struct {
+		isRefused, isOutdated bool
+		servingIndexes        []int
+	}
+	refused := gateway{isRefused: true, servingIndexes: []int{1}}
+	for name, test := range map[string]struct {
+		gateways             []gateway
+		auditOutcome         schedulercore.AuditOutcome
+		isQuarantineExpected bool
+	}{
+		"serves only audits":                {[]gateway{refused, refused, {}}, schedulercore.AuditPassed, true},
+		"claims overload to audits":         {[]gateway{refused, refused}, schedulercore.AuditInconclusive, true},
+		"refuses the only gateway":          {[]gateway{refused}, schedulercore.AuditPassed, true},
+		"is busy with another gateway":      {[]gateway{refused, refused, {servingIndexes: []int{0}}}, schedulercore.AuditPassed, false},
+		"may serve an outdated gateway":     {[]gateway{refused, refused, {isOutdated: true}}, schedulercore.AuditPassed, false},
+		"is accused by one of two gateways": {[]gateway{refused, {}}, schedulercore.AuditPassed, false},
+		"is accused by unserved gateways":   {[]gateway{{isRefused: true}, {isRefused: true}}, schedulercore.AuditPassed, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newServingHarness(t)
+			startedAt, repairDelay := h.now, h.machine.State().Settings().RepairDelay
+			for h.now-startedAt < 2*repairDelay && !h.getRecord(0).IsQuarantined() {
+				batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+				for index, source := range test.gateways {
+					report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Applied: h.machine.State().Number()}
+					if source.isRefused {
+						report.UnansweredReads = h.buildFaults(0)
+					}
+					if !source.isOutdated {
+						report.ServingWorkers = &pb.ServingWorkers{}
+					}
+					for _, workerIndex := range source.servingIndexes {
+						report.ServingWorkers.Workers = append(report.ServingWorkers.Workers, h.getRecord(workerIndex).ID)
+					}
+					batch.Gateways = append(batch.Gateways, report)
+				}
+				h.core.ReceiveBatch(batch, h.now)
+				h.answerAudits(test.auditOutcome, 2*time.Second)
+			}
+			require.Equal(t, test.isQuarantineExpected, h.getRecord(0).IsQuarantined())
+			require.GreaterOrEqual(t, h.now-startedAt, repairDelay)
+		})
+	}
+}
