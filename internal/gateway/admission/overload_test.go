@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
@@ -119,6 +120,11 @@ func TestBurstIsNotRefused(t *testing.T) {
 }
 
 func TestMildExcessIsRefusedOnlyOnceItHasAccumulated(t *testing.T) {
+	testenv.ExpectFailure(t, "no refusal within 8 s")
+	checkMildExcessRefusal(t, new(workload), time.Minute)
+}
+
+func TestMildExcessIsRefusedSoonWithAShortQueryTimeout(t *testing.T) {
 	checkMildExcessRefusal(t, new(workload), 3*time.Second)
 }
 
