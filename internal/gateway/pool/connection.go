@@ -20,8 +20,6 @@ const (
 	readAheadSize = 64 << 10
 	// acknowledgementTimeout allows three retransmissions at a round trip of 80 ms.
 	acknowledgementTimeout = 2 * time.Second
-	// maxBufferedBodySize fits a default receive window, so a host acknowledges it even if the worker does not read.
-	maxBufferedBodySize = 32 << 10
 )
 
 var codecs = sync.Pool{New: func() any { return new(httpcodec.Codec) }}
@@ -46,7 +44,6 @@ type Connection struct {
 	codec *httpcodec.Codec
 	// bodySent, if not nil, receives the result of writing a request with a body.
 	bodySent chan error
-	bodySize int
 	// stopWatching, if not nil, undoes AbortOnCancel.
 	stopWatching  func() bool
 	hasDeadline   bool
@@ -82,7 +79,6 @@ func (c *Connection) MayBeStale() bool { return c.mayBeClosed && !c.codec.HasBuf
 func (c *Connection) Send(request *httpcodec.Request) error {
 	c.codec = codecs.Get().(*httpcodec.Codec)
 	c.codec.Reset(c.secured)
-	c.bodySize = len(request.Body)
 	header := c.codec.EncodeHeader(c.worker.target.Name, request)
 	if len(request.Body) == 0 {
 		c.extendWriteDeadline()
@@ -146,8 +142,8 @@ func (c *Connection) AwaitHeader() error { return c.codec.AwaitHeader() }
 // connection it fails, with MayBeStale set, if the worker's host does not acknowledge
 // the request in time. TCP's own backoff would wait as long again as an outage lasted.
 func (c *Connection) AwaitHeaderOrLoss() error {
-	// A longer body that the worker is slow to read would count as unacknowledged.
-	if c.mayBeClosed && c.bodySize <= maxBufferedBodySize {
+	// A long body that the worker is slow to read also counts as unacknowledged, so a repeat uses AwaitHeader.
+	if c.mayBeClosed {
 		setAcknowledgementTimeout(c.plain, acknowledgementTimeout)
 		defer setAcknowledgementTimeout(c.plain, 0)
 	}

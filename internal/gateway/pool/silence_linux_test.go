@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -57,12 +58,18 @@ func TestOnlyAnUnacknowledgedRequestIsLost(t *testing.T) {
 
 func TestUnacknowledgedRequestWithAShortBodyIsLost(t *testing.T) {
 	t.Parallel()
-	checkRequestLoss(t, http.MethodPost, make([]byte, maxBufferedBodySize))
+	checkRequestLoss(t, http.MethodPost, make([]byte, 32<<10))
+}
+
+func TestUnacknowledgedRequestWithALongBodyIsLost(t *testing.T) {
+	t.Parallel()
+	checkRequestLoss(t, http.MethodPost, make([]byte, 1<<20))
 }
 
 func checkRequestLoss(t *testing.T, method string, body []byte) {
 	accepted := make(chan net.Conn, 1)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
 		if request.URL.Path == "/slow" {
 			time.Sleep(acknowledgementTimeout * 3 / 2)
 		}
