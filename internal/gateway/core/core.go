@@ -147,7 +147,7 @@ func (c *Core) View() View {
 		return View{FreshUntil: unknownTime}
 	}
 	if c.isolation.isOutdated {
-		return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: unknownTime, Isolated: c.isolation.isIsolated(), CutOffAt: c.contactAt}
+		return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: unknownTime, Isolated: c.isolation.isIsolated(), CutOffAt: c.isolation.updatedAt}
 	}
 	return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: c.freshness.newestAt + c.current.Settings().GraceWindow}
 }

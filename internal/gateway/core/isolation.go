@@ -28,6 +28,8 @@ const (
 type isolation struct {
 	random    *rand.Rand
 	witnesses []*snapshot.Worker
+	// updatedAt is the last heartbeat or delta. A scheduler without a quorum accepts streams, but sends neither.
+	updatedAt time.Duration
 	// roundEndsAt also starts the first round.
 	roundEndsAt time.Duration
 	// isInContact holds the answers of this round, by worker ID.
@@ -44,7 +46,7 @@ func (i *isolation) isIsolated() bool { return i.contactRoundCount >= isolationR
 // only a heartbeat whose number is applied, isCurrent, ends it.
 func (c *Core) recordContact(isCurrent bool, now time.Duration) {
 	state := &c.isolation
-	c.contactAt = now
+	c.contactAt, state.updatedAt = now, now
 	if isCurrent || !state.isOutdated {
 		state.witnesses, state.contactRoundCount, state.isOutdated = nil, 0, false
 		state.roundEndsAt = now + c.settings.OverdueTimeout()

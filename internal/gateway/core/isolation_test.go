@@ -15,9 +15,8 @@ import (
 // unreachableAge makes a probe fail.
 const unreachableAge = -1
 
-// measureIsolationDelay cuts a gateway off for ten minutes less a second. Workers 1 to 6
-// have their own operators, and the other 94 share one.
-func measureIsolationDelay(t *testing.T, getContactAge func(id uint32, now time.Duration) time.Duration) time.Duration {
+// newFleetHarness gives workers 1 to 6 their own operators. The other 94 share one.
+func newFleetHarness(t *testing.T) *coreHarness {
 	delta := new(pb.SnapshotDelta)
 	for id := uint32(1); id <= 100; id++ {
 		worker := newWorker(id, pb.Liveness_LIVENESS_ALIVE)
@@ -25,7 +24,15 @@ func measureIsolationDelay(t *testing.T, getContactAge func(id uint32, now time.
 		delta.Workers = append(delta.Workers, worker)
 	}
 	fleet, _ := advanceSnapshot(t, snapshot.Empty(), delta)
-	h := newServingHarness(fleet)
+	return newServingHarness(fleet)
+}
+
+func measureIsolationDelay(t *testing.T, getContactAge func(id uint32, now time.Duration) time.Duration) time.Duration {
+	return newFleetHarness(t).runUntilIsolated(t, getContactAge)
+}
+
+// runUntilIsolated cuts a gateway off for up to ten minutes less a second.
+func (h *coreHarness) runUntilIsolated(t *testing.T, getContactAge func(id uint32, now time.Duration) time.Duration) time.Duration {
 	for h.now < graceWindow-time.Second {
 		h.advanceTime(time.Second)
 		assert.Equal(t, h.View().Isolated, h.View().IsStale(h.now))
@@ -74,4 +81,12 @@ func TestGatewayHasTimeToReconnectAfterAnOutage(t *testing.T) {
 		assert.GreaterOrEqual(t, delay, outage+2*heartbeatInterval)
 		assert.Less(t, delay, outage+10*time.Second)
 	}
+}
+
+func TestStreamWithoutHeartbeatsDoesNotRestartTheIsolationTime(t *testing.T) {
+	h := newFleetHarness(t)
+	h.runUntilIsolated(t, func(uint32, time.Duration) time.Duration { return 0 })
+	h.advanceTime(graceWindow)
+	h.StreamOpened(h.now)
+	assert.True(t, h.View().IsIsolatedBeyondGraceWindow(h.now))
 }

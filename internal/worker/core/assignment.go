@@ -67,7 +67,7 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	for _, entry := range entries {
 		c.applyEntry(entry)
 	}
-	c.stream.synchronized, c.synchronizedAt = true, now
+	c.stream.synchronized = true
 	c.finishEvent(now)
 	if message.Full {
 		c.sendReport(now)

@@ -98,7 +98,7 @@ type Core struct {
 	appliedTimes timeline.Timeline
 	// commitTimes holds the Assignment.commit_ages received.
 	commitTimes timeline.Timeline
-	// synchronizedAt is when the assignment was last known to be current, or Never.
+	// synchronizedAt is the last heartbeat after a full assignment, or Never. A scheduler without a quorum sends only the assignment.
 	synchronizedAt time.Duration
 	// haveRefusalsChanged is cleared by TakeRefusals.
 	haveRefusalsChanged bool

@@ -103,3 +103,17 @@ func TestDisconnectedWorkerRefusesOnlyAnIsolatedGateway(t *testing.T) {
 	assert.False(t, h.core.IsRefused(1, query, h.now+query.Horizon/2))
 	assert.True(t, h.core.IsRefused(1, query, h.now+query.Horizon+1))
 }
+
+func TestAssignmentWithoutAHeartbeatIsNotCurrent(t *testing.T) {
+	h := newHarness(t, 1000, 1000)
+	h.addCopy(1, 10)
+	h.startWorker().setState(1, stateListed)
+	query := workerapi.NewStaleQuery(h.number, h.settings, 0)
+	query.IsIsolated = true
+	h.advanceTime(query.Horizon)
+	assert.False(t, h.core.IsRefused(1, query, h.now))
+	h.silent = true
+	h.advanceTime(2 * query.Horizon)
+	h.connectStream()
+	assert.True(t, h.core.IsRefused(1, query, h.now))
+}
