@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -76,27 +77,48 @@ func (r Replacement) findUncoveredKeys(former []*pb.ChunkSpec) (found []Shrinkag
 	return found
 }
 
-// findSmallerAdditions sums the parts of a split, because rows may be spread unevenly over them.
-func (r Replacement) findSmallerAdditions(former []*pb.ChunkSpec) (groups []Shrinkage) {
+func (r Replacement) findSmallerAdditions(former []*pb.ChunkSpec) (found []Shrinkage) {
+	// parts holds the additions that former chunks connect.
+	var parts []Shrinkage
 	for _, chunk := range former {
 		for index, addition := range SelectOverlapping(r.additions, chunk.Start, chunk.End) {
-			if len(groups) == 0 || index == 0 && addition.Start >= groups[len(groups)-1].End {
-				groups = append(groups, Shrinkage{Start: addition.Start, End: addition.Start})
+			if len(parts) == 0 || addition.End > parts[len(parts)-1].End {
+				if index == 0 {
+					found, parts = append(found, findSmallerParts(parts)...), parts[:0]
+				}
+				parts = append(parts, Shrinkage{Start: addition.Start, End: addition.End, NewBytes: float64(addition.Size)})
 			}
-			group := &groups[len(groups)-1]
+			part := &parts[len(parts)-1]
 			if chunk.Sha256 != "" && strings.EqualFold(chunk.Sha256, addition.Sha256) {
 				// The same bytes have the same size, whatever a pending import states.
-				group.FormerBytes += float64(addition.Size)
+				part.FormerBytes += float64(addition.Size)
 			} else {
-				group.FormerBytes += EstimateBytesInRange(chunk, &pb.KeyRange{Start: addition.Start, End: addition.End})
-			}
-			if addition.End > group.End {
-				group.End, group.NewBytes = addition.End, group.NewBytes+float64(addition.Size)
+				part.FormerBytes += EstimateBytesInRange(chunk, &pb.KeyRange{Start: addition.Start, End: addition.End})
 			}
 		}
 	}
-	return slices.DeleteFunc(groups, func(group Shrinkage) bool { return group.NewBytes >= minSizeRatio*group.FormerBytes })
+	return append(found, findSmallerParts(parts)...)
 }
+
+// findSmallerParts checks the sum of a repartition, and then each part. Rows may be spread unevenly
+// over the parts, so a part counts as having lost at most the bytes that the sum has lost.
+func findSmallerParts(parts []Shrinkage) (found []Shrinkage) {
+	var total Shrinkage
+	for _, part := range parts {
+		total = Shrinkage{Start: parts[0].Start, End: part.End, FormerBytes: total.FormerBytes + part.FormerBytes, NewBytes: total.NewBytes + part.NewBytes}
+	}
+	if total.isBelowMinSize() {
+		return []Shrinkage{total}
+	}
+	for _, part := range parts {
+		if part.FormerBytes = min(part.FormerBytes, part.NewBytes+math.Floor(total.FormerBytes-total.NewBytes)); part.isBelowMinSize() {
+			found = append(found, part)
+		}
+	}
+	return found
+}
+
+func (s Shrinkage) isBelowMinSize() bool { return s.NewBytes < minSizeRatio*s.FormerBytes }
 
 // EstimateBytesInRange assumes that the bytes of chunk are spread evenly over its keys.
 func EstimateBytesInRange(chunk *pb.ChunkSpec, keys *pb.KeyRange) float64 {

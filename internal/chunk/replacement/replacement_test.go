@@ -28,6 +28,8 @@ func TestReplacementFindsLostKeysAndBytes(t *testing.T) {
 		"uneven split":   {buildSizedChunks(9, 10, 99, 0, 9, 1, 10, 40, 200), nil},
 		"moved bounds":   {buildSizedChunks(0, 5, 1, 5, 15, 1, 15, 20, 198, 30, 40, 100), nil},
 		"one truncated":  {buildSizedChunks(0, 10, 900, 10, 20, 49, 30, 40, 100), []Shrinkage{{10, 20, 100, 49, false}}},
+		"truncated part": {buildSizedChunks(0, 5, 50, 5, 15, 1, 15, 20, 50, 30, 40, 100), []Shrinkage{{5, 15, 100, 1, false}}},
+		"smaller parts":  {buildSizedChunks(0, 2, 12, 2, 10, 48, 10, 40, 200), nil},
 		"smaller merge":  {buildSizedChunks(math.MinInt64, math.MaxInt64, 149), []Shrinkage{{math.MinInt64, math.MaxInt64, 300, 149, false}}},
 		"missing record": {buildSizedChunks(0, 10, 100, 10, 20, 100), []Shrinkage{{30, 40, 0, 0, true}}},
 		"missing part":   {buildSizedChunks(0, 4, 40, 6, 40, 240), []Shrinkage{{4, 6, 0, 0, true}}},
