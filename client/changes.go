@@ -33,6 +33,9 @@ type ChangeOptions struct {
 	// AllowShrink lets a change replace keys with under half their former bytes,
 	// and Import remove keys that none of its chunks covers.
 	AllowShrink bool
+	// StartedAt is when the job began to produce its input. A change of the range since then
+	// is a later change. Zero selects the start of the call.
+	StartedAt time.Time
 	// DryRun validates and describes the change without committing it.
 	DryRun bool
 
@@ -72,8 +75,8 @@ func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.Chu
 func (c *Client) submitChange(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions, marker *startMarker) (*pb.Change, error) {
 	request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions), DryRun: options.DryRun, AllowShrink: options.AllowShrink}
 	response, err := callScheduler(ctx, c, func(service schedulerService, ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
-		// A first call states no beginning, because its refusal must not count as a first run.
-		if marker.isRerun {
+		// Put has recorded its own beginning.
+		if !options.newObjects {
 			request.ImportHash, request.ElapsedMicroseconds = hashChunks(additions, options.Replace), getElapsedMicroseconds(marker.startedAt)
 		}
 		return service.SubmitChange(ctx, request)

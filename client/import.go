@@ -160,7 +160,7 @@ func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesR
 		batch := request.Changes
 		request.DryRun, request.AllowShrink = options.DryRun, options.AllowShrink
 		response, err := callScheduler(ctx, c, func(service schedulerService, ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
-			if options.marker.isRerun && len(changes) == 0 {
+			if !options.DryRun && len(changes) == 0 {
 				request.ElapsedMicroseconds = getElapsedMicroseconds(options.marker.startedAt)
 			}
 			return service.SubmitChanges(ctx, request)

@@ -6,7 +6,6 @@ import (
 	"io"
 	"path"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,9 +16,6 @@ import (
 // PutOptions are the optional parts of Put.
 type PutOptions struct {
 	ChangeOptions
-	// StartedAt is when the job began to produce the object. A change of the range since then
-	// is a later change. Zero selects the call of Put.
-	StartedAt time.Time
 	// Bases are local copies of the chunks that the object replaces, in any order. Put
 	// reads a chunk from the origin if none of them has its SHA-256.
 	Bases []File

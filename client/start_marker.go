@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,10 +31,7 @@ type startMarker struct {
 // openPutMarker hashes in the background, because the put's own hashing needs an answer of a scheduler.
 func (c *Client) openPutMarker(ctx context.Context, dataset string, object Object, options PutOptions) *startMarker {
 	hashContext, stopHashing := context.WithCancel(context.WithoutCancel(ctx))
-	marker := &startMarker{startedAt: options.StartedAt, stopHashing: stopHashing}
-	if marker.startedAt.IsZero() {
-		marker.startedAt = time.Now()
-	}
+	marker := &startMarker{startedAt: cmp.Or(options.StartedAt, time.Now()), stopHashing: stopHashing}
 	if c.config.credentialsDirectory == "" || options.DryRun || object.Content == nil || object.Size < 0 {
 		return marker
 	}
@@ -49,7 +47,7 @@ func (c *Client) openPutMarker(ctx context.Context, dataset string, object Objec
 
 // openSubmissionMarker takes the result of hashChunks.
 func (c *Client) openSubmissionMarker(dataset string, importHash uint64, options ChangeOptions) *startMarker {
-	marker := &startMarker{startedAt: time.Now(), stopHashing: func() {}}
+	marker := &startMarker{startedAt: cmp.Or(options.StartedAt, time.Now()), stopHashing: func() {}}
 	// Put sets newObjects, and has its own marker.
 	if c.config.credentialsDirectory != "" && !options.DryRun && !options.newObjects {
 		marker.openFile(filepath.Join(c.config.credentialsDirectory, fmt.Sprintf("change-%s_%016x", url.PathEscape(dataset), importHash)))

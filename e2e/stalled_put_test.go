@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,23 +15,52 @@ import (
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// startStalledPut returns once the command is reading its input. finishPut supplies that, and returns the output.
-func (w workspace) startStalledPut(name string, revision int) (finishPut func() string) {
+// startStalledCommand returns once the command is reading the file name. finishCommand supplies content, and returns the output.
+func (w workspace) startStalledCommand(subcommand, name, flag, content string) (finishCommand func() string) {
 	require.NoError(w.t, syscall.Mkfifo(w.getPath(name), 0o600))
-	put := w.startProcess(binaryPath, "chunk", "put", "events", name, "--range", "0:100", "--wait", "--timeout", testTimeout.String())
+	command := w.startProcess(binaryPath, "chunk", subcommand, "events", name, flag, "--wait", "--timeout", testTimeout.String())
 	input, err := os.OpenFile(w.getPath(name), os.O_WRONLY, 0)
 	require.NoError(w.t, err)
 	return func() string {
-		_, err := input.WriteString(buildRows(0, 100, revision))
+		_, err := input.WriteString(content)
 		require.NoError(w.t, err)
 		require.NoError(w.t, input.Close())
-		<-put.exited
-		output, err := os.ReadFile(put.outputPath)
+		<-command.exited
+		output, err := os.ReadFile(command.outputPath)
 		require.NoError(w.t, err)
 		return string(output)
 	}
+}
+
+func (w workspace) startStalledPut(name string, revision int) (finishPut func() string) {
+	return w.startStalledCommand("put", name, "--range=0:100", buildRows(0, 100, revision))
+}
+
+func TestStalledFirstRunOfAnImportOrDeletionKeepsALaterCorrection(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	startImport := func(name string, revision int, records string) func() string {
+		manifest := manifestHeader + w.storeObject(dev, name, 0, 100, buildRows(0, 100, revision)) + records
+		w.writeFile(name+".csv", manifest)
+		return w.startStalledCommand("import", name+".pipe", "--atomic=false", manifest)
+	}
+	finishSingle := startImport("single", 1, "")
+	finishBatch := startImport("batch", 2, w.storeObject(dev, "appended", 100, 200, buildRows(100, 200, 0)))
+	deletionOptions := client.ChangeOptions{StartedAt: time.Now()}
+	w.putChunk(0, 100, 3)
+
+	assert.Contains(t, finishSingle(), "is outdated")
+	assert.Contains(t, w.runFailingCommand("chunk import events single.csv"), "is outdated")
+	assert.Contains(t, finishBatch(), "only part of the import was applied")
+	cluster, err := client.Open(w.getPath("cluster", "client.yaml"))
+	require.NoError(t, err)
+	defer cluster.Close()
+	_, err = cluster.Delete(t.Context(), "events", &pb.KeyRange{End: 100}, deletionOptions)
+	require.ErrorContains(t, err, "was submitted after it")
+	assert.Equal(t, buildRows(0, 100, 3)+buildRows(100, 200, 0), w.runCommand("query events"))
 }
 
 func TestPutThatStallsBeforeItsFirstCallKeepsALaterChange(t *testing.T) {

@@ -6,6 +6,6 @@
 
 **Cause.** The first run of the deletion had made no change, so its rerun counted as a new deletion.
 
-**Fix.** In a rebuild, that rerun records no deleted range, like its first run.
+**Fix.** In a rebuild, that rerun records no deleted range, like its first run, even if a forced run has deleted chunks since.
 
-**Test.** `TestRebuildDatesADeletionByAFirstRunThatFoundNoChunk`.
+**Test.** `TestRebuildDatesADeletionByAFirstRunThatFoundNoChunk`, `TestRebuildDatesADeletionByItsEmptyFirstRunDespiteAForcedOne`.

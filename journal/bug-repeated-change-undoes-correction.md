@@ -8,8 +8,10 @@
 
 **Fix.** Publishers' changes are unavailable until `resume deletions` follows the end of the restore. `status`, the output of `restore` and the error say so. The alternative, to refuse each second change of a range until then, would also refuse the repetition of two discarded corrections.
 
+An in-place restore also keeps the discarded history's tombstones and chunks, under derived keys. A repetition is dated by its first run, and refused if its range has a later change, new or repeated. A deliberate change counts as new, so a repetition that follows it needs `--force`.
+
 **Cost.** Publishers wait for the operator, who repeats the changes with an administrator's credentials. A put that began before the repeated change of its range is then refused as outdated, and needs `--force`.
 
-**What remains.** An administrator's job can still publish first. After the loss of all disks, a new put and then a rerun are the same requests as a rerun and then a new put, with the contents exchanged, so no rule can order them. Schedulers that kept their disks could carry the discarded tombstones over; that was not tried.
+**What remains.** After the loss of all disks, an administrator's job can still publish first. A new put and then a rerun are the same requests as a rerun and then a new put, with the contents exchanged, so no rule can order them.
 
-**Tests.** `TestPublisherWaitsUntilTheDiscardedChangesAreRepeated`. `TestRepeatedChangeKeepsAnAdministratorsLaterCorrection` is expected to fail.
+**Tests.** `TestPublisherWaitsUntilTheDiscardedChangesAreRepeated`, `TestRepetitionAfterAnInPlaceRestoreKeepsALaterChange`, `TestDiscardedChangesCanBeRepeatedOnlyInTheirOrder`. `TestRepeatedChangeKeepsAnAdministratorsLaterCorrection` is expected to fail.

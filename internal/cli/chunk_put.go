@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -55,7 +54,6 @@ func (f *putFlags) putChunk(call invocation) error {
 	dataset, path := call.arguments[0], call.arguments[1]
 	var patch client.PatchResult
 	changes, err := f.submitChanges(call, func(ctx context.Context, progress *progressLine) ([]*pb.Change, error) {
-		startedAt := time.Now()
 		inputs, err := openInputFiles(ctx, append([]string{path}, f.basePaths...), call.InOrStdin())
 		if err != nil {
 			return nil, err
@@ -68,7 +66,6 @@ func (f *putFlags) putChunk(call invocation) error {
 		}
 		change, err := call.client.Put(ctx, dataset, object, client.PutOptions{
 			ChangeOptions: f.options,
-			StartedAt:     startedAt,
 			Bases:         inputs.contents[1:],
 			NoPatch:       f.noPatch,
 			OnPatch:       func(result client.PatchResult) { patch = result },

@@ -120,7 +120,7 @@ func (f *submitFlags) submitChanges(call invocation, submit changeProducer) (cha
 	if f.options.Replace, err = parseEach(f.replacedRanges, parseRange); err != nil {
 		return nil, fmt.Errorf("--replace: %w", err)
 	}
-	f.wait = f.wait && !f.options.DryRun
+	f.wait, f.options.StartedAt = f.wait && !f.options.DryRun, time.Now()
 	return f.produceChanges(call, submit)
 }
 

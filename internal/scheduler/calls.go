@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -159,7 +158,7 @@ func (s *server) claimRestore(ctx context.Context, first *pb.RestoreRequest) (ch
 		if clusterID == "" {
 			clusterID, number = current.ClusterID(), current.Number()
 		}
-		if clusterID != current.ClusterID() || nodeprotocol.GetEpoch(number) != nodeprotocol.GetEpoch(current.Number()) {
+		if clusterID != current.ClusterID() || current.HasRestoreSince(number) {
 			return state.Errorf(state.Conflict, "another restore has followed snapshot %d, at which this one began", number)
 		}
 		return nil

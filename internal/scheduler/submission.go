@@ -35,8 +35,7 @@ const (
 
 func isLargeSubmission(request proto.Message) bool {
 	submission, isSubmission := request.(submissionRequest)
-	// A follower that lags would find too early a beginning.
-	return isSubmission && !submission.GetDryRun() && submission.GetElapsedMicroseconds() == 0 && proto.Size(request) > largeSubmissionBytes
+	return isSubmission && !submission.GetDryRun() && proto.Size(request) > largeSubmissionBytes
 }
 
 // submissionRequest is a SubmitChangeRequest or a SubmitChangesRequest.
@@ -80,6 +79,12 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 		start, err := computeStartTime(elapsed)
 		if err != nil {
 			return nil, err
+		}
+		if isLargeSubmission(submission) {
+			// A follower that lags would find too early a beginning.
+			if _, err := readLinearizable(ctx, s.server, func(time.Duration) (any, error) { return nil, nil }); err != nil {
+				return nil, err
+			}
 		}
 		call.Beginning = s.findHistoryPosition(start).ToProto()
 	}

@@ -72,7 +72,21 @@ func (s *State) raiseEpoch(reported uint64) bool {
 		counter = nodeprotocol.ComputeRaisedCounter(number, reported)
 	}
 	s.transaction.number = s.enterEpoch(epoch, counter)
+	if s.HasVersion3() {
+		s.epochChanges[len(s.epochChanges)-1].Raised = true
+	}
 	return true
+}
+
+// HasRestoreSince reports whether more than raiseEpoch separates the epoch of number from the current one.
+func (s *State) HasRestoreSince(number uint64) bool {
+	epoch := nodeprotocol.GetEpoch(number)
+	for _, change := range s.epochChanges {
+		if change.GetRaised() && nodeprotocol.GetEpoch(change.GetPreviousNumber()) == epoch {
+			epoch = nodeprotocol.GetEpoch(change.GetFirstNumber())
+		}
+	}
+	return epoch != nodeprotocol.GetEpoch(s.number)
 }
 
 // endRestore expires the replaced versions whose retention may have ended after the backup: no worker

@@ -119,11 +119,15 @@ func (s *State) dispatchSubmissionCall(command *pb.Command) error {
 			if index < len(submit.GetRefusals()) {
 				refusal = cmp.Or(DecodeRefusal(submit.GetRefusals()[index]), refusal)
 			}
-			if beginning := command.GetCall().GetBeginning(); beginning != nil && refusal == nil {
-				s.recordEarlierBeginning(requests[index], beginning)
+			var beginnings []tombstone
+			if position := command.GetCall().GetBeginning(); position != nil && refusal == nil {
+				beginnings = s.recordEarlierBeginning(requests[index], position)
 			}
 			work += s.estimateWork(requests[index])
 			submission = s.submitRequest(requests[index], refusal, submit.GetAuthor(), command.GetRecordsDeletions())
+			if submission.Err != nil && len(beginnings) > 0 {
+				s.withdrawBeginnings(requests[index], beginnings)
+			}
 			// Without a call ID, the idempotency key's receipt covers a success, and a restore discards it with the change.
 			if hasCallID || submission.Err != nil {
 				s.recordCallOutcome(keys[index], command.GetCall(), submission)

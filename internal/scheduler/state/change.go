@@ -164,7 +164,7 @@ func (s *State) publishChange(change *Change) {
 
 func (s *State) applyCancelChange(id uint64) error {
 	if change := s.PendingChange(id); change != nil {
-		s.abortChange(change, pb.ChangeState_CHANGE_STATE_CANCELLED, "cancelled on request")
+		s.abortChange(change, pb.ChangeState_CHANGE_STATE_CANCELLED, cancellationMessage)
 		return nil
 	}
 	status, err := s.GetChange(id)

@@ -60,6 +60,9 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 	s.markCollectedObjects()
 	if current.HasVersion3() {
 		s.migrateBackup(backupVersion)
+		if !isOtherCluster {
+			s.inheritDiscardedHistory(current)
+		}
 		s.markMissingObjects(options.GetMissingVersions())
 	}
 	// The revocations of empty schedulers are the operator's, and those of another cluster's backup are not.

@@ -31,14 +31,18 @@ func (s *State) recordDeletion(change *Change, run tombstone) {
 		return
 	}
 	entry := deletion{dataset: change.Dataset, submitVersion: s.lastVersion}
-	isUnforcedDeletion := s.HasVersion3() && len(change.request.GetAdd()) == 0 && !change.request.GetForce()
+	isDeletion := s.HasVersion3() && len(change.request.GetAdd()) == 0
+	isForcedDeletion, isUnforcedDeletion := isDeletion && change.request.GetForce(), isDeletion && !change.request.GetForce()
 	if earlier, isRepeated := s.findEarlierReplacement(change); isRepeated && s.findNewerRemoval(change, earlier) == nil {
-		if _, found := s.history.deletions.Get(earlier.change); isUnforcedDeletion && !found && earlier.sequence != 0 && earlier.sequence <= change.Dataset.deletedBy {
+		_, hasEmptiedKeys := s.history.deletions.Get(earlier.change)
+		// earlier.change may be a forced run that followed the first one.
+		isFirstRunEmpty := !hasEmptiedKeys || run.change == 0 && earlier.sequence != earlier.change && len(change.Removes) == 0
+		if isUnforcedDeletion && isFirstRunEmpty && earlier.sequence != 0 && earlier.sequence <= change.Dataset.deletedBy {
 			// In a rebuild it counts as of its first run, which found no chunk and so outdated none.
 			return
 		}
 		mayInherit := s.HasVersion3() && !change.isConditional && s.PendingChange(earlier.change) != nil
-		if s.isInEffect(change.Dataset, earlier.change) && !mayInherit {
+		if s.isInEffect(change.Dataset, earlier.change) && !mayInherit && !isForcedDeletion {
 			return
 		}
 		entry.previousRun = run.change

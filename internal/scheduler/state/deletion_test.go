@@ -102,11 +102,25 @@ func TestJobThatDeletesAndThenAddsCanBeRetried(t *testing.T) {
 	f.reloadCheckpoint()
 	f.failChange(f.Put(chunk))
 
-	request := newReplacement(0, 10)
-	f.publishRequest(request)
-	request.Force = true
-	f.publishRequest(request)
+	f.publishRequest(newReplacement(0, 10))
+	f.publishRequest(newReplacement(0, 10))
 	f.requireAddition(chunk)
+}
+
+func TestForcedDeletionOfAnEmptiedRangeStopsTheRerunOfAFailedPut(t *testing.T) {
+	f := newRerunFixture(t)
+	deleted, deletion := f.NewChunk(0, 10, 1), newReplacement(0, 10)
+	f.requireAddition(deleted)
+	f.publishRequest(deletion)
+	failed := f.failChunk(0, 10)
+	deletion.Force = true
+	f.publishRequest(deletion)
+	f.reloadCheckpoint()
+	f.requireRefusal(newAddition(failed), deletedRangeMessage)
+	// A skip would lose the chunk of a job that deletes with force, and then imports.
+	f.requireRefusal(newImport(failed, f.NewChunk(10, 20, 1)), deletedRangeMessage)
+	assert.EqualValues(t, 1, f.publishRequest(newImport(deleted)).GetSkippedCount())
+	assert.EqualValues(t, 1, f.publishRequest(&pb.ChangeRequest{Add: []*pb.ChunkSpec{failed}, Force: true}).GetAddedCount())
 }
 
 func TestForcedDeletionOfANewerChunkIsNoRetry(t *testing.T) {
@@ -175,7 +189,6 @@ func TestJobThatDeletesAndThenAddsTheWholeRangeCanBeRetried(t *testing.T) {
 	f.reloadCheckpoint()
 	f.failChange(f.Put(chunk))
 	f.publishRequest(request)
-	request.Force = true
 	f.publishRequest(request)
 	f.requireAddition(chunk)
 }

@@ -266,7 +266,7 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 		switch reason := s.explainOutdated(version, request.GetImportHash()); {
 		case reason == "" || s.replacesExpectedContents(version, expected):
 			permitted = append(permitted, version)
-		case request.GetSkipOutdated() && !s.mayCorrectRebuiltChunk(version):
+		case request.GetSkipOutdated() && !s.mayCorrectRebuiltChunk(version) && !s.mayRetryAfterDeletion(version, request.GetImportHash()):
 			change.skipped, change.skippedCount = append(change.skipped, version), change.skippedCount+1
 			change.skipReason = cmp.Or(change.skipReason, reason)
 		default:
@@ -324,13 +324,13 @@ func (s *State) refuseRepeatedReplacement(change *Change) error {
 	if !found || newer == nil {
 		return nil
 	}
-	firstRun := fmt.Sprint("change ", earlier.change)
+	firstRun := fmt.Sprint("repeats change ", earlier.change)
 	if earlier.change == 0 && len(change.request.GetAdd()) > 0 {
-		firstRun = "an import, or a put whose upload began earlier"
+		firstRun = "has stalled, or repeats an import, or a put whose upload began earlier"
 	} else if earlier.change == 0 {
-		firstRun = "a deletion that found no chunk or no scheduler"
+		firstRun = "has stalled, or repeats a deletion that found no chunk or no scheduler"
 	}
-	return Errorf(Conflict, "the request repeats %s, and would remove chunk %d:%d (version %d), which was submitted after it. "+
+	return Errorf(Conflict, "the request %s, and would remove chunk %d:%d (version %d), which was submitted after it. "+
 		"Nothing was changed; to remove it deliberately, set force (--force)", firstRun, newer.Start, newer.End, newer.ID)
 }
 

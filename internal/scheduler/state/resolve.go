@@ -79,7 +79,7 @@ func (s *State) resolveContents(dataset *Dataset, request *pb.ChangeRequest, rev
 		}
 	}
 	if !isDeliberate(request) {
-		if err := s.refuseRepeatedReplacement(change); err != nil {
+		if err := cmp.Or(s.refuseRepeatedReplacement(change), s.refuseDiscardedRepetition(change)); err != nil {
 			return nil, err
 		}
 	}

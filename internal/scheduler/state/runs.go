@@ -80,3 +80,21 @@ func (s *State) mayCorrectRebuiltChunk(version *Version) bool {
 		return former.submitVersion < entry.version
 	})
 }
+
+// mayRetryAfterDeletion reports whether the first run of version failed between two deletions of its
+// keys, which are still empty. The second may be deliberate, or the retry of a job that deletes with force and then adds.
+func (s *State) mayRetryAfterDeletion(version *Version, importHash uint64) bool {
+	dataset := version.Dataset
+	entry, found := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
+	if !s.HasVersion3() || found && (entry.change <= dataset.deletedBy || s.isInEffect(dataset, entry.change)) {
+		return false
+	}
+	for range dataset.iterateHead(version.Start, version.End) {
+		return false
+	}
+	beginning, _ := s.history.tombstones.Get(tombstone{key: getImportKey(dataset, importHash)})
+	return slices.ContainsFunc(dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy), func(changeID uint64) bool {
+		former, _ := s.history.deletions.Get(changeID)
+		return former.submitVersion < entry.version || changeID <= beginning.change
+	})
+}

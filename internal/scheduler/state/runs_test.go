@@ -93,3 +93,18 @@ func TestFormerCorrectionIsRefusedAfterARepeatedForcedDeletion(t *testing.T) {
 	correction.Force = true
 	assert.EqualValues(t, 2, f.publishRequest(correction).GetAddedCount())
 }
+
+func TestRebuildDatesADeletionByItsEmptyFirstRunDespiteAForcedOne(t *testing.T) {
+	f := newRerunFixture(t)
+	deletion, forced, job := newReplacement(0, 10), newReplacement(0, 10), newImport(f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1))
+	forced.Force = true
+	f.requireRefusal(deletion, "has no chunk")
+	f.publishRequest(job)
+	f.publishRequest(forced)
+	for range 2 {
+		f.recreateDataset(0)
+		f.publishRequest(deletion)
+		assert.EqualValues(t, 2, f.publishRequest(job).GetAddedCount())
+		assert.EqualValues(t, 1, f.publishRequest(forced).GetRemovedCount())
+	}
+}

@@ -206,6 +206,7 @@ func (s *State) acceptChange(change *Change, receipts []receipt, recordsDeletion
 		s.requireObjectCheck(version)
 		s.addUploadReferences(version, +1)
 	}
+	s.recordDiscardedRepetition(change)
 	run := s.recordRun(change)
 	if recordsDeletion || s.HasVersion3() {
 		s.recordDeletion(change, run)

@@ -28,20 +28,42 @@ func (s *State) recordUploadBeginning(target *pb.UploadTarget) {
 	s.recordBeginning(version.getUploadKey(), version.Dataset, []*Version{version}, target.GetReplace(), target.GetBeginning())
 }
 
-// recordEarlierBeginning precedes a request whose job began at position, and left no record then.
-func (s *State) recordEarlierBeginning(request *pb.ChangeRequest, position *pb.HistoryPosition) {
+// recordEarlierBeginning precedes a request whose job began at position. It returns the new tombstones.
+func (s *State) recordEarlierBeginning(request *pb.ChangeRequest, position *pb.HistoryPosition) []tombstone {
 	dataset := s.Dataset(request.GetDataset())
-	if adds, err := parseAdditions(dataset, request.GetAdd()); err == nil && dataset != nil && request.GetImportHash() != 0 {
-		s.recordBeginning(getImportKey(dataset, request.GetImportHash()), dataset, adds, request.GetReplace(), position)
+	adds, err := parseAdditions(dataset, request.GetAdd())
+	if err != nil || dataset == nil || request.GetImportHash() == 0 {
+		return nil
+	}
+	return s.recordBeginning(getImportKey(dataset, request.GetImportHash()), dataset, adds, request.GetReplace(), position)
+}
+
+// withdrawBeginnings follows the refusal of request. That is no first run, unless the beginnings are its cause.
+func (s *State) withdrawBeginnings(request *pb.ChangeRequest, beginnings []tombstone) {
+	for _, entry := range beginnings {
+		s.history.tombstones.Delete(entry)
+	}
+	if _, err := s.processRequest(request, nil, func(*Change, []receipt) (*pb.Change, error) { return nil, nil }); err == nil {
+		for _, entry := range beginnings {
+			s.history.tombstones.Set(entry)
+		}
 	}
 }
 
-func (s *State) recordBeginning(key contentKey, dataset *Dataset, adds []*Version, replace []*pb.KeyRange, position *pb.HistoryPosition) {
+// recordBeginning returns the new tombstones.
+func (s *State) recordBeginning(key contentKey, dataset *Dataset, adds []*Version, replace []*pb.KeyRange, position *pb.HistoryPosition) (added []tombstone) {
 	beginning := HistoryPosition{s.lastChange, s.lastVersion, s.getNextUploadSequence()}.LimitTo(position)
+	entries := []tombstone{{key: key, change: beginning.Change, version: beginning.Version, sequence: beginning.Sequence}}
 	if len(replace) > 0 {
-		s.addFirstTombstone(tombstone{key: getReplacementKey(dataset, adds, replace), version: beginning.Version, sequence: beginning.Change + 1})
+		entries = append(entries, tombstone{key: getReplacementKey(dataset, adds, replace), version: beginning.Version, sequence: beginning.Change + 1})
 	}
-	s.addFirstTombstone(tombstone{key: key, change: beginning.Change, version: beginning.Version, sequence: beginning.Sequence})
+	for _, entry := range entries {
+		if _, found := s.history.tombstones.Get(entry); !found {
+			s.history.tombstones.Set(entry)
+			added = append(added, entry)
+		}
+	}
+	return added
 }
 
 func getImportKey(dataset *Dataset, importHash uint64) contentKey {

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -175,4 +177,22 @@ func TestRebuildDatesADeletionByAFirstRunThatFoundNoChunk(t *testing.T) {
 	f.publishRequest(newReplacement(0, 10))
 	f.reloadCheckpoint()
 	assert.Empty(t, f.publishRequest(newImportPart(1, last)).GetSkipReason(), "the rebuild skipped the last chunk")
+}
+
+func TestStalledDeletionIsAFirstRunOnlyIfALaterChangeRefusesIt(t *testing.T) {
+	f := newRerunFixture(t)
+	submitDeletion := func(end int64, beginning state.HistoryPosition) error {
+		request := newReplacement(0, end)
+		request.Dataset, request.ImportHash = statetest.DatasetName, uint64(end)
+		submit := &pb.SubmitChanges{Requests: []*pb.ChangeRequest{request}, ReceiptKeys: [][]byte{nil}}
+		return f.MustRun(&pb.Command{Call: &pb.Call{Beginning: beginning.ToProto()}, Command: &pb.Command_SubmitChanges{SubmitChanges: submit}}).Submissions[0].Err
+	}
+	beginning := f.GetHistoryPosition()
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	require.ErrorContains(t, submitDeletion(10, beginning), "was submitted after it")
+	require.ErrorContains(t, submitDeletion(10, f.GetHistoryPosition()), "was submitted after it")
+
+	require.ErrorContains(t, submitDeletion(5, f.GetHistoryPosition()), "covers only part")
+	f.publishRequest(newReplacement(0, 10, f.NewChunk(0, 5, 1), f.NewChunk(5, 10, 1)))
+	assert.NoError(t, submitDeletion(5, f.GetHistoryPosition()))
 }

@@ -1235,7 +1235,7 @@ type SubmitChangeRequest struct {
 	AllowShrink bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
 	// Sets ChangeRequest.import_hash in the same way.
 	ImportHash uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
-	// With import_hash: as in CreateUploadRequest. It is recorded even if the change is refused.
+	// With import_hash: as in CreateUploadRequest. A refusal records it only if it is the cause.
 	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1376,7 +1376,7 @@ type SubmitChangesRequest struct {
 	AllowShrink bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
 	// Sets ChangeRequest.import_hash in the same way.
 	ImportHash uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
-	// With import_hash: as in CreateUploadRequest. It is recorded even if the change is refused.
+	// With import_hash: as in CreateUploadRequest. A refusal records it only if it is the cause.
 	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -2505,8 +2505,10 @@ type GetStatusResponse struct {
 	LostCommits string `protobuf:"bytes,45,opt,name=lost_commits,json=lostCommits,proto3" json:"lost_commits,omitempty"`
 	// A restore has ended, and publishers' changes are unavailable until deletions are resumed.
 	PublishersPaused bool `protobuf:"varint,46,opt,name=publishers_paused,json=publishersPaused,proto3" json:"publishers_paused,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The gateway names under which several processes report at once. Each counts as one gateway.
+	SharedGatewayNames []string `protobuf:"bytes,50,rep,name=shared_gateway_names,json=sharedGatewayNames,proto3" json:"shared_gateway_names,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2824,6 +2826,13 @@ func (x *GetStatusResponse) GetPublishersPaused() bool {
 		return x.PublishersPaused
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetSharedGatewayNames() []string {
+	if x != nil {
+		return x.SharedGatewayNames
+	}
+	return nil
 }
 
 type WorkerProblem struct {
@@ -4577,7 +4586,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xaf\r\n" +
+	"\x10GetStatusRequest\"\xe1\r\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4624,7 +4633,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x16restore_waiting_reason\x18& \x01(\tR\x14restoreWaitingReason\x12%\n" +
 	"\x0eorigin_problem\x18' \x01(\tR\roriginProblem\x12!\n" +
 	"\flost_commits\x18- \x01(\tR\vlostCommits\x12+\n" +
-	"\x11publishers_paused\x18. \x01(\bR\x10publishersPaused\";\n" +
+	"\x11publishers_paused\x18. \x01(\bR\x10publishersPaused\x120\n" +
+	"\x14shared_gateway_names\x182 \x03(\tR\x12sharedGatewayNames\";\n" +
 	"\rWorkerProblem\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc3\x01\n" +

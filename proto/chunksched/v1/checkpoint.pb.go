@@ -585,8 +585,10 @@ type EpochChange struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	PreviousNumber uint64                 `protobuf:"varint,1,opt,name=previous_number,json=previousNumber,proto3" json:"previous_number,omitempty"`
 	FirstNumber    uint64                 `protobuf:"varint,2,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cause was a node's number from another history, and not a restore.
+	Raised        bool `protobuf:"varint,3,opt,name=raised,proto3" json:"raised,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EpochChange) Reset() {
@@ -631,6 +633,13 @@ func (x *EpochChange) GetFirstNumber() uint64 {
 		return x.FirstNumber
 	}
 	return 0
+}
+
+func (x *EpochChange) GetRaised() bool {
+	if x != nil {
+		return x.Raised
+	}
+	return false
 }
 
 // CommitTime states that a number had been applied at an elapsed time.
@@ -1814,10 +1823,11 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0erestore_forced\x18< \x01(\bB\x04\x88\xb5\x18\x03R\rrestoreForced\x125\n" +
 	"\x13revocations_unknown\x18= \x01(\bB\x04\x88\xb5\x18\x03R\x12revocationsUnknown\x12E\n" +
 	"\repoch_changes\x18> \x03(\v2\x1a.chunksched.v1.EpochChangeB\x04\x88\xb5\x18\x03R\fepochChanges\x121\n" +
-	"\x11publishers_paused\x18? \x01(\bB\x04\x88\xb5\x18\x03R\x10publishersPaused\"Y\n" +
+	"\x11publishers_paused\x18? \x01(\bB\x04\x88\xb5\x18\x03R\x10publishersPaused\"q\n" +
 	"\vEpochChange\x12'\n" +
 	"\x0fprevious_number\x18\x01 \x01(\x04R\x0epreviousNumber\x12!\n" +
-	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\"U\n" +
+	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x16\n" +
+	"\x06raised\x18\x03 \x01(\bR\x06raised\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +

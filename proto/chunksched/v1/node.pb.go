@@ -2171,7 +2171,7 @@ type GatewayReport struct {
 	// Workers whose engine output differed from that of two other operators. A nondeterministic
 	// query causes this too, so status only names them.
 	OutvotedWorkers []*WorkerFault `protobuf:"bytes,15,rep,name=outvoted_workers,json=outvotedWorkers,proto3" json:"outvoted_workers,omitempty"`
-	// Replaced versions of which a read has tried every replica, repeated for one attempt timeout.
+	// Versions of which a read has tried every replica, repeated for one attempt timeout.
 	UnservedVersions []uint64 `protobuf:"varint,16,rep,packed,name=unserved_versions,json=unservedVersions,proto3" json:"unserved_versions,omitempty"`
 	// Set every five heartbeat intervals, even if it is empty.
 	ServingWorkers *ServingWorkers `protobuf:"bytes,17,opt,name=serving_workers,json=servingWorkers,proto3" json:"serving_workers,omitempty"`

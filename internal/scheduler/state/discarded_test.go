@@ -1,0 +1,116 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const discardedMessage = "repeats one that a restore discarded"
+
+func (f rerunFixture) completeRestore(backup []byte) {
+	restoreAt(f.Fixture, backup, 0)
+	for index, worker := range f.workers {
+		f.workers[index] = f.Connect(f.Register(worker.Name, worker.Operator, worker.Spec.GetCapacity()))
+	}
+	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+	f.reloadCheckpoint()
+}
+
+// discardRequests publishes changes of the keys 0:10, and restores an earlier backup in place.
+func (f rerunFixture) discardRequests(t *testing.T, restoreCount int) []*pb.ChangeRequest {
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	backup := encodeBackup(t, f.State)
+	requests := []*pb.ChangeRequest{
+		newAddition(f.NewChunk(0, 10, 1)), newReplacement(0, 10), newImport(f.NewChunk(0, 10, 1)),
+		newReplacement(0, 20, f.NewChunk(0, 10, 1)), newAddition(f.NewChunk(0, 10, 1)),
+	}
+	for range restoreCount {
+		for _, request := range requests {
+			f.publishRequest(request)
+		}
+		f.completeRestore(backup)
+	}
+	return requests
+}
+
+func TestRepetitionAfterAnInPlaceRestoreKeepsALaterChange(t *testing.T) {
+	for _, restoreCount := range []int{1, 2} {
+		f := newRerunFixture(t)
+		requests := f.discardRequests(t, restoreCount)
+		f.requireAddition(f.NewChunk(0, 10, 1))
+		for _, request := range requests {
+			f.requireRefusal(request, discardedMessage)
+		}
+		f.publishRequest(newReplacement(0, 30))
+		f.requireRefusal(requests[0], discardedMessage)
+		requests[0].Force = true
+		assert.EqualValues(t, 1, f.publishRequest(requests[0]).GetAddedCount())
+		f.requireRefusal(requests[4], discardedMessage)
+	}
+}
+
+func TestDiscardedChangesCanBeRepeatedOnlyInTheirOrder(t *testing.T) {
+	f := newRerunFixture(t)
+	for _, request := range f.discardRequests(t, 2) {
+		assert.EqualValues(t, len(request.GetAdd()), f.publishRequest(request).GetAddedCount())
+	}
+	f = newRerunFixture(t)
+	requests := f.discardRequests(t, 1)
+	f.publishRequest(requests[4])
+	for _, request := range requests[:4] {
+		f.requireRefusal(request, discardedMessage)
+	}
+}
+
+func checkCancellationAfterTheBackup(t *testing.T, areDisksLost bool) {
+	f := newRerunFixture(t)
+	cancelled, kept := f.Put(f.NewChunk(0, 10, 1)), f.Put(f.NewChunk(10, 20, 1))
+	backup := encodeBackup(t, f.State)
+	f.MustRun(&pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: cancelled.ID}}})
+	if areDisksLost {
+		f.State = newEmptyFixture(t, "empty", state.CommandVersion).State
+	}
+	f.completeRestore(backup)
+	require.NotNil(t, f.PendingChange(kept.ID))
+	status, err := f.GetChange(cancelled.ID)
+	require.NoError(t, err)
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_CANCELLED, status.GetState(), "the cancelled change resumes")
+}
+
+func TestInPlaceRestoreKeepsACancellation(t *testing.T) { checkCancellationAfterTheBackup(t, false) }
+
+func TestRestoreOnEmptyDisksKeepsACancellation(t *testing.T) {
+	testenv.ExpectFailure(t, "the cancelled change resumes")
+	checkCancellationAfterTheBackup(t, true)
+}
+
+func TestRestoreOfADeletedDatasetResumesItsPendingChanges(t *testing.T) {
+	f := newRerunFixture(t)
+	pending := f.Put(f.NewChunk(0, 10, 1))
+	backup := encodeBackup(t, f.State)
+	f.recreateDataset(0)
+	f.completeRestore(backup)
+	assert.NotNil(t, f.PendingChange(pending.ID))
+}
+
+func TestRaisedEpochIsNotAnotherRestore(t *testing.T) {
+	f := newRerunFixture(t)
+	backup, initialNumber := encodeBackup(t, f.State), f.Number()
+	restoreAt(f.Fixture, backup, 0)
+	restoredNumber := f.Number()
+	for _, epoch := range []uint64{1, 5} {
+		f.RunCycle(&pb.Operation{Kind: state.OpRaiseEpoch, Applied: state.GetLastNumber(epoch)})
+	}
+	f.reloadCheckpoint()
+	assert.False(t, f.HasRestoreSince(restoredNumber))
+	assert.True(t, f.HasRestoreSince(initialNumber))
+	restoreAt(f.Fixture, backup, time.Minute)
+	assert.True(t, f.HasRestoreSince(restoredNumber))
+}

@@ -1,0 +1,13 @@
+# A restore published a change that was cancelled after the backup
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** The change resumed and became visible.
+
+**Cause.** It was pending in the backup.
+
+**Fix.** An in-place restore repeats the cancellations of the state that it replaces, except those by a dataset's deletion, which it undoes. After the loss of all disks no fix is possible: a change that has not started leaves nothing on any node, so the histories with and without its cancellation look the same.
+
+**Cost.** A restore cannot undo a cancellation: submit the change again.
+
+**Tests.** `TestInPlaceRestoreKeepsACancellation`, `TestRestoreOfADeletedDatasetResumesItsPendingChanges`. `TestRestoreOnEmptyDisksKeepsACancellation` is expected to fail.
