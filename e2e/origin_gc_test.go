@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/assert"
@@ -209,4 +210,21 @@ func TestOriginGCContinuesAfterARefusedObject(t *testing.T) {
 	assert.Contains(t, stderr, "outside the configured origins")
 	assert.Contains(t, stdout, deletableURL)
 	assert.NotContains(t, w.runCommand("origin gc --older-than 0s --dry-run"), deletableURL)
+}
+
+// A file origin's clock shows only in the modification times of its objects.
+func TestOriginGCIgnoresTheClockOfTheFileOrigin(t *testing.T) {
+	w := newWorkspace(t)
+	w.startWithRows(1, 1, shortRetention)
+	objectPath := w.getPath("cluster/data/origin/objects/events", path.Base(w.listChunks()[0].URL))
+	w.runCommand("dataset delete events --wait")
+	waitUntil(t, "the object is unreferenced", func() bool {
+		return len(runJSONCommand[struct{ Objects []any }](w, "origin gc --older-than 1s --dry-run").Objects) > 0
+	})
+	require.NoError(t, os.Chtimes(objectPath, time.Time{}, time.Now().AddDate(-1, 0, 0)))
+	w.runCommand("origin gc")
+	require.FileExists(t, objectPath)
+	require.NoError(t, os.Chtimes(objectPath, time.Time{}, time.Now().AddDate(1, 0, 0)))
+	w.runCommand("origin gc --older-than 1s")
+	assert.NoFileExists(t, objectPath)
 }

@@ -10,8 +10,8 @@
 
 Making a displaced process unready was rejected: processes on different schedulers never displace each other, and released gateways would ignore it.
 
-**Cost.** A restart looks like a second process, so `--wait` waits until the ended one is silent: up to 8 s, as for a gateway that stays down. Processes of one name still count as one gateway in `status`, as witnesses against a worker, and in read rates.
+**Cost.** A restart looks like a second process, so `--wait` waits until the ended one is silent: up to 8 s, as for a gateway that stays down. Processes of one name still count as one gateway in `status`, which warns of them, as witnesses against a worker, and in read rates.
 
-**Limit.** A new leader that inherits one process of a name takes the first to report for it. If a second process starts during that very election, the first is unknown until it reports. Waiting instead would delay `--wait` by 16 s after every restart of a whole cluster.
+**Elections.** At first, a new leader that inherited one process of a name took the first to report for it, so a second one that started during the election hid the running one. A starting process now always counts as an additional one. That delays `--wait` by up to 16 s after the restart of a whole cluster.
 
-**Tests.** `TestServedNumberWaitsForEveryProcessOfAGatewayName`, `TestEndedProcessOfARestartedGatewayIsForgotten`, `TestSilenceOfAnEndedGatewayProcessAddsUpAcrossLeaders`, `TestGatewayProcessesWithOneNameKeepTheirStreamsUpToALimit`.
+**Tests.** `TestGatewayProcessThatStartsDuringAnElectionDoesNotReplaceTheRunningOne`, `TestStatusWarnsOfGatewaysThatShareAToken`, `TestServedNumberWaitsForEveryProcessOfAGatewayName`, `TestEndedProcessOfARestartedGatewayIsForgotten`, `TestSilenceOfAnEndedGatewayProcessAddsUpAcrossLeaders`, `TestGatewayProcessesWithOneNameKeepTheirStreamsUpToALimit`.

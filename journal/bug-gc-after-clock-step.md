@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestDeletionFollowsAStepOfTheClockOfS3`.
+**Tests.** `TestDeletionFollowsAStepOfTheClockOfS3`. `TestOriginGCIgnoresTheClockOfTheFileOrigin` shows that the file origin needed no fix.

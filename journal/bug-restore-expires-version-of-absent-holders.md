@@ -10,4 +10,4 @@
 
 **Cost.** None. If no running gateway of this release reports, the copies remain the only evidence.
 
-**Test.** `TestRestoreKeepsTheReplacedVersionsThatGatewaysRetain`.
+**Test.** `TestRestoreKeepsTheReplacedVersionsThatGatewaysRetain`. `TestRestoreWithoutGatewaysKeepsTheReplacedVersionOfAbsentHolders` is expected to fail.

@@ -10,6 +10,8 @@
 
 Always requiring a majority was rejected: reads stay within a site, so a worker that admits only schedulers would count toward floors for ever.
 
-**Cost.** During such a partition, a chunk whose holders are all beyond the failed link gets no further copy, and those gateways fail its reads explicitly. A link that separates at most a twentieth of the fleet still causes repairs.
+During such a partition, a chunk whose holders are all beyond the failed link gets an extra replica at each site that fails to read it. Copying the unread ones too would fill the disks again.
 
-**Test.** `TestPartitionOfAMinorityOfGatewaysLeavesWorkersAlive`.
+**Cost.** Its reads fail explicitly until that download ends, or while the space for extra replicas is full. Gateways without a site get no copy. A link that separates at most a twentieth of the fleet still causes repairs.
+
+**Tests.** `TestPartitionOfAMinorityOfGatewaysLeavesWorkersAlive`, `TestChunkBeyondAFailedSiteLinkGetsAnExtraReplicaUntilTheLinkReturns`. `TestChunkBeyondAFailedLinkGetsAReplicaForGatewaysWithoutASite` is expected to fail.

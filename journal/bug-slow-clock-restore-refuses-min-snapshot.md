@@ -10,4 +10,4 @@
 
 **Cost.** A false report can move the counter twice as far. If all nodes have restarted, and the clock happens to fall among the first restore's counters, the refusals still last for at most as many commits as that history had.
 
-**Tests.** `TestRestoreWithASlowClockExceedsTheCountersOfItsNodes`, `TestRestoreWithASlowClockExceedsTheCommitsAfterItsBackup`, `TestOneWorkersCountersCannotExhaustTheEpochs`.
+**Tests.** `TestRestoreWithASlowClockExceedsTheCountersOfItsNodes`, `TestRestoreWithASlowClockExceedsTheCommitsAfterItsBackup`, `TestOneWorkersCountersCannotExhaustTheEpochs`. `TestRestoreWithASlowClockExceedsTheNumbersThatRestartedNodesForgot` is expected to fail.

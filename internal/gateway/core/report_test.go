@@ -33,7 +33,8 @@ func TestSuccessfulProbeIsReportedBeforeTheNextHeartbeat(t *testing.T) {
 }
 
 func TestUnservedReplacedVersionIsReportedUntilTheAttemptTimeout(t *testing.T) {
-	for replacedAt, expected := range map[uint64][]uint64{0: nil, 2: {1}} {
+	expected := []uint64{1}
+	for _, replacedAt := range []uint64{0, 2} {
 		fleet, _ := advanceSnapshot(t, buildFleet(t, 3, 1), &pb.SnapshotDelta{Chunks: []*pb.RoutingChunk{
 			{Version: 1, Dataset: "events", End: 1, VisibleFrom: 1, ReplacedAt: replacedAt, Replicas: []uint32{1, 2, 3}},
 		}})

@@ -12,12 +12,17 @@ const maxUnservedVersions = 1024
 // recordUnservedVersion follows a read that has tried every replica. The leader copies a
 // replaced version only if it is read, and the hot versions omit rare reads.
 func (s *Selector) recordUnservedVersion(version uint64, now time.Duration) {
-	if chunk := s.Snapshot().Version(version); chunk == nil || chunk.ReplacedAt == 0 {
+	chunk, limit := s.Snapshot().Version(version), maxUnservedVersions
+	if chunk == nil {
 		return
+	}
+	if chunk.ReplacedAt == 0 {
+		// Only a failed site link makes a visible version depend on this report.
+		limit /= 2
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, found := s.unservedAt[version]; found || len(s.unservedAt) < maxUnservedVersions {
+	if _, found := s.unservedAt[version]; found || len(s.unservedAt) < limit {
 		s.unservedAt[version] = now
 	}
 }

@@ -100,6 +100,10 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 		names := strings.Join(silent[:min(len(silent), maxListedItems)], ", ")
 		warnings = append(warnings, fmt.Sprintf("silent gateways (%d): %s; 'node mark-dead NAME' forgets one that is gone for good", len(silent), names))
 	}
+	if shared := status.GetSharedGatewayNames(); len(shared) > 0 {
+		names := strings.Join(shared[:min(len(shared), maxListedItems)], ", ")
+		warnings = append(warnings, fmt.Sprintf("gateway names with several processes (%d): %s; each counts as one gateway, so give each process its own token", len(shared), names))
+	}
 	if problem := status.GetOriginProblem(); problem != "" {
 		warnings = append(warnings, "downloads from the origin fail: "+problem)
 	}

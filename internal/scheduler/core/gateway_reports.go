@@ -86,10 +86,10 @@ func (l *leader) trackGatewayProcess(report *pb.GatewayReport, now time.Duration
 	if index >= 0 {
 		return processes[index]
 	}
-	// Under a shared name, a process without a snapshot is an additional one rather than a restart.
+	// A process without a snapshot may be an additional one rather than a restart.
 	isStarting := report.GetApplied() == 0
 	index = slices.IndexFunc(processes, func(tracker *gatewayTracker) bool { return !tracker.hasReported })
-	if index >= 0 && (!isStarting || len(processes) == 1) {
+	if index >= 0 && !isStarting {
 		processes[index].sequence = report.GetSequence()
 		return processes[index]
 	}

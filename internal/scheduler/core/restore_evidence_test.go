@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -93,4 +94,45 @@ func TestRestoreKeepsTheReplacedVersionsThatGatewaysRetain(t *testing.T) {
 		require.False(t, h.machine.State().IsRestoring())
 		assert.Equal(t, isRetained, h.getVersion() != nil)
 	}
+}
+
+func TestRestoreWithASlowClockExceedsTheNumbersThatRestartedNodesForgot(t *testing.T) {
+	testenv.ExpectFailure(t, "min_snapshot is refused")
+	h := startClockRestore(t, 3)
+	stored := 2<<nodeprotocol.EpochShift + nodeprotocol.ComputeRestoredCounter(restoreTime.Add(-time.Second).UnixMilli())
+	h.workers[0].findings.Applied = stored
+	h.runFor(3 * time.Second)
+	h.workers[0].findings.Applied = 0
+	h.runFor(time.Minute)
+	require.False(t, h.machine.State().IsRestoring())
+	assert.True(t, nodeprotocol.HasReached(h.machine.State().Number(), stored+10_000), "min_snapshot is refused")
+}
+
+func TestSnapshotNumberOfARestoreIsFinalBeforeTheNodesReport(t *testing.T) {
+	testenv.ExpectFailure(t, "the number is below that of an earlier restore")
+	h := newHarness(t, 3)
+	backup := h.encodeBackup()
+	for range 2 {
+		h.restoreBackup(h.encodeBackup(), h.machine.State(), &pb.RestoreOptions{UnixMilliseconds: restoreTime.UnixMilli()})
+	}
+	earlierNumber := h.machine.State().Number()
+	h.restoreBackup(backup, state.New(), &pb.RestoreOptions{UnixMilliseconds: restoreTime.Add(24 * time.Hour).UnixMilli()})
+	assert.Greater(t, h.machine.State().Number(), earlierNumber, "the number is below that of an earlier restore")
+}
+
+func TestRestoreWithoutGatewaysKeepsTheReplacedVersionOfAbsentHolders(t *testing.T) {
+	testenv.ExpectFailure(t, "the version expired within its retention")
+	h := newHarness(t, 3)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.addWorkers(9, false)
+	h.deleteChunk()
+	h.runFor(3 * time.Second)
+	h.restoreBackup(h.encodeBackup(), state.New(), &pb.RestoreOptions{})
+	for index := 3; index < len(h.workers); index++ {
+		h.restartInEpoch(index, 0)
+	}
+	h.repeatUntil(time.Minute, func(*harness) { h.silenceWorkers(time.Second, h.workers[:3]...) }, func() bool { return !h.machine.State().IsRestoring() })
+	require.False(t, h.machine.State().IsRestoring())
+	assert.NotNil(t, h.getVersion(), "the version expired within its retention")
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -59,6 +60,7 @@ func TestEndedProcessOfARestartedGatewayIsForgotten(t *testing.T) {
 		h.reportProcess(1, number)
 		h.runFor(time.Second)
 		assert.EqualValues(t, 1, h.getStatus().GetGateways())
+		assert.Empty(t, h.getStatus().GetSharedGatewayNames())
 	}
 	assert.Equal(t, number, h.core.GetServedNumber(h.now))
 	assert.Equal(t, []string{"gateway"}, h.machine.State().Gateways())
@@ -110,4 +112,27 @@ func TestSilenceOfAnEndedGatewayProcessAddsUpAcrossLeaders(t *testing.T) {
 		h.runFor(time.Second)
 	}
 	assert.Equal(t, number, h.core.GetServedNumber(h.now))
+}
+
+func TestGatewayProcessThatStartsDuringAnElectionDoesNotReplaceTheRunningOne(t *testing.T) {
+	h := newHarness(t, 1)
+	h.reportProcess(0, h.machine.State().Number())
+	h.runFor(2 * time.Second)
+	number := h.commitNumber()
+	h.restartFromCheckpoint()
+	h.reportProcess(1, 0)
+	h.reportProcess(1, number)
+	assert.Less(t, h.core.GetServedNumber(h.now), number)
+	h.reportProcess(0, number)
+	assert.Equal(t, number, h.core.GetServedNumber(h.now))
+}
+
+func TestStatusWarnsOfGatewaysThatShareAToken(t *testing.T) {
+	h := newHarness(t, 1)
+	for range 5 {
+		h.reportProcess(0, h.machine.State().Number())
+		h.reportProcess(1, h.machine.State().Number())
+		h.runFor(time.Second)
+	}
+	assert.Regexp(t, `several processes \(1\): gateway;`, describe.ListWarnings(h.getStatus()))
 }

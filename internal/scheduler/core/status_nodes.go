@@ -39,6 +39,9 @@ func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
 		if l.describeGateway(processes, now).GetLagging() {
 			status.LaggingGateways++
 		}
+		if l.areProcessesConcurrent(processes) {
+			status.SharedGatewayNames = append(status.SharedGatewayNames, processes[0].name)
+		}
 	}
 }
 
@@ -71,6 +74,14 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 	}
 	slices.SortFunc(nodes.Gateways, func(a, b *pb.GatewayInfo) int { return cmp.Compare(a.GetName(), b.GetName()) })
 	return nodes, nil
+}
+
+// areProcessesConcurrent tells a shared token from a restart, after which the ended process is not heard again.
+func (l *leader) areProcessesConcurrent(processes []*gatewayTracker) bool {
+	latest := slices.MaxFunc(processes, compareHeardAt)
+	return slices.ContainsFunc(processes, func(other *gatewayTracker) bool {
+		return other != latest && other.hasReported && other.heardAt > latest.firstHeardAt+l.settings.HeartbeatInterval
+	})
 }
 
 // describeGateway takes the processes of one name. It is lagging if any of them is.

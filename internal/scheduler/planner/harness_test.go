@@ -27,8 +27,9 @@ type harness struct {
 	collector *planner.Collector
 	now       time.Duration
 	// numberAt holds the number at the start of each cycle.
-	numberAt    []uint64
-	massFailure bool
+	numberAt            []uint64
+	massFailure         bool
+	hasGatewayPartition bool
 	// stalled workers receive no bytes, and lagging ones are reported as lagging.
 	stalled, lagging map[*state.Worker]bool
 	// overdue workers neither download nor report.
@@ -177,7 +178,7 @@ func (h *harness) planCycle() *planner.Step {
 	if index := len(h.numberAt) - 1 - int(h.Retention().Seconds()); index >= 0 {
 		h.ExpiredNumber = h.numberAt[index]
 	}
-	step := &planner.Step{Now: h.now, ExpiredNumber: h.ExpiredNumber, MassFailure: h.massFailure, HasInventories: true}
+	step := &planner.Step{Now: h.now, ExpiredNumber: h.ExpiredNumber, MassFailure: h.massFailure, HasGatewayPartition: h.hasGatewayPartition, HasInventories: true}
 	for worker := range h.Workers() {
 		if worker.Liveness == state.Alive && !h.overdue[worker] {
 			h.runWorker(worker, step)

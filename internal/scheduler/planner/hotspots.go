@@ -41,6 +41,8 @@ type hotspots struct {
 	unservedAt map[uint64]time.Duration
 	// readReplacedIDs holds the replaced versions of rates and unservedAt, as of evaluatedAt.
 	readReplacedIDs map[uint64]bool
+	// hasGatewayPartition is that of the step at evaluatedAt.
+	hasGatewayPartition bool
 	// spaceAboveFloors is as of evaluatedAt, and unusedBytes the part of it into which extras may still grow.
 	spaceAboveFloors, unusedBytes int64
 	claim                         spaceClaim
@@ -109,6 +111,7 @@ func (h *hotspots) track(version *state.Version, now time.Duration) {
 // ObserveReads takes a gateway's report of its most read and its unserved versions.
 func (p *Planner) ObserveReads(report *pb.GatewayReport, now time.Duration) {
 	p.observeUnservedVersions(report.GetUnservedVersions(), now)
+	p.observePartition(report, now)
 	window, reads := report.GetHotWindow().AsDuration(), report.GetHotVersions()
 	if window <= 0 {
 		return
@@ -152,17 +155,18 @@ func (p *Planner) adjustExtraReplicas() {
 	h.evaluatedAt = p.now
 	p.sumReadRates()
 	p.reviewReadReplacedVersions()
+	busyIDs := p.updatePartitions()
 	if p.limitExtraSpace() {
 		return
 	}
 	replicaLoad := p.getReplicaLoad()
-	var busyIDs []uint64
 	for id, rate := range h.rates {
 		if rate > replicaLoad/2 {
 			busyIDs = append(busyIDs, id)
 		}
 	}
 	slices.Sort(busyIDs)
+	busyIDs = slices.Compact(busyIDs)
 	p.updateHotQuotas(busyIDs)
 	for _, current := range h.loaded {
 		current.hotLoad = 0

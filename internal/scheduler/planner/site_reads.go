@@ -39,6 +39,7 @@ type siteReads struct {
 	threshold, previousThreshold uint32
 	// hotQuotas holds the chunks whose reads take much of a replica here.
 	hotQuotas map[chunkKey]hotQuota
+	partition sitePartition
 }
 
 type hotQuota struct {
@@ -52,7 +53,7 @@ func (f *fleet) getQuota(current *site, version *state.Version) int {
 	if quota, isHot := current.reads.hotQuotas[getChunkKey(version)]; isHot {
 		return quota.count
 	}
-	if f.getCoverage(current, version.Floor()) == 1 || current.isPopular(version) {
+	if f.getCoverage(current, version.Floor()) == 1 || current.isPopular(version) || current.isCutOffFrom(version) {
 		return 1
 	}
 	return 0
@@ -185,13 +186,16 @@ func (p *Planner) updateHotQuota(current *site, version *state.Version, needed f
 
 // sumHotQuotas returns the replicas that the sites' reads of the version need together.
 func (p *Planner) sumHotQuotas(version *state.Version) int {
-	f, sum, isHot := &p.fleet, 0, false
+	f, sum, cutOffCount, isHot := &p.fleet, 0, 0, false
 	for _, current := range f.sites.labelled {
 		sum += f.getQuota(current, version)
 		isHot = isHot || current.reads.hotQuotas[getChunkKey(version)].count > 0
+		if current.isCutOffFrom(version) {
+			cutOffCount++
+		}
 	}
 	if !isHot || !f.hasSites() {
-		return 0
+		sum = 0
 	}
-	return sum
+	return max(sum, version.Floor()+cutOffCount)
 }

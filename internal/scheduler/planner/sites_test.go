@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -133,4 +134,41 @@ func TestBurstOfAppendsReachesASiteThatIsSomewhatSlower(t *testing.T) {
 	for _, version := range versions {
 		assert.Equal(t, []string{"a", "b", "c"}, listSites(version))
 	}
+}
+
+func TestChunkBeyondAFailedSiteLinkGetsAnExtraReplicaUntilTheLinkReturns(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("repair_delay", "10s")
+	workers := h.addSites(3, 3, 3, 3, 3)
+	version := h.AddVisible(0, 10, chunkSize, workers[0], workers[3], workers[6])
+	report := &pb.GatewayReport{Name: "gateway", Site: "e", UnservedVersions: []uint64{version.ID}, UnreachableWorkers: []uint32{workers[0].ID, workers[3].ID}}
+	runWithReport := func(cycleCount int) []string {
+		for range cycleCount {
+			h.planner.ObserveReads(report, h.now)
+			h.runCycles(1)
+		}
+		return listSites(version)
+	}
+	h.hasGatewayPartition = true
+	assert.Equal(t, []string{"a", "b", "c"}, runWithReport(30), "one holder is reachable")
+	report.UnreachableWorkers = append(report.UnreachableWorkers, workers[6].ID)
+	assert.Equal(t, []string{"a", "b", "c", "e"}, runWithReport(30))
+	report.UnservedVersions = nil
+	assert.Equal(t, []string{"a", "b", "c", "e"}, runWithReport(200))
+	report.UnreachableWorkers, h.hasGatewayPartition = nil, false
+	assert.Len(t, runWithReport(200), 3)
+}
+
+func TestChunkBeyondAFailedLinkGetsAReplicaForGatewaysWithoutASite(t *testing.T) {
+	testenv.ExpectFailure(t, "the gateway reaches no replica")
+	h := newHarness(t)
+	workers := h.addCurrentWorkers(9, "", 40*chunkSize, 100)
+	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
+	report := &pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{version.ID}, UnreachableWorkers: []uint32{workers[0].ID, workers[1].ID, workers[2].ID}}
+	h.hasGatewayPartition = true
+	for range 60 {
+		h.planner.ObserveReads(report, h.now)
+		h.runCycles(1)
+	}
+	assert.Len(t, listSites(version), 4, "the gateway reaches no replica")
 }

@@ -16,6 +16,8 @@ type Step struct {
 	ExpiredNumber uint64
 	// MassFailure restricts repairs to last copies.
 	MassFailure bool
+	// HasGatewayPartition means that gateways cannot reach many workers that are alive.
+	HasGatewayPartition bool
 	// HasInventories lets a restore download the chunks that the workers lack.
 	HasInventories bool
 	Operations     []*pb.Operation

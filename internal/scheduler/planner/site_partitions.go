@@ -1,0 +1,75 @@
+package planner
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// sitePartition holds what a site's gateways cannot reach. Beyond a failed link the workers
+// stay alive, so nothing repairs their chunks. Each that the site fails to read gets an extra replica there.
+type sitePartition struct {
+	// unreachableAt holds when each worker was last reported, by ID.
+	unreachableAt map[uint32]time.Duration
+	unserved      map[chunkKey]*state.Version
+}
+
+func (s *site) isCutOffFrom(version *state.Version) bool {
+	return s.reads.partition.unserved[getChunkKey(version)] != nil
+}
+
+func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) {
+	current := p.fleet.sites.byName[report.GetSite()]
+	if !p.hotspots.hasGatewayPartition || !slices.Contains(p.fleet.sites.labelled, current) {
+		return
+	}
+	partition := &current.reads.partition
+	if partition.unserved == nil {
+		*partition = sitePartition{map[uint32]time.Duration{}, map[chunkKey]*state.Version{}}
+	}
+	for _, id := range report.GetUnreachableWorkers() {
+		if p.state.Worker(id) != nil {
+			partition.unreachableAt[id] = now
+		}
+	}
+	versionIDs := report.GetUnservedVersions()
+	for _, id := range versionIDs[:min(len(versionIDs), nodeprotocol.MaxReportEntries)] {
+		if version := p.state.Version(id); version != nil && current.reachesNoRemoteHolder(version) {
+			partition.unserved[getChunkKey(version)] = version
+			if version.ExtraReplicas > 0 {
+				p.siteMover.addCandidate(version)
+			}
+		}
+	}
+}
+
+func (s *site) reachesNoRemoteHolder(version *state.Version) bool {
+	remote := slices.DeleteFunc(listHolders(version), func(worker *state.Worker) bool { return worker.Spec.GetSite() == s.name })
+	return version.Phase == state.Visible && len(remote) > 0 && !slices.ContainsFunc(remote, func(worker *state.Worker) bool {
+		_, isUnreachable := s.reads.partition.unreachableAt[worker.ID]
+		return !isUnreachable
+	})
+}
+
+// updatePartitions returns the IDs of the versions that some site is still cut off from, in any order.
+func (p *Planner) updatePartitions() (versionIDs []uint64) {
+	p.hotspots.hasGatewayPartition = p.step.HasGatewayPartition
+	for _, current := range p.fleet.sites.labelled {
+		partition := &current.reads.partition
+		maps.DeleteFunc(partition.unreachableAt, func(_ uint32, reportedAt time.Duration) bool {
+			return p.now-reportedAt > 2*p.settings.SilenceTimeout()
+		})
+		for key, version := range partition.unserved {
+			if current.reachesNoRemoteHolder(version) {
+				versionIDs = append(versionIDs, version.ID)
+			} else {
+				delete(partition.unserved, key)
+			}
+		}
+	}
+	return versionIDs
+}
