@@ -39,6 +39,9 @@ const maxFaultCount = 3
 
 // check explores every state that is reachable from three empty nodes.
 func (m *model) check() result {
+	if max(m.budget.restarts, m.budget.diskFaults) > maxFaultCount {
+		panic(fmt.Sprintf("the budget has %d restarts and %d diskFaults, expected at most %d of each", m.budget.restarts, m.budget.diskFaults, maxFaultCount))
+	}
 	outcome := m.searchStates(false)
 	if outcome.violation != noViolation {
 		return m.searchStates(true)

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isLarge = flag.Bool("large", false, "check the large configurations, which take about 25 minutes on 8 cores and up to 40 GB")
+var isLarge = flag.Bool("large", false, "check the large configurations, which take roughly 30 minutes on 8 cores and 50 GB")
 
 var smallModels = []model{
 	{maxTerm: 2, maxLogLength: 2, budget: budget{diskFaults: 1}},
@@ -76,6 +76,7 @@ func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 		{"create the mark after the recovery", model{2, 1, budget{restarts: 1, diskFaults: 1, skipsBootstrap: true}, omitRecoveryBeforeMark}, committedEntryLost},
 		{"keep the mark out of copies", model{1, 1, oldDisk, omitVolatileMark}, twoLeadersInOneTerm},
 		{"have a peer confirm the mark", model{1, 1, budget{moves: 1}, omitConfirmation}, twoLeadersInOneTerm},
+		{"abandon a mark that no peer confirms", model{2, 1, budget{moves: 1}, omitNewIncarnation}, committedEntryLost},
 		{"vouch once", model{1, 1, budget{vouches: 1, diskFaults: 1}, omitSingleVouch}, twoLeadersInOneTerm},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -83,5 +84,11 @@ func TestEachPartOfTheRuleIsNecessary(t *testing.T) {
 			require.Equal(t, test.expected, outcome.violation, "%s:\n%s", outcome.violation, outcome.trace)
 			t.Logf("%s after %d states:\n%s", outcome.violation, outcome.stateCount, outcome.trace)
 		})
+	}
+}
+
+func TestBudgetAboveMaxFaultCountIsRejected(t *testing.T) {
+	for _, excessive := range []budget{{restarts: maxFaultCount + 1}, {diskFaults: maxFaultCount + 1}} {
+		require.Panics(t, func() { (&model{budget: excessive}).check() })
 	}
 }

@@ -33,6 +33,8 @@ const (
 	omitVolatileMark
 	// omitConfirmation trusts a mark whatever incarnation the peer knows.
 	omitConfirmation
+	// omitNewIncarnation starts Raft with an unconfirmed mark once both peers have answered.
+	omitNewIncarnation
 	// omitSingleVouch vouches at every start, as a flag in a settings file would.
 	omitSingleVouch
 )
@@ -87,7 +89,7 @@ func (m *model) startRaft(s *state, index int) {
 	if n.hasProof || m.omission == omitSecondPeer {
 		requiredCount = 1
 	}
-	if n.role != asking || n.isUnconfirmed || answerCount < requiredCount {
+	if n.role != asking || n.isUnconfirmed && m.omission != omitNewIncarnation || answerCount < requiredCount {
 		return
 	}
 	n.role = follower

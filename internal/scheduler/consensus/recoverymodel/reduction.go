@@ -16,10 +16,7 @@ func (m *model) reduceState(s *state) {
 		if m.omission != omitAbstention && !s.isVoteUsed(index) {
 			n.vote = abstention
 		}
-		if n.isUnconfirmed {
-			// The node starts Raft on the answer that confirms it, or asks both peers again.
-			n.reported = [nodeCount]uint8{}
-		} else if n.hasProof && n.reported != [nodeCount]uint8{} {
+		if n.hasProof && n.reported != [nodeCount]uint8{} {
 			n.reported = [nodeCount]uint8{1, 1, 1} // Only the existence of an answer matters.
 		}
 	}
