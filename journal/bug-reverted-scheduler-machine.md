@@ -10,7 +10,7 @@
 
 Comparing files with memory shows nothing, because the page cache is reverted too. Treating every pause as a revert was rejected: a pause with one scheduler down would need an operator, and a revert can preserve the monotonic clock anyway.
 
-**Cost.** After a clock step while one scheduler is down, the next election needs a restart of the stepped one.
+**Cost.** A [clock step during a failover](bug-clock-step-blocks-elections.md) needs a restart of the stepped scheduler.
 
 **What no rule can fix.** Let G have heard nothing from F since the snapshot, and let the revert preserve F's clocks. Take the same history without the correction, with F's machine merely suspended since the snapshot. F and G have the same memory, disks and clocks, and receive the same messages, in both. In that one they must elect a leader, because two intact schedulers suffice. A reverted leader whose term G still shares needs no election, so the clock does not stop it either. Only a third party notices the loss afterwards: a gateway with a lost snapshot, or the former leader with its other state.
 

@@ -181,3 +181,34 @@ func TestContradictionDoesNotStopAFollowerThatItsLeaderConfirms(t *testing.T) {
 		assert.True(t, c.processes[follower].IsReady())
 	})
 }
+
+func TestOlderLeaderConfirmsTheFollowerThatMatchesIt(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, followers := c.startWithOlderLeader()
+		correct, diverged := followers[0], followers[1]
+		diverged.machine.digestOffset.Store(1)
+		c.commit(leader, "first")
+		time.Sleep(settleTime)
+		// This answer precedes the comparison of its sender with the leader.
+		status := diverged.buildStatus()
+		status.Digest = diverged.agreement.getNewestDigest()
+		correct.recordPeerDigest(status)
+		require.True(t, correct.HasDifferingPeer())
+		time.Sleep(settleTime)
+		assert.True(t, correct.IsReady())
+		assert.False(t, diverged.IsReady())
+	})
+}
+
+func TestFollowerSendsNoDigestBeforeItsComparisonWithAnOlderLeader(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.startWithOlderLeader()
+		c.stop("b")
+		config := c.buildConfig("b")
+		config.FetchDigest = func(context.Context, string) (uint64, error) { return 0, context.DeadlineExceeded }
+		c.processes["b"] = c.startProcess(config)
+		time.Sleep(settleTime)
+		require.NotZero(t, c.processes["b"].agreement.getNewestDigest())
+		assert.Zero(t, c.processes["b"].buildStatus().Digest)
+	})
+}

@@ -143,7 +143,8 @@ func (f *markFile) load(historyID string) *mark {
 // inheritContent continues what an earlier process stored.
 func (f *markFile) inheritContent(stored *mark) error {
 	return f.update(func(content *mark) {
-		content.UpdateCount = stored.UpdateCount
+		// 673dc45 drops the count, even at a start that it refuses. The time exceeds every count that a peer has observed.
+		content.UpdateCount = cmp.Or(stored.UpdateCount, uint64(time.Now().UnixMicro()))
 		maps.Copy(content.PeerIncarnations, stored.PeerIncarnations)
 		maps.Copy(f.observations, stored.Observations)
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
@@ -60,6 +59,11 @@ func (n *Node) isAwaitingComparison() bool {
 	return n.awaitsComparison.Load() && n.findOlderLeader() != nil
 }
 
+// mayDifferFromOlderLeader reads the three conditions in the order in which they are written.
+func (n *Node) mayDifferFromOlderLeader() bool {
+	return !isClosed(n.recovery.ready) && n.findOlderLeader() != nil || n.isAwaitingComparison() || n.agreement.getDifferingLeader() != ""
+}
+
 // compareWithLeader does not learn the index of the leader's state. That is between this
 // node's applied index before the request, and the leader's last index after the answer.
 func (n *Node) compareWithLeader(leader *peer) error {
@@ -83,9 +87,16 @@ func (n *Node) compareWithLeader(leader *peer) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	snapshot, _ := n.store.getSnapshot()
+	var match stateDigest
+	for _, own := range a.digests {
+		if own.Index >= max(firstIndex, match.Index) && own.Value == digest {
+			match = own
+		}
+	}
 	switch {
-	case slices.ContainsFunc(a.digests[:], func(own stateDigest) bool { return own.Index >= firstIndex && own.Value == digest }):
+	case match.Index != 0:
 		a.differingLeader = ""
+		n.compareDigest(a.peers[leader.name], match)
 	case snapshot.Index > firstIndex || a.newest.Index-firstIndex >= digestCount:
 		return errors.New("some digests since the request are unknown")
 	default:

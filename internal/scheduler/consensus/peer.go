@@ -63,8 +63,10 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 // a failure frees the RPCs that are blocked on a dead connection.
 func (n *Node) pollPeer(p *peer) {
 	var lastWarning time.Time
+	var logEnd logEndSample
 	for {
 		address, sent, startedAt := p.addresses.getActive(), n.recovery.getIncarnation(), time.Now()
+		clockOffset := n.config.measureClockOffset()
 		status, err := n.queryPeer(n.ctx, p, address)
 		if n.ctx.Err() != nil {
 			return
@@ -75,6 +77,7 @@ func (n *Node) pollPeer(p *peer) {
 				n.logger.Info("scheduler is reachable", "peer", p.name, "address", address)
 			}
 			n.handleAnswer(p, address, sent, status)
+			logEnd = n.acceptClockSteps(logEnd, clockOffset, status)
 		} else {
 			if wasReachable || time.Since(lastWarning) >= n.getTimeouts().rpc {
 				n.logger.Warn("scheduler is unreachable", "peer", p.name, "address", address, "error", err)

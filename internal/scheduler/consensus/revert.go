@@ -92,3 +92,26 @@ func (n *Node) mayBeReverted() bool {
 	}
 	return false
 }
+
+// logEndSample is the end of the leader's log at a time after clockOffset was measured.
+type logEndSample struct {
+	last        position
+	clockOffset time.Duration
+}
+
+// acceptClockSteps accepts the steps before previous once its leader has committed a later entry. That leader's
+// log has then prevailed over any that a revert has hidden, so abstention protects nothing. It returns the next sample.
+func (n *Node) acceptClockSteps(previous logEndSample, clockOffset time.Duration, answer *nodeStatus) logEndSample {
+	if previous.last.Term == n.store.getTerm() && n.applier.appliedIndex.Load() > previous.last.Index {
+		for _, p := range n.peers {
+			p.clockOffset.Store(max(p.clockOffset.Load(), int64(previous.clockOffset)))
+		}
+	}
+	switch {
+	case answer.State == StateLeader:
+		return logEndSample{answer.Last, clockOffset}
+	case n.getState() == StateLeader:
+		return logEndSample{n.store.getLastPosition(), clockOffset}
+	}
+	return previous
+}

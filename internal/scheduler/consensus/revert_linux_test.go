@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -67,12 +68,18 @@ func TestRevertToAnEndedIncarnationIsObserved(t *testing.T) {
 	})
 }
 
+// injectClockOffsets returns the offset of each node's wall clock.
+func (c *testCluster) injectClockOffsets() map[string]*atomic.Int64 {
+	offsets := map[string]*atomic.Int64{"a": {}, "b": {}, "c": {}}
+	c.configure = func(config *Config) {
+		config.measureClockOffset = func() time.Duration { return time.Duration(offsets[config.Name].Load()) }
+	}
+	return offsets
+}
+
 func TestClockStepExcludesANodeFromElectionsUntilBothPeersAnswer(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		offsets := map[string]*atomic.Int64{"a": {}, "b": {}, "c": {}}
-		c.configure = func(config *Config) {
-			config.measureClockOffset = func() time.Duration { return time.Duration(offsets[config.Name].Load()) }
-		}
+		offsets := c.injectClockOffsets()
 		holder, stepped, lagging := c.startAllWithMarks()
 		c.network.isolate(holder.name)
 		offsets[stepped].Store(int64(time.Minute))
@@ -85,5 +92,57 @@ func TestClockStepExcludesANodeFromElectionsUntilBothPeersAnswer(t *testing.T) {
 		c.stop(holder.name)
 		c.commit(c.waitForLeader(stepped, lagging), "second")
 		require.Empty(t, c.processes[stepped].DescribeProblem())
+	})
+}
+
+func TestMarkWithoutAnUpdateCountIsNoRevert(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, downgraded, absent := c.startAllWithMarks()
+		c.stop(absent)
+		for range 2 {
+			time.Sleep(settleTime)
+			markPath := c.processes[downgraded].store.mark.path
+			c.stop(downgraded)
+			// 673dc45 rewrites the mark without the last two fields before it refuses the disk.
+			content, _, isFound := bytes.Cut(readFiles(t, c.markDirectory)[markPath], []byte(`,"update_count"`))
+			require.True(t, isFound)
+			require.NoError(t, os.WriteFile(markPath, append(content, '}'), 0o600))
+			c.start(downgraded)
+			time.Sleep(settleTime)
+			require.Empty(t, c.processes[downgraded].Failed())
+			c.commit(c.waitForLeader(leader.name, downgraded), "second")
+		}
+	})
+}
+
+func TestClockStepBeforeALaterCommitBlocksNoElection(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		offsets := c.injectClockOffsets()
+		leader, follower, absent := c.startAllWithMarks()
+		c.stop(absent)
+		for _, offset := range offsets {
+			offset.Store(int64(time.Minute))
+		}
+		time.Sleep(settleTime)
+		require.True(t, leader.mayBeReverted() && c.processes[follower].mayBeReverted())
+		c.commit(leader, "second")
+		time.Sleep(settleTime)
+		c.network.isolate(leader.name)
+		time.Sleep(settleTime)
+		c.network.healAll()
+		c.commit(c.waitForLeader(leader.name, follower), "third")
+	})
+}
+
+func TestClockStepDuringAFailoverBlocksNoElection(t *testing.T) {
+	testenv.ExpectFailure(t, "the wall clock has stepped forward")
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		offsets := c.injectClockOffsets()
+		leader, stepped, other := c.startAllWithMarks()
+		c.network.isolate(leader.name)
+		offsets[stepped].Store(int64(time.Minute))
+		time.Sleep(settleTime)
+		require.Empty(t, c.processes[stepped].DescribeProblem())
+		c.waitForLeader(stepped, other)
 	})
 }

@@ -88,7 +88,7 @@ func (n *Node) buildStatus() *nodeStatus {
 		NeedsBothPeers: !isClosed(n.recovery.answered) && n.recovery.getEvidence().showsLostData(),
 	}
 	status.MarkIncarnation, status.PeerIncarnations = n.store.mark.getIncarnations()
-	if n.agreement.getDifferingLeader() == "" {
+	if !n.mayDifferFromOlderLeader() {
 		status.Digest = n.agreement.getNewestDigest()
 	}
 	status.HistoryID = n.applier.getHistoryID()
