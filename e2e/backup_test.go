@@ -48,7 +48,7 @@ func TestEmptySchedulersDoNotPassForTheLostCluster(t *testing.T) {
 	waitUntil(t, "status names the cause", func() bool { return strings.Contains(w.runCommand("status"), "restore a backup") })
 	assert.Contains(t, w.runFailingCommand("backup newest.backup"), "these schedulers have no chunks")
 	assert.Contains(t, w.runFailingCommand("node revoke gateway-1"), "these schedulers have no chunks")
-	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100"), `gateway "gateway-1" belongs to cluster`)
+	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100"), `node "gateway-1" belongs to cluster`)
 	time.Sleep(time.Second)
 	status, _ := fetchMonitoring(gateway, "/readyz")
 	assert.Equal(t, http.StatusServiceUnavailable, status)

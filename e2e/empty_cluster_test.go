@@ -43,3 +43,17 @@ func TestOnlyTheFirstAdministratorActsWithoutWitnesses(t *testing.T) {
 	assert.Contains(t, w.runFailingCommand("node revoke gateway-1 --config %s", config), refusal)
 	w.runCommand("node revoke former")
 }
+
+func TestEmptyClusterRefusesChangesWhileOnlyWorkersAwaitARestore(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(2, 2, "heartbeat_interval=1s")
+	for _, node := range dev.Nodes {
+		if node.Role == "gateway" {
+			killNode(t, node)
+		}
+	}
+	w.loseSchedulerDisks(dev)
+	w.runCommand("dataset create events")
+	waitUntil(t, "status names the cause", func() bool { return strings.Contains(w.runCommand("status"), "restore a backup") })
+	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100"), `no chunks, and node "worker-`)
+}

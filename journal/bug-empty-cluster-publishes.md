@@ -6,8 +6,8 @@
 
 **Cause.** Refused nodes counted only until the first publication, so that a volunteer could not stop a real cluster.
 
-**Fix.** A refused gateway counts afterwards too, in a cluster that was never restored and has no gateway in contact. Such a cluster also refuses every change, which no gateway would serve and the restore would discard.
+**Fix.** A refused gateway counts afterwards too, in a cluster that was never restored and has no gateway. Such a cluster also refuses every change, which no gateway would serve and the restore would discard.
 
 **Cost.** A deliberately rebuilt cluster starts no gateway, and accepts no change, until the former one's are stopped.
 
-**Test.** `TestPublicationDoesNotHideAGatewayOfTheLostCluster`, `TestOnlyARunningForeignGatewayStopsChanges` and `TestEmptySchedulersDoNotPassForTheLostCluster`.
+**Test.** `TestPublicationDoesNotHideAGatewayOfTheLostCluster`, `TestOneForeignGatewayStopsChangesButOneWorkerDoesNot` and `TestEmptySchedulersDoNotPassForTheLostCluster`.

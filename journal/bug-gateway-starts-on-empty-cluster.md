@@ -10,6 +10,6 @@
 
 Before that refusal, nothing tells lost disks from a first start. But neither has anything to serve, so a gateway answers `not_ready` until an administrator creates a dataset. It stays ready meanwhile, because deployments wait for that first. A gateway of an earlier release gets no snapshot until the cluster has a dataset or a worker.
 
-**Cost.** A new cluster gives 503 instead of an empty list of datasets. In a cluster that is rebuilt with the same CA, a leftover worker blocks backups and new gateways until the first chunk is published, which the error now says.
+**Cost.** A new cluster gives 503 instead of an empty list of datasets. In a cluster that is rebuilt with the same CA, [leftover workers](bug-empty-cluster-publishes-without-gateway.md) block backups and new gateways until the first chunk is published, which the error now says.
 
 **Tests.** `TestEmptyClusterStopsAGatewayThatConnectedFirst`, `TestNewGatewayNeverServesTheEmptyCluster`, `TestGatewayAnswersNoQueryUntilTheClusterHasADataset`, `TestLeftoverWorkerBlocksARebuiltClusterOnlyUntilItsFirstChunk`.

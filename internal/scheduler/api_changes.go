@@ -63,7 +63,7 @@ func (s apiService) submitChanges(ctx context.Context, submission submissionRequ
 	if err := state.CheckKnownFields(&pb.SubmitChangesRequest{Changes: requests}); err != nil {
 		return nil, err
 	}
-	_, clusterErr := readLocal(s.server, func(now time.Duration) (any, error) { return nil, s.core.CheckNoGatewayAwaitsRestore(now) })
+	_, clusterErr := readLocal(s.server, func(now time.Duration) (any, error) { return nil, s.core.CheckNotAwaitingRestore(now) })
 	refusals := make([]*state.Error, len(requests))
 	for index, request := range requests {
 		request.ImportHash = cmp.Or(request.GetImportHash(), submission.GetImportHash())

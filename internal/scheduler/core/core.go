@@ -110,10 +110,12 @@ type Core struct {
 	runningChecks     runningChecks
 	runningAuditCount int
 
-	workers                     streamSet[*workerStream]
-	gateways                    streamSet[*gatewayStream]
-	forwarder                   forwarder
-	foreignNode, foreignGateway foreignNode
+	workers   streamSet[*workerStream]
+	gateways  streamSet[*gatewayStream]
+	forwarder forwarder
+	// foreignGateway is the last refused gateway. foreignWorkers has one entry for each name, the newest last.
+	foreignGateway foreignNode
+	foreignWorkers []foreignNode
 	// sharedSnapshot, if not nil, is the recent snapshot that gateways get in full,
 	// followed by deltas, so that the driver encodes it once for a mass restart.
 	sharedSnapshot *snapshot.Snapshot

@@ -49,7 +49,8 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	if count := len(c.gateways.byName[name]); count >= maxGatewayStreams || count >= maxGatewayStreamsAtStart && hello.GetApplied() == 0 {
 		return state.Errorf(state.Unavailable, "gateway %q already has %d streams to this scheduler: give each gateway its own token", name, count)
 	}
-	welcome.AwaitsRestore = c.getAwaitedClusterID(now) != ""
+	// A gateway that may be serving this cluster's chunks must get their corrections.
+	welcome.AwaitsRestore = !c.hasPublished() && c.getAwaitedClusterID(now) != ""
 	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
 	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
 		return nil

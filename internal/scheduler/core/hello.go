@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -15,7 +16,7 @@ import (
 // tries each scheduler about once in each.
 const foreignNodeTimeouts = 5
 
-// foreignNode is the last node that was refused for its cluster ID.
+// foreignNode is a node that was refused for its cluster ID.
 type foreignNode struct {
 	name, clusterID string
 	expiresAt       time.Duration
@@ -37,11 +38,8 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	// A gateway without a snapshot names a cluster whose chunks it served before its restart.
 	isUnused := !isGateway || hello.GetApplied() != 0
 	if canChangeCluster := hello.GetHasNoChunks() && (c.wasRestored() || c.hasPublished() && isUnused); c.namesOtherCluster(hello) && !canChangeCluster {
-		c.foreignNode = foreignNode{name, truncateMessage(hello.GetClusterId()), now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()}
-		if isGateway {
-			c.foreignGateway = c.foreignNode
-		}
-		if err := c.CheckNotAwaitingRestore(now); err != nil {
+		c.recordForeignNode(foreignNode{name, truncateMessage(hello.GetClusterId()), now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()}, isGateway)
+		if err := c.CheckNotAwaitingRestore(now); err != nil && !c.hasPublished() {
 			// These gateways connected first. Their next Welcome makes them discard the empty snapshot.
 			for _, header := range c.gateways.listHeaders() {
 				c.closeStream(header.id, err)
@@ -74,16 +72,42 @@ func (c *Core) isEmpty() bool {
 	return !c.machine.routing.HasDatasets()
 }
 
+// recordForeignNode follows the refusal of a node for its cluster ID.
+func (c *Core) recordForeignNode(node foreignNode, isGateway bool) {
+	if isGateway {
+		c.foreignGateway = node
+	} else if !c.hasPublished() {
+		c.foreignWorkers = append(slices.DeleteFunc(c.foreignWorkers, func(known foreignNode) bool { return known.name == node.name }), node)
+	}
+}
+
 // findWaitingNode returns the node that shows that this cluster stands in for a lost one, or the zero value.
-// After a publication only a gateway counts, and only while this cluster has none of its own.
+// No node stops a cluster that is in use: one that was restored, or has published and has a gateway, even a silent one.
 func (c *Core) findWaitingNode(now time.Duration) foreignNode {
+	hasGateway := len(c.state.Gateways())+len(c.state.SilentGateways()) > 0
 	switch {
-	case !c.hasPublished() && now < c.foreignNode.expiresAt:
-		return c.foreignNode
-	case c.CheckNoGatewayAwaitsRestore(now) != nil:
+	case c.wasRestored() || c.hasPublished() && hasGateway:
+	case now < c.foreignGateway.expiresAt:
 		return c.foreignGateway
+	case !c.hasPublished() && c.areWorkersWaiting(now):
+		return c.foreignWorkers[len(c.foreignWorkers)-1]
 	}
 	return foreignNode{}
+}
+
+// areWorkersWaiting reports whether over a third of the workers are refused. Volunteers
+// are not trusted, so a single one counts only while the cluster has no worker.
+func (c *Core) areWorkersWaiting(now time.Duration) bool {
+	refusedCount, registeredCount := 0, 0
+	for _, worker := range c.foreignWorkers {
+		if now < worker.expiresAt {
+			refusedCount++
+		}
+	}
+	for range c.state.Workers() {
+		registeredCount++
+	}
+	return 2*refusedCount > registeredCount && (refusedCount > 1 || registeredCount == 0)
 }
 
 // getAwaitedClusterID returns the cluster whose restore the nodes are waiting for, or "".
@@ -96,17 +120,9 @@ func (c *Core) CheckNotAwaitingRestore(now time.Duration) error {
 	case node.clusterID == "":
 		return nil
 	case c.hasPublished():
-		return c.CheckNoGatewayAwaitsRestore(now)
+		return state.Errorf(state.Conflict, "these schedulers have no gateway, and gateway %q belongs to cluster %q: restore that cluster's backup, or stop the gateway",
+			node.name, node.clusterID)
 	}
 	return state.Errorf(state.Conflict, "these schedulers have no chunks, and node %q belongs to cluster %q: restore that cluster's backup; "+
-		"or, if this cluster is meant to be new, stop that cluster's gateways and publish a chunk", node.name, node.clusterID)
-}
-
-// CheckNoGatewayAwaitsRestore fails while the only gateways are another cluster's. None would serve a change.
-func (c *Core) CheckNoGatewayAwaitsRestore(now time.Duration) error {
-	if c.wasRestored() || len(c.state.Gateways()) > 0 || now >= c.foreignGateway.expiresAt {
-		return nil
-	}
-	return state.Errorf(state.Conflict, "these schedulers have no gateway, and gateway %q belongs to cluster %q: restore that cluster's backup, or stop the gateway",
-		c.foreignGateway.name, c.foreignGateway.clusterID)
+		"or, if this cluster is meant to be new, stop that cluster's nodes until you publish a chunk, or create new credentials with 'chunksched init'", node.name, node.clusterID)
 }

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -59,13 +60,34 @@ func TestWorkerIsNotDrainedBeforeItsInventory(t *testing.T) {
 	assert.True(t, isDrained())
 }
 
+func (h *harness) refuseForeignWorkers(count int) {
+	for index := range count {
+		name := fmt.Sprint("leftover-", index)
+		require.Error(h.t, h.core.OpenWorkerStream(99, name, name, newForeignHello(false), h.now))
+	}
+}
+
+func TestEmptyClusterAwaitsARestoreWhileOverAThirdOfTheWorkersAreRefused(t *testing.T) {
+	for registeredCount, minRefusedCount := range map[int]int{0: 1, 1: 2, 3: 2, 6: 4} {
+		h := newHarness(t, registeredCount)
+		for range 3 {
+			h.refuseForeignWorkers(minRefusedCount - 1)
+		}
+		require.NoError(t, h.core.CheckNotAwaitingRestore(h.now), registeredCount)
+		h.refuseForeignWorkers(minRefusedCount)
+		require.ErrorContains(t, h.core.CheckNotAwaitingRestore(h.now), "restore that cluster's backup", registeredCount)
+		h.runFor(time.Minute)
+		require.NoError(t, h.core.CheckNotAwaitingRestore(h.now), registeredCount)
+	}
+}
+
 func TestLeftoverWorkerBlocksARebuiltClusterOnlyUntilItsFirstChunk(t *testing.T) {
 	h := newHarness(t, 3)
-	require.Error(t, h.core.OpenWorkerStream(99, "leftover", "leftover", newForeignHello(false), h.now))
+	h.refuseForeignWorkers(2)
 	require.ErrorContains(t, h.core.CheckNotAwaitingRestore(h.now), "publish a chunk")
 	h.submitChunkWithRoot(3, nil, trueRoot)
 	h.completeChunk(trueRoot, trueRoot, trueRoot)
-	require.Error(t, h.core.OpenWorkerStream(99, "leftover", "leftover", newForeignHello(false), h.now))
+	h.refuseForeignWorkers(10)
 	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
 	assert.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
 }
@@ -95,12 +117,36 @@ func TestUnusedNodesOfAnEmptyClusterJoinTheReturnedOne(t *testing.T) {
 	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "running", hello, h.now))
 }
 
-func TestOnlyARunningForeignGatewayStopsChanges(t *testing.T) {
+func TestOneForeignGatewayStopsChangesButOneWorkerDoesNot(t *testing.T) {
 	h := newHarness(t, 3)
 	require.Error(t, h.core.OpenWorkerStream(99, "leftover", "leftover", newForeignHello(false), h.now))
-	require.NoError(t, h.core.CheckNoGatewayAwaitsRestore(h.now))
+	require.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
 	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "former", newForeignHello(false), h.now))
-	require.ErrorContains(t, h.core.CheckNoGatewayAwaitsRestore(h.now), "stop the gateway")
+	require.ErrorContains(t, h.core.CheckNotAwaitingRestore(h.now), `"former" belongs to cluster`)
 	h.runFor(time.Minute)
-	assert.NoError(t, h.core.CheckNoGatewayAwaitsRestore(h.now))
+	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
+}
+
+func TestLeftoverGatewayDoesNotExcludeTheClustersOwnGateway(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream+1, "former", newForeignHello(false), h.now))
+	hello := newHello(0)
+	hello.ClusterId = "cluster"
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+	assert.False(t, h.gatewayUpdates[0].GetWelcome().GetAwaitsRestore())
+	assert.NotEmpty(t, h.fullSnapshots)
+}
+
+func TestLeftoverGatewayDoesNotStopAClusterWithASilentGateway(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.reportFromGateway(gatewayStream, "gateway", 0)
+	h.runFor(time.Minute)
+	require.Empty(t, h.machine.State().Gateways())
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream+1, "former", newForeignHello(false), h.now))
+	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
+	assert.NoError(t, h.core.OpenGatewayStream(gatewayStream+2, "gateway", newHello(0), h.now))
 }

@@ -162,9 +162,22 @@ func TestEmptyClusterStopsAGatewayThatConnectedFirst(t *testing.T) {
 }
 
 func TestNewGatewayNeverServesTheEmptyCluster(t *testing.T) {
-	h := newHarness(t, 0)
-	_ = h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now)
-	h.runFor(time.Second)
-	require.Error(t, h.core.OpenWorkerStream(0, "worker", "worker", newForeignHello(false), h.now))
-	assert.Empty(t, h.fullSnapshots, "the gateway got the empty snapshot")
+	for featureLevel := range uint32(nodeprotocol.FeatureLevel + 1) {
+		h := newHarness(t, 0)
+		hello := newHello(0)
+		hello.FeatureLevel = featureLevel
+		require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+		h.runFor(time.Second)
+		require.Error(t, h.core.OpenWorkerStream(0, "worker", "worker", newForeignHello(false), h.now))
+		// From level 2 on, a gateway answers no query from it: TestGatewayAnswersNoQueryUntilTheClusterHasADataset.
+		assert.Equal(t, featureLevel >= 2, len(h.fullSnapshots) > 0, "whether level %d got the empty snapshot", featureLevel)
+		require.ErrorContains(t, h.closed[gatewayStream], "restore that cluster's backup")
+
+		hello.ClusterId, h.gatewayUpdates, h.fullSnapshots = "cluster", nil, nil
+		require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+		h.commitNumber()
+		h.runFor(10 * time.Second)
+		assert.Len(t, h.gatewayUpdates, 1, "level %d must get only its Welcome", featureLevel)
+		assert.Empty(t, h.fullSnapshots)
+	}
 }
