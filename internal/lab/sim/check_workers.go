@@ -17,6 +17,8 @@ type workerAudit struct {
 	// records holds the versions that the published assignments charge to the worker.
 	records       map[uint64]struct{}
 	recordedBytes int64
+	// needsObjectRead holds that field of the latest order of each assigned record.
+	needsObjectRead map[uint64]bool
 	// retainedUntil holds, for each unlisted version, the latest end of a query on a
 	// snapshot that lists it.
 	retainedUntil map[uint64]time.Duration
@@ -46,7 +48,10 @@ type wireRecord struct {
 }
 
 func newWorkerAudit() workerAudit {
-	return workerAudit{records: map[uint64]struct{}{}, retainedUntil: map[uint64]time.Duration{}, lostCopies: map[uint64]lostCopy{}}
+	return workerAudit{
+		records: map[uint64]struct{}{}, needsObjectRead: map[uint64]bool{},
+		retainedUntil: map[uint64]time.Duration{}, lostCopies: map[uint64]lostCopy{},
+	}
 }
 
 func (c *checker) recordLostCopy(host *workerHost, version uint64, isDiskReplaced bool) {
@@ -99,6 +104,11 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 	hasNewDownload := false
 	for _, entry := range assignment.Entries {
 		_, isRecorded := audit.records[entry.Version]
+		if entry.State == state.Assigned {
+			audit.needsObjectRead[entry.Version] = entry.Download.GetNeedsObjectRead()
+		} else {
+			delete(audit.needsObjectRead, entry.Version)
+		}
 		switch {
 		case entry.State != state.Gone && !isRecorded:
 			audit.records[entry.Version] = struct{}{}
@@ -117,7 +127,7 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 			}
 		}
 	}
-	if hasNewDownload && audit.recordedBytes > host.Class.Capacity && c.sumDistinctContents(audit.records) > host.Class.Capacity {
+	if hasNewDownload && audit.recordedBytes > host.Class.Capacity && c.sumRequiredBytes(host) > host.Class.Capacity {
 		c.addViolation("P7", "commit %d assigns %d bytes to %s, whose capacity is %d", assignment.Number, audit.recordedBytes, host.Name, host.Class.Capacity)
 	}
 	for version, lost := range audit.lostCopies {
@@ -131,12 +141,35 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 	}
 }
 
-// sumDistinctContents counts versions with the same bytes once, because they can be hard links.
-func (c *checker) sumDistinctContents(versions map[uint64]struct{}) (byteCount int64) {
-	isCounted := map[uint32]bool{}
-	for id := range versions {
-		if version := c.getVersion(id); !isCounted[version.content] {
-			byteCount, isCounted[version.content] = byteCount+version.size, true
+// sumRequiredBytes returns the disk space that the worker's records need. Files count once only if they
+// share an inode. An order without a file needs none if it may be linked from a complete copy.
+func (c *checker) sumRequiredBytes(host *workerHost) (byteCount int64) {
+	// isLinkable has an entry for each content that is counted.
+	countedInodes, isLinkable := map[file]bool{}, map[uint32]bool{}
+	var destroyedIDs, orderedIDs []uint64
+	for id := range host.audit.records {
+		content, exists := host.disk.files[id]
+		_, isAssigned := host.audit.needsObjectRead[id]
+		switch version, inode := c.getVersion(id), (file{object: content.object, inode: content.inode}); {
+		case !exists && isAssigned:
+			orderedIDs = append(orderedIDs, id)
+		case !exists || content.isCorrupt && !isAssigned:
+			destroyedIDs = append(destroyedIDs, id)
+		case content.inode == 0 || !countedInodes[inode]:
+			byteCount, countedInodes[inode] = byteCount+version.size, true
+			isLinkable[version.content] = isLinkable[version.content] || content.state != filePartial
+		}
+	}
+	// The scheduler has yet to learn that these copies are deleted, lost or damaged.
+	for _, id := range destroyedIDs {
+		version := c.getVersion(id)
+		if _, isCounted := isLinkable[version.content]; !isCounted {
+			byteCount, isLinkable[version.content] = byteCount+version.size, true
+		}
+	}
+	for _, id := range orderedIDs {
+		if version := c.getVersion(id); host.audit.needsObjectRead[id] || !isLinkable[version.content] {
+			byteCount += version.size
 		}
 	}
 	return byteCount

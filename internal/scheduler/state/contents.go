@@ -124,8 +124,10 @@ func (s *State) wasObjectVerified(version *Version) bool {
 
 // needsObjectRead reports whether only a worker's download can show that the object exists.
 // A copy with the same bytes does not show it, and may have become linkable after requireObjectCheck.
+// A record with isLink shows that the object was verified, or due for a scheduler's check, at its assignment.
 func (s *State) needsObjectRead(version *Version) bool {
-	return version.Phase == Pending && version.Object == ObjectVerified && !s.wasObjectVerified(version)
+	isLink := func(replica *Replica) bool { return replica.isLink }
+	return version.Phase == Pending && version.Object == ObjectVerified && !s.wasObjectVerified(version) && version.count(isLink) == 0
 }
 
 func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {

@@ -13,6 +13,8 @@ import (
 const linkFeatureLevel = 2
 
 // ListLinkHolders returns the workers that need no space for a copy of version, whatever their condition.
+// Each live version keeps a charge of its own, because a move or a repair separates it from the shared
+// file. So the base must not be live, and must have no live link.
 func (s *State) ListLinkHolders(version *Version) (holders []*Worker) {
 	if !s.HasVersion3() || s.needsObjectRead(version) {
 		return nil
@@ -20,8 +22,9 @@ func (s *State) ListLinkHolders(version *Version) (holders []*Worker) {
 	for _, base := range s.listFormerVersions(version.SHA256) {
 		for _, replica := range base.Replicas {
 			worker := replica.Worker
-			canLink := base.Size == version.Size && replica.isComplete() && worker.Spec.GetFeatureLevel() >= linkFeatureLevel
-			if canLink && version.FindReplica(worker) == nil && !slices.Contains(holders, worker) {
+			canLink := !base.IsLive() && base.Size == version.Size && replica.isComplete() && worker.Spec.GetFeatureLevel() >= linkFeatureLevel
+			if canLink && !slices.ContainsFunc(worker.links[version.SHA256], (*Version).IsLive) &&
+				version.FindReplica(worker) == nil && !slices.Contains(holders, worker) {
 				holders = append(holders, worker)
 			}
 		}

@@ -33,3 +33,37 @@ func TestLinkIsChargedOnlyWithoutItsBase(t *testing.T) {
 	f.RunCycle(f.NewOperation(state.OpRecordAbsent, f.Version(revert.Adds[0].ID), worker))
 	assert.EqualValues(t, 100, worker.Usage.UsedBytes)
 }
+
+func TestLinkIsNotOrderedAsADownloadAfterTheObjectIsHashed(t *testing.T) {
+	f := statetest.New(t, nil)
+	workers := f.AddWorkers(3, 200)
+	moved := f.AddVisible(0, 10, 100, workers...).ToSpec()
+	f.AddVisible(0, 10, 100, workers...)
+	moved.Url += "-moved"
+	moved.Start, moved.End = 10, 20
+	change := f.Put(moved)
+	version := change.Adds[0]
+	f.Start(change)
+	f.RunCycle(f.NewOperation(state.OpAssign, version, workers[0]))
+	f.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectVerified})
+	assert.False(t, f.BuildAssignment(workers[0], change.Adds).GetEntries()[0].GetDownload().GetNeedsObjectRead())
+	assert.Len(t, f.ListLinkHolders(version), 2)
+}
+
+func TestEachLiveVersionOfAFileHasItsOwnCharge(t *testing.T) {
+	f := statetest.New(t, nil)
+	workers := f.AddWorkers(3, 1000)
+	chunk := f.AddVisible(0, 10, 100, workers...).ToSpec()
+	placeCopy := func(start int64, worker *state.Worker) (addedBytes int64) {
+		chunk.Start, chunk.End, chunk.Url = start, start+10, chunk.GetUrl()+"-moved"
+		change, usedBytes := f.Put(chunk), worker.Usage.UsedBytes
+		f.Start(change)
+		f.Place(change.Adds[0], worker)
+		return worker.Usage.UsedBytes - usedBytes
+	}
+	replacement := f.AddVisible(0, 10, 100, workers...)
+	assert.Zero(t, placeCopy(10, workers[0]))
+	assert.EqualValues(t, 100, placeCopy(20, workers[0]), "the base already has a live link")
+	chunk = replacement.ToSpec()
+	assert.EqualValues(t, 100, placeCopy(0, workers[0]), "the base is visible")
+}
