@@ -12,7 +12,7 @@ Each row has atomic edits of 120 chunks and their reverts, on two or three seeds
 
 **Cause.** In the last row, repairs fill the remaining disks. A correction then needs space that only the end of a retention frees, and an earlier drop would break the grace window. A revert needs no space, since it links retained copies, but both the state and the worker charged each link in full.
 
-**Fix.** From command version 3, the state charges nothing for a copy that an upgraded worker can link, until the linked copy is gone. The worker charges each inode once, also after a restart, and still refuses a download that replaces a failed link and does not fit. A change that links its whole floor starts without free space. The simulator's disks now have hard links.
+**Fix.** From command version 3, the state charges nothing for a copy that an upgraded worker can link, until the linked copy is gone. The worker charges each inode once, also after a restart, and still refuses a download that replaces a failed link and does not fit. A change that links its whole floor starts without free space, within [limits](bug-links-overcommit-fleet.md). The simulator's disks now have hard links.
 
 | reverts-on-full-disks.yaml, its own seed | before | after |
 | --- | --- | --- |

@@ -121,6 +121,7 @@ func (p *Planner) postponeChange(current *changeTask, reason string, delay time.
 	current.waitingReason, current.retryAt = reason, p.now+delay
 	p.updateSums(current)
 	p.claimExtraSpace(current.change)
+	p.claimWorkersForChange(current.change)
 	p.admission.timers.push(current.retryAt, current)
 }
 
@@ -171,10 +172,6 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 		}
 		return migrationReason
 	}
-	if p.isWhollyLinked(change) {
-		a.releaseClaim(current)
-		return ""
-	}
 	if current.hasLostCapacity {
 		// Its retired copies must not make it fit: repairs and drains need their space.
 		if reason := p.explainNoCapacity(change); reason != "" {
@@ -185,7 +182,7 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	if p.now < current.restartAt && p.getSpaceAfterChange(change) <= current.spaceAtSuspension && current.waitingReason != "" {
 		return current.waitingReason
 	}
-	if len(change.Adds) > 1 && !p.canSpreadOverOperators(change) {
+	if len(change.Adds) > 1 && !p.canSpreadOverOperators(change, nil) {
 		a.releaseClaim(current)
 		return cmp.Or(p.explainNoCapacity(change), fmt.Sprintf(noCapacityPrefix+"%d copies of %s do not fit on distinct operators",
 			change.Dataset.Replicas, units.FormatSize(change.AddedBytes)))
@@ -255,8 +252,11 @@ func countHeldBytes(change *state.Change) int64 {
 
 // fitsInSpace reports whether spareBytes hold the replicas that the change can neither adopt nor link.
 func (p *Planner) fitsInSpace(change *state.Change, spareBytes int64) bool {
-	if getFootprint(change) <= spareBytes {
+	if getFootprint(change) <= spareBytes+countHeldBytes(change) {
 		return true
+	}
+	if !p.fitsWithoutRetiredCopies(change) {
+		return false
 	}
 	for _, version := range change.Adds {
 		heldCount := version.CountEligible(state.Retired) + len(listOperators(p.listUsableLinkHolders(version)))
@@ -300,11 +300,12 @@ func (p *Planner) countOperatorsWithCapacity(index nodeIndex, change *state.Chan
 
 // canSpreadOverOperators is false if the change would not fit even if only the listed
 // replicas remained, because an operator can take at most one copy of it.
-func (p *Planner) canSpreadOverOperators(change *state.Change) bool {
+// releasedBytes is deducted from each worker's listed replicas.
+func (p *Planner) canSpreadOverOperators(change *state.Change, releasedBytes map[*node]int64) bool {
 	missingBytes, takenBytes := getFootprint(change), map[string]int64{}
 	p.fleet.members.Scan(func(item indexItem) bool {
 		worker := item.node.worker
-		space := max(worker.Spec.GetCapacity()-worker.Usage.Bytes[state.Listed], 0)
+		space := max(getUnlistedSpace(worker)+releasedBytes[item.node], 0)
 		taken := min(space, change.AddedBytes-takenBytes[worker.Operator])
 		takenBytes[worker.Operator] += taken
 		missingBytes -= taken

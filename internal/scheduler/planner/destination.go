@@ -164,7 +164,11 @@ func (p *Planner) getDrainAge(r *request) float64 {
 // allowsAfterDrops reports whether the candidate could take the replica once its retired copies are dropped.
 func (r *request) allowsAfterDrops(candidate *node) bool {
 	worker := candidate.worker
-	return worker.Spec.GetCapacity()-worker.Usage.Bytes[state.Listed] >= r.version.Size && !slices.Contains(r.excludedOperators, worker.Operator)
+	return getUnlistedSpace(worker) >= r.version.Size && !slices.Contains(r.excludedOperators, worker.Operator)
+}
+
+func getUnlistedSpace(worker *state.Worker) int64 {
+	return worker.Spec.GetCapacity() - worker.Usage.Bytes[state.Listed]
 }
 
 func (p *Planner) containsNode(index nodeIndex, matches func(*node) bool) (isFound bool) {

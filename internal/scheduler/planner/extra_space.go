@@ -25,9 +25,14 @@ func (p *Planner) getSpaceAboveFloors() int64 {
 	return space
 }
 
+// getClaimedBytes returns the part of spaceAboveFloors that the change needs.
+func (p *Planner) getClaimedBytes(change *state.Change) int64 {
+	return getFootprint(change) + p.getHeadroom(change.IsBulk()) - p.getHeadroom(false)
+}
+
 // claimExtraSpace is called at each postponement of the change.
 func (p *Planner) claimExtraSpace(change *state.Change) {
-	h, byteCount := &p.hotspots, getFootprint(change)+p.getHeadroom(change.IsBulk())-p.getHeadroom(false)
+	h, byteCount := &p.hotspots, p.getClaimedBytes(change)
 	if byteCount <= h.spaceAboveFloors && (byteCount >= h.claim.byteCount || p.now >= h.claim.expiresAt) {
 		h.claim = spaceClaim{byteCount, p.now + 2*p.settings.SilenceTimeout() + 2*p.settings.Cycle}
 	}
@@ -41,6 +46,9 @@ func (p *Planner) limitExtraSpace() bool {
 	if p.now < h.claim.expiresAt {
 		limit = min(limit, h.spaceAboveFloors-h.claim.byteCount)
 	}
+	if p.now < p.extraReduction.expiresAt {
+		limit = min(limit, p.extraReduction.limitBytes)
+	}
 	limit = max(limit, 0)
 	var visible []*state.Version
 	var usedBytes int64
@@ -49,6 +57,7 @@ func (p *Planner) limitExtraSpace() bool {
 			visible, usedBytes = append(visible, version), usedBytes+version.Size*int64(version.ExtraReplicas)
 		}
 	}
+	p.extraReduction.usedBytes, p.extraReduction.bytesByNode = usedBytes, nil
 	if h.unusedBytes = limit - usedBytes; h.unusedBytes >= 0 {
 		return false
 	}

@@ -45,3 +45,48 @@ func TestExtraReplicasYieldTheirSpace(t *testing.T) {
 		})
 	}
 }
+
+func TestExtraReplicasYieldSmallWorkersBesideALargeOne(t *testing.T) {
+	for _, trigger := range []string{"correction", "large change", "repair", "oversized chunk"} {
+		t.Run(trigger, func(t *testing.T) {
+			h := newHarness(t)
+			h.SetSetting("worker_query_capacity", "8/s")
+			workers := h.AddWorkers(8, 10*chunkSize)
+			large := h.AddWorkers(1, 200*chunkSize)[0]
+			var reads []*pb.VersionReads
+			for index := range int64(30) {
+				version := h.AddVisible(10*index, 10*index+10, chunkSize, large, workers[2*index%8], workers[(2*index+1)%8])
+				reads = append(reads, &pb.VersionReads{Version: version.ID, ReadCount: 200})
+			}
+			runWithReads := func() {
+				for range 150 {
+					h.reportReads(reads[:10]...)
+					h.runCycles(1)
+				}
+			}
+			runWithReads()
+			require.EqualValues(t, 110, h.Totals().Count[state.Listed])
+			switch trigger {
+			case "correction":
+				h.Put(h.newChunks(29, 1)...)
+			case "large change":
+				h.Put(h.newChunks(30, 8)...)
+			case "repair":
+				h.SetLiveness(workers[0], state.Dead)
+			default:
+				clear(h.assignedCount)
+				h.Put(h.NewChunk(300, 310, 9*chunkSize))
+				runWithReads()
+				require.EqualValues(t, 110, h.Totals().Count[state.Listed])
+				require.Empty(t, h.assignedCount)
+				return
+			}
+			runWithReads()
+			belowFloorCount, _ := h.planner.CountEndangered()
+			require.Zero(t, belowFloorCount)
+			require.Zero(t, h.PendingChangeCount())
+			runWithReads()
+			require.NotZero(t, h.Version(reads[0].GetVersion()).ExtraReplicas)
+		})
+	}
+}

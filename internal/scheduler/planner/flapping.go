@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -47,6 +48,15 @@ func (p *Planner) observeConnection(current *node) {
 	if h.isFlapping {
 		p.flappingTimers.push(p.now+h.excessDowntime, current)
 	}
+}
+
+// isUnreliable reports whether the worker's copy of the task's version is to be replaced, although it serves.
+func (p *Planner) isUnreliable(task *task, worker *state.Worker) bool {
+	return p.fleet.getNode(worker).connection.isFlapping || worker == task.unreliableHolder && hasDrainingCopy(task.version)
+}
+
+func hasDrainingCopy(version *state.Version) bool {
+	return slices.ContainsFunc(version.Replicas, func(replica state.Replica) bool { return replica.Worker.Draining })
 }
 
 func (p *Planner) expireFlapping() {

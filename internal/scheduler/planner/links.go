@@ -20,11 +20,15 @@ func (p *Planner) listUsableLinkHolders(version *state.Version) []*state.Worker 
 	return slices.DeleteFunc(p.state.ListLinkHolders(version), func(worker *state.Worker) bool { return !p.fleet.getNode(worker).entry.isUsable })
 }
 
-// isWhollyLinked reports whether links give every addition its floor, so that the change needs no disk space.
-func (p *Planner) isWhollyLinked(change *state.Change) bool {
-	return !slices.ContainsFunc(change.Adds, func(version *state.Version) bool {
-		return len(listOperators(p.listUsableLinkHolders(version))) < version.Floor()
-	})
+// fitsWithoutRetiredCopies reports whether the change fits beside the active and reserved replicas, each
+// at its full size. Links save only the wait for retired copies to be dropped. A change that grows
+// its dataset must leave the headroom too.
+func (p *Planner) fitsWithoutRetiredCopies(change *state.Change) bool {
+	space, growth := p.fleet.capacity-p.fleet.activeBytes-p.admission.reservedBytes, change.AddedBytes
+	for _, removed := range change.Removes {
+		growth -= removed.Size
+	}
+	return getFootprint(change) <= space && growth*int64(change.Dataset.Replicas) <= max(space-p.getHeadroom(change.IsBulk()), 0)
 }
 
 // serveLinks replaces serveDemands while downloads are paused.

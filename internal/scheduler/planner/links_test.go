@@ -57,3 +57,32 @@ func TestPausedRevertLinksCopiesThatAreReportedLater(t *testing.T) {
 	}
 	h.runUntilVisible(10, revert)
 }
+
+func TestLinkedChangesDoNotOvercommitTheFleet(t *testing.T) {
+	for _, intervalCycles := range []int{0, 10} {
+		h := newHarness(t)
+		originals := h.addChunks(6, h.AddWorkers(3, 10*chunkSize))
+		for _, original := range originals {
+			h.runUntilVisible(15, h.Put(h.NewChunk(original.Start, original.End, 1)))
+		}
+		var changes []*state.Change
+		for _, offset := range []int64{100, 200} {
+			var chunks []*pb.ChunkSpec
+			for _, original := range originals {
+				chunk := original.ToSpec()
+				chunk.Start, chunk.End = original.Start+offset, original.End+offset
+				chunks = append(chunks, chunk)
+			}
+			changes = append(changes, h.Put(chunks...))
+			for _, version := range changes[len(changes)-1].Adds {
+				h.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectPresent})
+			}
+			h.runCycles(intervalCycles)
+		}
+		h.runUntilVisible(15, changes[0])
+		h.runCycles(10)
+		assert.Contains(t, h.getWaitingReason(changes[1]), "no capacity")
+		assert.False(t, changes[1].Started)
+		h.runUntilVisible(15, h.Put(h.NewChunk(0, 10, chunkSize)))
+	}
+}

@@ -35,6 +35,7 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		task.isSpareRefused = true
 		return demandEnded
 	case !isFeasible:
+		p.claimWorkerForReplica(r)
 		p.handleNoSpace(task, c, r)
 		return demandEnded
 	case r.acceptsFailing && selected.node != nil && slices.Contains(task.failedOn, selected.node.worker):

@@ -59,6 +59,7 @@ type Planner struct {
 	startTimers timerQueue[*node]
 	// flappingTimers holds the flapping nodes by the time at which they would be stable.
 	flappingTimers timerQueue[*node]
+	extraReduction extraReduction
 	// massFailureAt is the last step with MassFailure, or zero.
 	massFailureAt time.Duration
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
@@ -108,6 +109,9 @@ type task struct {
 	waitingReason string
 	// isAwaitingSpace means that it is in Planner.awaitingSpace.
 	isAwaitingSpace bool
+
+	// unreliableHolder was silent when a draining worker's copy had to be listed again; see flapping.go.
+	unreliableHolder *state.Worker
 
 	// firstQueuedAt is when it was first queued as a visible version, or zero.
 	firstQueuedAt time.Duration

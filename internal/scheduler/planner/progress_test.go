@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -344,6 +345,37 @@ func TestDrainEndsAlthoughOtherHoldersAreOftenSilent(t *testing.T) {
 				}
 			}
 			assert.Zero(t, leaving.Usage.UsedBytes)
+		})
+	}
+}
+
+func TestDrainEndsAlthoughAllOtherHoldersAreOftenSilentTogether(t *testing.T) {
+	for _, floor := range []int{1, 3} {
+		t.Run(fmt.Sprint("floor ", floor), func(t *testing.T) {
+			h := newHarness(t)
+			h.SetSetting("repair_delay", "1h")
+			h.AddWorkers(8, 10*chunkSize)
+			h.putInOtherDataset(uint32(floor), 1)
+			change := slices.Collect(h.PendingChanges())[0]
+			version := change.Adds[0]
+			h.runUntilVisible(15, change)
+			h.runCycles(60)
+			leaving := listWorkers(version, state.Listed)[0]
+			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, leaving))
+			h.runUntil(20, func() bool { return leaving.Usage.Count[state.Retired] == 1 })
+			holders := listWorkers(version, state.Listed)
+			for range 5 {
+				for _, liveness := range []pb.Liveness{state.Suspect, state.Alive} {
+					for _, worker := range holders {
+						h.SetLiveness(worker, liveness)
+					}
+					h.runCycles(map[pb.Liveness]int{state.Suspect: 5, state.Alive: 15}[liveness])
+					require.NotZero(t, version.CountEligible(state.Listed))
+				}
+			}
+			assert.Zero(t, leaving.Usage.UsedBytes)
+			assert.Len(t, listWorkers(version, state.Listed), floor)
+			assert.Len(t, version.Replicas, floor)
 		})
 	}
 }

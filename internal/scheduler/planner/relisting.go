@@ -11,7 +11,8 @@ func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 	version := task.version
 	// A dirty task has operations in this step, which c does not show.
 	isStable := version.Phase == state.Visible && !task.isDirty && c.reportingCount == len(c.holders) && len(c.holders) == version.Floor()
-	if !isStable || !p.canRebalance() {
+	// During a drain, a retired copy may be that of a task.unreliableHolder.
+	if !isStable || !p.canRebalance() || hasDrainingCopy(version) {
 		return
 	}
 	for _, replica := range version.Replicas {

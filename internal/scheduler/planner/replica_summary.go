@@ -37,10 +37,10 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 		worker := version.Replicas[i].Worker
 		switch p.getState(version, &version.Replicas[i]) {
 		case state.Confirmed, state.Listed:
-			p.addCopy(&c, version, worker)
+			p.addCopy(&c, task, worker)
 		case state.Retired:
 			if version.Phase == state.Replaced {
-				p.addCopy(&c, version, worker)
+				p.addCopy(&c, task, worker)
 			}
 		case state.Assigned:
 			entry := p.findDownload(version, worker)
@@ -74,7 +74,7 @@ func (p *Planner) isStraggling(entry *download) bool {
 	return current.isLagging && entry.written == 0
 }
 
-func (p *Planner) addCopy(c *replicaSummary, version *state.Version, worker *state.Worker) {
+func (p *Planner) addCopy(c *replicaSummary, task *task, worker *state.Worker) {
 	if !worker.IsEligible() && p.fleet.getNode(worker).isLost() {
 		return
 	}
@@ -86,13 +86,13 @@ func (p *Planner) addCopy(c *replicaSummary, version *state.Version, worker *sta
 		c.reportingCount++
 	}
 	switch {
-	case version.Phase == state.Pending:
+	case task.version.Phase == state.Pending:
 		// Nothing waits for repair_delay before the change is visible.
 		if isReporting && worker.IsEligible() {
 			c.holders = append(c.holders, worker)
 		}
 	case p.fleet.getNode(worker).connection.isFlapping:
-	case worker.IsMember():
+	case worker.IsMember() && !p.isUnreliable(task, worker):
 		c.holders = append(c.holders, worker)
 	default:
 		c.drainingCount++

@@ -37,7 +37,9 @@ func (p *Planner) review(task *task) {
 	}
 	p.markStragglers(task, &c)
 	p.releaseOriginShares(task, &c)
-	p.reuseRetiredCopies(task, &c)
+	for _, isDraining := range []bool{false, true} {
+		p.reuseRetiredCopies(task, &c, isDraining)
+	}
 	p.promoteDownloads(task, &c)
 	p.cancelSurplusDownloads(task, &c)
 	isSuspended := p.handleObjectFailures(task, &c)
@@ -181,12 +183,12 @@ func isSurplusHolder(version *state.Version, c *replicaSummary, worker *state.Wo
 }
 
 // reuseRetiredCopies meets a deficit from copies that are already on disk, in
-// preference also to downloads that are under way.
-func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
+// preference also to downloads that are under way. It uses the workers whose Draining equals isDraining.
+func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining bool) {
 	version := task.version
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
-		if replica.State != state.Retired || !worker.IsEligible() || p.fleet.overdue[worker] {
+		if replica.State != state.Retired || worker.Draining != isDraining || !worker.IsEligible() || p.fleet.overdue[worker] {
 			continue
 		}
 		counted := task.planned
@@ -203,12 +205,16 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary) {
 		case worker.Draining && reason != unavailable:
 			// A listing would restart its retention. It is not dropped while the version is below its floor.
 			continue
-		case !isEmergency(reason) && (!addsOperator || version.Phase == state.Visible && p.fleet.getNode(worker).connection.isFlapping):
+		case !isEmergency(reason) && (!addsOperator || version.Phase == state.Visible && p.isUnreliable(task, worker)):
 			continue
 		case reason != unavailable && p.prefersDownload(version, c, worker):
 			continue
 		case version.Phase == state.Visible:
 			p.emit(task, state.OpList, worker, noReason)
+			if isDraining && task.unreliableHolder == nil && len(c.holders) > 0 {
+				// The same holders could otherwise restart the drain's retention forever.
+				task.unreliableHolder = c.holders[0]
+			}
 		case p.fleet.getNode(worker).isLagging:
 			p.fleet.getNode(worker).hasDeferredAdoption = true
 			continue
