@@ -787,6 +787,9 @@ type Barrier struct {
 	ElapsedSince       uint64 `protobuf:"varint,7,opt,name=elapsed_since,json=elapsedSince,proto3" json:"elapsed_since,omitempty"`
 	// The leader's running timers, set in a periodic barrier. Only the cores read them.
 	Timers *LeaderTimers `protobuf:"bytes,8,opt,name=timers,proto3" json:"timers,omitempty"`
+	// Workers that a gateway reports as unreachable and a scheduler reaches, set in a
+	// periodic barrier. Only the cores read them.
+	DisputedWorkers []uint32 `protobuf:"varint,40,rep,packed,name=disputed_workers,json=disputedWorkers,proto3" json:"disputed_workers,omitempty"`
 	// A number that a gateway had reported before this barrier was proposed. If the
 	// state has not reached it, the schedulers have lost commits.
 	GatewayNumber uint64 `protobuf:"varint,20,opt,name=gateway_number,json=gatewayNumber,proto3" json:"gateway_number,omitempty"`
@@ -883,6 +886,13 @@ func (x *Barrier) GetElapsedSince() uint64 {
 func (x *Barrier) GetTimers() *LeaderTimers {
 	if x != nil {
 		return x.Timers
+	}
+	return nil
+}
+
+func (x *Barrier) GetDisputedWorkers() []uint32 {
+	if x != nil {
+		return x.DisputedWorkers
 	}
 	return nil
 }
@@ -2101,7 +2111,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"Initialize\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
-	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xa6\x04\n" +
+	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xd1\x04\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
@@ -2110,7 +2120,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\bgateways\x18\x05 \x01(\v2\x17.chunksched.v1.NameListR\bgateways\x125\n" +
 	"\x13elapsed_nanoseconds\x18\x06 \x01(\x03B\x04\x88\xb5\x18\x02R\x12elapsedNanoseconds\x12)\n" +
 	"\relapsed_since\x18\a \x01(\x04B\x04\x88\xb5\x18\x02R\felapsedSince\x123\n" +
-	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\x12+\n" +
+	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\x12)\n" +
+	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\x12+\n" +
 	"\x0egateway_number\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\rgatewayNumber\x12'\n" +
 	"\x0fawaits_gateways\x18\x15 \x01(\bR\x0eawaitsGateways\x12-\n" +
 	"\x0fgateway_differs\x18\x16 \x01(\bB\x04\x88\xb5\x18\x03R\x0egatewayDiffers\x12:\n" +

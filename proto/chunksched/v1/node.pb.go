@@ -360,9 +360,11 @@ type Heartbeat struct {
 	// A new leader asks for a report without delay.
 	ReportNow bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
 	// Workers only: a restore is in progress, so gateways get no heartbeats either.
-	Restoring     bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restoring bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// Gateways only: as in Barrier. A gateway probes those that it has not tried recently.
+	DisputedWorkers []uint32 `protobuf:"varint,40,rep,packed,name=disputed_workers,json=disputedWorkers,proto3" json:"disputed_workers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -421,6 +423,13 @@ func (x *Heartbeat) GetRestoring() bool {
 		return x.Restoring
 	}
 	return false
+}
+
+func (x *Heartbeat) GetDisputedWorkers() []uint32 {
+	if x != nil {
+		return x.DisputedWorkers
+	}
+	return nil
 }
 
 type WorkerMessage struct {
@@ -2175,6 +2184,9 @@ type GatewayReport struct {
 	UnservedVersions []uint64 `protobuf:"varint,16,rep,packed,name=unserved_versions,json=unservedVersions,proto3" json:"unserved_versions,omitempty"`
 	// Set every five heartbeat intervals, even if it is empty.
 	ServingWorkers *ServingWorkers `protobuf:"bytes,17,opt,name=serving_workers,json=servingWorkers,proto3" json:"serving_workers,omitempty"`
+	// Further workers that the gateway cannot connect to. Its own network may be the
+	// cause, so these only start the schedulers' probes.
+	ProbeRequests []uint32 `protobuf:"varint,18,rep,packed,name=probe_requests,json=probeRequests,proto3" json:"probe_requests,omitempty"`
 	// As in Hello.
 	AppliedChecksum uint64 `protobuf:"fixed64,20,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
 	// Set with former_revocations. The gateway's snapshot retains every version that was replaced after this number.
@@ -2314,6 +2326,13 @@ func (x *GatewayReport) GetUnservedVersions() []uint64 {
 func (x *GatewayReport) GetServingWorkers() *ServingWorkers {
 	if x != nil {
 		return x.ServingWorkers
+	}
+	return nil
+}
+
+func (x *GatewayReport) GetProbeRequests() []uint32 {
+	if x != nil {
+		return x.ProbeRequests
 	}
 	return nil
 }
@@ -3689,13 +3708,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\bR\rawaitsRestore\x12'\n" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x95\x01\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xc0\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
 	"\n" +
 	"report_now\x18\x03 \x01(\bR\treportNow\x12\x1c\n" +
-	"\trestoring\x18\x04 \x01(\bR\trestoring\"\x7f\n" +
+	"\trestoring\x18\x04 \x01(\bR\trestoring\x12)\n" +
+	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\"\x7f\n" +
 	"\rWorkerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerReportH\x00R\x06reportB\t\n" +
@@ -3832,7 +3852,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xf5\x06\n" +
+	"\x06update\"\x9c\a\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3850,7 +3870,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x12former_revocations\x18\f \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\x12E\n" +
 	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\x12+\n" +
 	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12F\n" +
-	"\x0fserving_workers\x18\x11 \x01(\v2\x1d.chunksched.v1.ServingWorkersR\x0eservingWorkers\x12)\n" +
+	"\x0fserving_workers\x18\x11 \x01(\v2\x1d.chunksched.v1.ServingWorkersR\x0eservingWorkers\x12%\n" +
+	"\x0eprobe_requests\x18\x12 \x03(\rR\rprobeRequests\x12)\n" +
 	"\x10applied_checksum\x18\x14 \x01(\x06R\x0fappliedChecksum\x125\n" +
 	"\x14former_history_start\x18\x1e \x01(\x04H\x00R\x12formerHistoryStart\x88\x01\x01B\x17\n" +
 	"\x15_former_history_start\"$\n" +
