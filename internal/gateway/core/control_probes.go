@@ -66,6 +66,31 @@ func (s *Selector) reachesControlWorkers(accused *ejection, now time.Duration) b
 	return reachedCount > 0 && 2*reachedCount >= otherCount
 }
 
+// listProbeRequests returns the unreachable workers and failed control workers that the sorted
+// reportedIDs omit. Only the schedulers' probes can tell their fault from the gateway's.
+func (s *Selector) listProbeRequests(reportedIDs []uint32, now time.Duration) (workerIDs []uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range s.ejections {
+		if entry.unreachable {
+			workerIDs = append(workerIDs, entry.id)
+		}
+	}
+	if len(workerIDs) == 0 {
+		// The control workers are not being probed, so their results are outdated.
+		return nil
+	}
+	for _, id := range s.controlWorkers {
+		if s.workers[id].hasFailedProbe && !s.wasReachedSince(id, now-s.getHeartbeatInterval()) && !slices.Contains(workerIDs, id) {
+			workerIDs = append(workerIDs, id)
+		}
+	}
+	return slices.DeleteFunc(workerIDs, func(id uint32) bool {
+		_, isReported := slices.BinarySearch(reportedIDs, id)
+		return isReported
+	})
+}
+
 func (s *Selector) wasReachedSince(id uint32, since time.Duration) bool {
 	health := s.workers[id]
 	return health.wasReached && health.reachedAt >= since

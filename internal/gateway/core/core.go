@@ -310,6 +310,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	if isAcknowledged {
 		c.acknowledgedAt, c.contactBackoff = now, 0
 	}
+	c.selector.startDisputeProbes(heartbeat.GetDisputedWorkers(), c.output.Probe, c.isolation.random, now)
 	if heartbeat.GetReportNow() {
 		c.sendReport(now)
 	}

@@ -72,6 +72,9 @@ func (s *Selector) recordUnreachable(id uint32, now time.Duration) {
 func (s *Selector) ProbeFinished(id uint32, reachable bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	health := s.workers[id]
+	health.hasFailedProbe = !reachable
+	s.workers[id] = health
 	index, found := s.findEjection(id)
 	if !found {
 		return
@@ -79,7 +82,6 @@ func (s *Selector) ProbeFinished(id uint32, reachable bool) {
 	s.ejections[index].unreachable = !reachable
 	if reachable && s.ejections[index].fault == nil {
 		s.ejections = slices.Delete(s.ejections, index, index+1)
-		health := s.workers[id]
 		health.ejected, health.latency = false, 0
 		s.workers[id] = health
 	}

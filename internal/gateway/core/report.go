@@ -40,6 +40,9 @@ func (c *Core) CountReads(version uint64, readCount uint32) { c.reads.Add(versio
 // ProbeFinished answers Output.Probe. A worker that was reported as unreachable stays
 // suspect until a report omits it, so a successful probe advances the next report.
 func (c *Core) ProbeFinished(id uint32, isReachable bool, now time.Duration) {
+	if c.selector.finishDisputeProbe(id) && !isReachable {
+		c.selector.recordUnreachable(id, now)
+	}
 	c.selector.ProbeFinished(id, isReachable)
 	if isReachable {
 		c.selector.recordReached(id, now)
@@ -68,6 +71,7 @@ func (c *Core) sendReport(now time.Duration) {
 		AppliedChecksum:    c.current.Checksum(),
 		BarrierRequested:   c.View().IsStale(now),
 		UnreachableWorkers: unreachable,
+		ProbeRequests:      c.selector.listProbeRequests(unreachable, now),
 		WorkerFaults:       faults,
 		Site:               c.selector.site,
 		UnservedVersions:   c.selector.listUnservedVersions(now),

@@ -54,6 +54,8 @@ type workerHealth struct {
 	ejectionCount uint8
 	ejected       bool
 	wasReached    bool
+	// hasFailedProbe is the result of the last probe.
+	hasFailedProbe bool
 	// These are reset by takeServingWorkers.
 	hasServed, wasOverloaded bool
 }
@@ -76,6 +78,8 @@ type Selector struct {
 	// controlWorkers are the IDs of a random sample of the live workers, whose next probes are due at controlProbeAt.
 	controlWorkers []uint32
 	controlProbeAt time.Duration
+	// disputeProbes holds the recent probes of disputed workers, by ID.
+	disputeProbes map[uint32]disputeProbe
 	// These have at most one entry for each worker, and are emptied by each report.
 	unansweredReads, outvotedReads []*pb.WorkerFault
 	// unservedAt holds, by replaced version, when a read last had no replica left to try.
@@ -86,7 +90,7 @@ type Selector struct {
 
 // NewSelector returns a selector without observations. site may be empty.
 func NewSelector(newest *snapshot.Snapshot, site string) *Selector {
-	s := &Selector{site: site, workers: map[uint32]workerHealth{}, unservedAt: map[uint64]time.Duration{}}
+	s := &Selector{site: site, workers: map[uint32]workerHealth{}, disputeProbes: map[uint32]disputeProbe{}, unservedAt: map[uint64]time.Duration{}}
 	s.newest.Store(newest)
 	return s
 }

@@ -124,8 +124,9 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	}
 	// A restore reassigns the IDs of the workers that joined after the backup.
 	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
-		l.recordGatewayFailures(report.GetName(), tracker, report.GetUnreachableWorkers(), now)
-		l.receiveGatewayFaults(report, now)
+		l.requestProbes(tracker, report.GetProbeRequests(), now)
+		l.recordGatewayFailures(tracker, report.GetUnreachableWorkers(), now)
+		l.receiveGatewayFaults(tracker, report, now)
 	}
 	l.planner.ObserveReads(report, now)
 }

@@ -70,7 +70,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 		return
 	}
 	longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers()), len(report.GetWorkerFaults()), len(report.GetUnansweredReads()), len(report.GetOutvotedWorkers()),
-		len(report.GetUnservedVersions()))
+		len(report.GetUnservedVersions()), len(report.GetProbeRequests()))
 	if longest > maxListEntries {
 		c.closeStream(id, state.Errorf(state.Invalid, "a list of the report has %d entries, expected at most %d", longest, maxListEntries))
 		return
@@ -175,6 +175,7 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier, now time.Duration) {
 		stream.unacknowledged = append(stream.unacknowledged[:0], stream.unacknowledged[count:]...)
 		if count > 0 || barrier.GetPeriodic() {
 			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.acknowledged, ReportNow: barrier.GetFirstOfTerm()}
+			heartbeat.DisputedWorkers = barrier.GetDisputedWorkers()
 			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})
 		}
 	}

@@ -151,6 +151,7 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		barrier.Watermark = l.workers.computeWatermark()
 		l.expireSilentGateways(now)
 		l.detectGatewayPartition(now)
+		barrier.DisputedWorkers = l.listDisputedWorkers(now)
 		l.commitTimers(barrier, now)
 	}
 	for _, source := range l.sources {

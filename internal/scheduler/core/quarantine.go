@@ -107,7 +107,7 @@ func (l *leader) requestAudit(fault *pb.WorkerFault, applied uint64) *faultRecor
 	return record
 }
 
-func (l *leader) receiveGatewayFaults(report *pb.GatewayReport, now time.Duration) {
+func (l *leader) receiveGatewayFaults(gateway *gatewayTracker, report *pb.GatewayReport, now time.Duration) {
 	for _, read := range report.GetOutvotedWorkers() {
 		if tracker := l.findAccusedWorker(read.GetWorker(), report.GetApplied()); tracker != nil {
 			record := l.faults.getRecord(tracker.worker)
@@ -116,7 +116,7 @@ func (l *leader) receiveGatewayFaults(report *pb.GatewayReport, now time.Duratio
 	}
 	for _, read := range report.GetUnansweredReads() {
 		if record := l.requestAudit(read, report.GetApplied()); record != nil {
-			l.countUnansweredRead(record, report.GetName(), now)
+			l.countUnansweredRead(record, gateway, now)
 		}
 	}
 	l.receiveServingWorkers(report, now)
@@ -148,7 +148,7 @@ func (l *leader) addQuarantineOperations(step *planner.Step) {
 		if len(step.Operations) == operationLimit {
 			return
 		}
-		l.expireGatewayReports(record.gatewayReports, step.Now)
+		expireGatewayReports(record.gatewayReports, l.settings.HeartbeatInterval, step.Now)
 		reason := l.reviewUnansweredReads(record)
 		if len(record.gatewayReports) >= minAccusingGateways {
 			reason = describeGatewayReports(record)
@@ -162,8 +162,8 @@ func (l *leader) addQuarantineOperations(step *planner.Step) {
 }
 
 // expireGatewayReports removes the gateways that have stopped repeating their report.
-func (l *leader) expireGatewayReports(reports map[string]time.Duration, now time.Duration) {
-	maps.DeleteFunc(reports, func(_ string, reportedAt time.Duration) bool { return now-reportedAt > 2*l.settings.HeartbeatInterval })
+func expireGatewayReports[K comparable](reports map[K]time.Duration, heartbeatInterval, now time.Duration) {
+	maps.DeleteFunc(reports, func(_ K, reportedAt time.Duration) bool { return now-reportedAt > 2*heartbeatInterval })
 }
 
 // explainOutvoting returns "" unless the worker's engine was recently outvoted.

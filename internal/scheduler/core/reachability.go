@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,8 +27,10 @@ type reachability struct {
 	probeResult *string
 	// confirmedUntil limits the validity of a successful probe that a gateway's report had started.
 	confirmedUntil time.Duration
-	// gatewayFailures holds when each gateway last failed to reach the worker.
-	gatewayFailures map[string]time.Duration
+	// gatewayFailures holds when each gateway process last failed to reach the worker.
+	gatewayFailures map[*gatewayTracker]time.Duration
+	// probeRequestedUntil is when the latest request of a gateway for a probe expires.
+	probeRequestedUntil time.Duration
 	// deferredSource forwarded the latest report, at deferredAt, if the worker was then unreachable.
 	deferredSource *batchSource
 	deferredAt     time.Duration
@@ -51,7 +54,7 @@ func (l *leader) acceptDeferredReport(tracker *workerTracker, now time.Duration)
 func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
 	r, worker := &tracker.reachability, tracker.worker
 	isProbeUnresolved := r.isProbing || r.probeResult != nil
-	if (!worker.Reachable || l.countGatewayFailures(tracker, now) > 0) && !isProbeUnresolved && now >= r.nextProbeAt {
+	if (!worker.Reachable || now < r.probeRequestedUntil) && !isProbeUnresolved && now >= r.nextProbeAt {
 		r.isProbing = true
 		l.core.output.Probe(worker.Name, worker.Spec.GetAddress(), worker.Session)
 	}
@@ -110,9 +113,19 @@ func (l *leader) findAccusedWorker(id uint32, applied uint64) *workerTracker {
 	return l.workers.byName[worker.Name]
 }
 
+// requestProbes counts nothing against the workers unless the schedulers' probes fail.
+func (l *leader) requestProbes(gateway *gatewayTracker, workerIDs []uint32, now time.Duration) {
+	for _, id := range workerIDs {
+		if tracker := l.findAccusedWorker(id, gateway.applied); tracker != nil {
+			tracker.reachability.probeRequestedUntil = now + 2*l.settings.HeartbeatInterval
+		}
+	}
+}
+
 // recordGatewayFailures replaces the list of workers that a gateway cannot reach.
-func (l *leader) recordGatewayFailures(name string, gateway *gatewayTracker, workerIDs []uint32, now time.Duration) {
-	// A gateway that reaches less than half of the fleet has a fault of its own.
+func (l *leader) recordGatewayFailures(gateway *gatewayTracker, workerIDs []uint32, now time.Duration) {
+	l.requestProbes(gateway, workerIDs, now)
+	// A gateway that reaches less than half of the fleet may have a fault of its own.
 	const minSuspiciousCount = 4
 	if len(workerIDs) >= minSuspiciousCount && 2*len(workerIDs) > len(l.workers.byName) {
 		return
@@ -121,7 +134,7 @@ func (l *leader) recordGatewayFailures(name string, gateway *gatewayTracker, wor
 	for _, id := range gateway.unreachableWorkers {
 		if worker := l.state.Worker(id); worker != nil {
 			tracker := l.workers.byName[worker.Name]
-			delete(tracker.reachability.gatewayFailures, name)
+			delete(tracker.reachability.gatewayFailures, gateway)
 			previous = append(previous, tracker)
 		}
 	}
@@ -131,22 +144,33 @@ func (l *leader) recordGatewayFailures(name string, gateway *gatewayTracker, wor
 		if tracker != nil {
 			r := &tracker.reachability
 			if r.gatewayFailures == nil {
-				r.gatewayFailures = map[string]time.Duration{}
+				r.gatewayFailures = map[*gatewayTracker]time.Duration{}
 			}
-			r.gatewayFailures[name] = now
+			r.gatewayFailures[gateway] = now
 		}
 	}
 	for _, tracker := range previous {
-		if _, isListed := tracker.reachability.gatewayFailures[name]; !isListed {
+		if _, isListed := tracker.reachability.gatewayFailures[gateway]; !isListed {
 			l.acceptDeferredReport(tracker, now)
 		}
 	}
 }
 
 // countGatewayFailures returns the number of gateways that currently cannot reach the worker.
-func (l *leader) countGatewayFailures(tracker *workerTracker, now time.Duration) int {
-	l.expireGatewayReports(tracker.reachability.gatewayFailures, now)
-	return len(tracker.reachability.gatewayFailures)
+// A name is one gateway, which counts if most of its processes report the worker.
+func (l *leader) countGatewayFailures(tracker *workerTracker, now time.Duration) (gatewayCount int) {
+	failures := tracker.reachability.gatewayFailures
+	expireGatewayReports(failures, l.settings.HeartbeatInterval, now)
+	reporterCounts := map[string]int{}
+	for process := range failures {
+		reporterCounts[process.name]++
+	}
+	for name, reporterCount := range reporterCounts {
+		if processes, _ := l.gateways.byName.Get(name); 2*reporterCount > len(processes) {
+			gatewayCount++
+		}
+	}
+	return gatewayCount
 }
 
 // isReportedByGateways needs two gateways, and a tenth of all. A sole gateway suffices.
@@ -155,15 +179,29 @@ func (l *leader) isReportedByGateways(tracker *workerTracker, now time.Duration)
 	return l.countGatewayFailures(tracker, now) >= max(min(gatewayCount, 2), gatewayCount/10, 1)
 }
 
-// isDisputed reports whether a scheduler reaches a worker that gateways report.
+// isDisputed reports whether a scheduler reaches a worker that any gateway process reports.
 func (l *leader) isDisputed(tracker *workerTracker, now time.Duration) bool {
-	return now < tracker.reachability.confirmedUntil && tracker.worker.Reachable && l.isReportedByGateways(tracker, now)
+	r := &tracker.reachability
+	expireGatewayReports(r.gatewayFailures, l.settings.HeartbeatInterval, now)
+	return now < r.confirmedUntil && tracker.worker.Reachable && len(r.gatewayFailures) > 0
+}
+
+// listDisputedWorkers returns the IDs that all gateways are to probe. Otherwise one that
+// has no reads for a worker would count as reaching it.
+func (l *leader) listDisputedWorkers(now time.Duration) (workerIDs []uint32) {
+	for _, tracker := range l.workers.byName {
+		if l.isDisputed(tracker, now) {
+			workerIDs = append(workerIDs, tracker.worker.ID)
+		}
+	}
+	slices.Sort(workerIDs)
+	return workerIDs
 }
 
 func (l *leader) detectGatewayPartition(now time.Duration) {
 	disputedCount := 0
 	for _, tracker := range l.workers.byName {
-		if l.isDisputed(tracker, now) {
+		if l.isDisputed(tracker, now) && l.isReportedByGateways(tracker, now) {
 			disputedCount++
 		}
 	}
@@ -173,7 +211,7 @@ func (l *leader) detectGatewayPartition(now time.Duration) {
 // explainReachability returns "" unless gateways report a worker that a scheduler reaches.
 func (l *leader) explainReachability(worker *state.Worker, now time.Duration) string {
 	tracker := l.workers.byName[worker.Name]
-	if !l.isDisputed(tracker, now) {
+	if !l.isDisputed(tracker, now) || !l.isReportedByGateways(tracker, now) {
 		return ""
 	}
 	return fmt.Sprintf("%d of %d gateways cannot reach it, although a scheduler can", l.countGatewayFailures(tracker, now), l.gateways.byName.Len())
@@ -183,7 +221,7 @@ func (l *leader) explainReachability(worker *state.Worker, now time.Duration) st
 // During a partition of gateways, that takes most of them.
 func (l *leader) isUnreachable(tracker *workerTracker, now time.Duration) bool {
 	r := &tracker.reachability
-	if l.isReportedByGateways(tracker, now) && (!l.workers.hasGatewayPartition || 2*len(r.gatewayFailures) > l.gateways.byName.Len()) {
+	if l.isReportedByGateways(tracker, now) && (!l.workers.hasGatewayPartition || 2*l.countGatewayFailures(tracker, now) > l.gateways.byName.Len()) {
 		return true
 	}
 	if r.probeResult != nil && *r.probeResult == "" {

@@ -111,3 +111,62 @@ func TestPartitionOfAMinorityOfGatewaysLeavesWorkersAlive(t *testing.T) {
 	h.reportFromGateways(2, 8, 1, 15*time.Second)
 	assert.EqualValues(t, 1, h.getStatus().GetSuspectWorkers(), "a minority reports one worker")
 }
+
+func TestGatewaysAreAskedToProbeADisputedWorker(t *testing.T) {
+	h := newHarness(t, 9)
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "idle", newHello(0), h.now))
+	getDisputedWorkers := func() (workerIDs []uint32) {
+		for _, update := range h.gatewayUpdates {
+			if heartbeat := update.GetHeartbeat(); heartbeat != nil {
+				workerIDs = heartbeat.GetDisputedWorkers()
+			}
+		}
+		return workerIDs
+	}
+	h.workers[2].isUnreachable = true
+	h.reportFromGateways(1, 4, 3, 10*time.Second)
+	assert.ElementsMatch(t, []uint32{h.getRecord(0).ID, h.getRecord(1).ID}, getDisputedWorkers())
+	h.reportFromGateways(0, 4, 0, 5*time.Second)
+	assert.Empty(t, getDisputedWorkers())
+}
+
+func TestReportOfMostWorkersCountsOnlyWhereTheSchedulersProbeFails(t *testing.T) {
+	for _, isProbeRequest := range []bool{false, true} {
+		h := newHarness(t, 12)
+		var workerIDs []uint32
+		for index, worker := range h.workers {
+			worker.isUnreachable = index < 9
+			workerIDs = append(workerIDs, h.getRecord(index).ID)
+		}
+		for range 15 {
+			report := &pb.GatewayReport{Name: "gateway", Applied: h.machine.State().Number(), UnreachableWorkers: workerIDs}
+			if isProbeRequest {
+				report.UnreachableWorkers, report.ProbeRequests = nil, workerIDs
+			}
+			h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
+			h.runFor(time.Second)
+		}
+		for index, worker := range h.workers {
+			assert.Equal(t, worker.isUnreachable, h.getRecord(index).Liveness == state.Suspect, "%s, isProbeRequest=%t", worker.name, isProbeRequest)
+		}
+	}
+}
+
+func TestGatewayNameReportsAWorkerOnlyIfMostOfItsProcessesDo(t *testing.T) {
+	for reporterCount, expected := range map[int]pb.Liveness{1: state.Alive, 2: state.Alive, 3: state.Suspect} {
+		h := newHarness(t, 4)
+		for range 15 {
+			batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+			for index := range 4 {
+				report := &pb.GatewayReport{Name: "gateway", Sequence: uint64(index) << 40, Applied: h.machine.State().Number()}
+				if index < reporterCount {
+					report.UnreachableWorkers = []uint32{h.getRecord(0).ID}
+				}
+				batch.Gateways = append(batch.Gateways, report)
+			}
+			h.core.ReceiveBatch(batch, h.now)
+			h.runFor(time.Second)
+		}
+		assert.Equal(t, expected, h.getRecord(0).Liveness, "%d of 4 processes report the worker", reporterCount)
+	}
+}

@@ -23,6 +23,14 @@ func TestHelloIsRefusedWithAReason(t *testing.T) {
 	assert.ErrorContains(t, h.core.OpenWorkerStream(0, "worker-0", "worker-0", newHello(0), h.now), "revoked")
 }
 
+func TestSecondStreamOfAWorkerClosesTheFirst(t *testing.T) {
+	h := newHarness(t, 2)
+	h.workers = append(h.workers, h.workers[0])
+	h.openWorkerStream(2)
+	require.Len(t, h.closed, 1)
+	assert.ErrorContains(t, h.closed[0], `node "worker-0" has opened another stream`)
+}
+
 func TestGatewayGetsDeltasAFullSnapshotOrNothingOlder(t *testing.T) {
 	h := newHarness(t, 0)
 	first := h.commitNumber()

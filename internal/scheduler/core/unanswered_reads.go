@@ -41,7 +41,7 @@ type servingReport struct {
 type unansweredReads struct {
 	firstReportedAt, lastReportedAt time.Duration
 	reportCount                     int
-	firstGateway                    string
+	firstGateway                    *gatewayTracker
 	hasSecondGateway                bool
 }
 
@@ -77,8 +77,8 @@ func (l *leader) expireServingReports(now time.Duration) {
 }
 
 // countUnansweredRead ignores a gateway that no worker serves, whose own network may be at fault.
-func (l *leader) countUnansweredRead(record *faultRecord, gateway string, now time.Duration) {
-	servedAt, evidence := l.faults.servingReports.byGateway[gateway].servedAt, &record.unanswered
+func (l *leader) countUnansweredRead(record *faultRecord, gateway *gatewayTracker, now time.Duration) {
+	servedAt, evidence := l.faults.servingReports.byGateway[gateway.name].servedAt, &record.unanswered
 	if servedAt == 0 || now-servedAt > l.getMinUnansweredDuration() {
 		return
 	}
@@ -87,7 +87,8 @@ func (l *leader) countUnansweredRead(record *faultRecord, gateway string, now ti
 	}
 	evidence.lastReportedAt = now
 	evidence.reportCount++
-	evidence.hasSecondGateway = evidence.hasSecondGateway || gateway != evidence.firstGateway
+	isSecondProcessOfSoleName := gateway != evidence.firstGateway && l.gateways.byName.Len() == 1
+	evidence.hasSecondGateway = evidence.hasSecondGateway || gateway.name != evidence.firstGateway.name || isSecondProcessOfSoleName
 }
 
 func (l *leader) getMinUnansweredDuration() time.Duration {
@@ -101,7 +102,7 @@ func (l *leader) reviewUnansweredReads(record *faultRecord) string {
 		*evidence = unansweredReads{}
 	}
 	duration := evidence.lastReportedAt - evidence.firstReportedAt
-	isConfirmed := evidence.hasSecondGateway || len(l.faults.servingReports.byGateway) == 1
+	isConfirmed := evidence.hasSecondGateway || len(l.faults.servingReports.byGateway) == 1 && len(l.gateways.listProcesses()) == 1
 	if !isConfirmed || evidence.reportCount < minUnansweredReports || duration < l.getMinUnansweredDuration() {
 		return ""
 	}

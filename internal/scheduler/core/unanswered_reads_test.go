@@ -16,20 +16,24 @@ func TestWorkerThatServesNoGatewayIsQuarantinedWithoutAFailedAudit(t *testing.T)
 	type gateway struct {
 		isRefused, isOutdated bool
 		servingIndexes        []int
+		hasSharedName         bool
 	}
 	refused := gateway{isRefused: true, servingIndexes: []int{1}}
+	refusedProcess := gateway{isRefused: true, servingIndexes: []int{1}, hasSharedName: true}
 	for name, test := range map[string]struct {
 		gateways             []gateway
 		auditOutcome         schedulercore.AuditOutcome
 		isQuarantineExpected bool
 	}{
-		"serves only audits":                {[]gateway{refused, refused, {}}, schedulercore.AuditPassed, true},
-		"claims overload to audits":         {[]gateway{refused, refused}, schedulercore.AuditInconclusive, true},
-		"refuses the only gateway":          {[]gateway{refused}, schedulercore.AuditPassed, true},
-		"is busy with another gateway":      {[]gateway{refused, refused, {servingIndexes: []int{0}}}, schedulercore.AuditPassed, false},
-		"may serve an outdated gateway":     {[]gateway{refused, refused, {isOutdated: true}}, schedulercore.AuditPassed, false},
-		"is accused by one of two gateways": {[]gateway{refused, {}}, schedulercore.AuditPassed, false},
-		"is accused by unserved gateways":   {[]gateway{{isRefused: true}, {isRefused: true}}, schedulercore.AuditPassed, false},
+		"serves only audits":                 {[]gateway{refused, refused, {}}, schedulercore.AuditPassed, true},
+		"claims overload to audits":          {[]gateway{refused, refused}, schedulercore.AuditInconclusive, true},
+		"refuses the only gateway":           {[]gateway{refused}, schedulercore.AuditPassed, true},
+		"refuses two processes of one name":  {[]gateway{refusedProcess, refusedProcess}, schedulercore.AuditPassed, true},
+		"is accused by one of two processes": {[]gateway{refusedProcess, {hasSharedName: true}}, schedulercore.AuditPassed, false},
+		"is busy with another gateway":       {[]gateway{refused, refused, {servingIndexes: []int{0}}}, schedulercore.AuditPassed, false},
+		"may serve an outdated gateway":      {[]gateway{refused, refused, {isOutdated: true}}, schedulercore.AuditPassed, false},
+		"is accused by one of two gateways":  {[]gateway{refused, {}}, schedulercore.AuditPassed, false},
+		"is accused by unserved gateways":    {[]gateway{{isRefused: true}, {isRefused: true}}, schedulercore.AuditPassed, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newServingHarness(t)
@@ -38,6 +42,9 @@ func TestWorkerThatServesNoGatewayIsQuarantinedWithoutAFailedAudit(t *testing.T)
 				batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
 				for index, source := range test.gateways {
 					report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Applied: h.machine.State().Number()}
+					if source.hasSharedName {
+						report.Name, report.Sequence = "shared", uint64(index)<<40
+					}
 					if source.isRefused {
 						report.UnansweredReads = h.buildFaults(0)
 					}
