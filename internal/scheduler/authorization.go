@@ -80,6 +80,9 @@ func (s *server) authorizeCaller(next connect.ServerFunc) connect.ServerFunc {
 			}
 		}
 		if rule := apiRules[spec.Procedure]; caller.Role == pki.RoleAdmin && !rule.isReadOnly && !rule.isLocal {
+			if spec.Procedure == api.SchedulerServiceUpdateSettingsProcedure {
+				defer s.trackDelayedSettingsCall()()
+			}
 			if err := s.awaitRevocations(ctx, spec.Procedure, caller); err != nil {
 				return err
 			}
@@ -98,6 +101,21 @@ func (s *server) authorizeCaller(next connect.ServerFunc) connect.ServerFunc {
 			}
 		}
 		return next(context.WithValue(ctx, callerKey{}, caller), spec, stream)
+	}
+}
+
+// trackDelayedSettingsCall postpones the end of a restore until release, if awaitRevocations will delay the call.
+func (s *server) trackDelayedSettingsCall() (release func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.core.MustDelayCall(false, time.Since(s.startTime)) {
+		return func() {}
+	}
+	s.core.AddDelayedSettingsCalls(1)
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.core.AddDelayedSettingsCalls(-1)
 	}
 }
 

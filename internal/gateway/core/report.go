@@ -57,6 +57,22 @@ func (c *Core) getReportDeadline() time.Duration {
 	return min(c.reportedAt+c.settings.HeartbeatInterval, c.earlyReportAt)
 }
 
+// findRetentionStart returns a number that precedes the replacement of every retained version. It returns
+// nil if the snapshot is older than the retention, because all of those versions may have expired since.
+func (c *Core) findRetentionStart(now time.Duration) *uint64 {
+	if now > c.freshness.newestAt+c.settings.Retention() {
+		return nil
+	}
+	// A restore moves HistoryStart past the versions that it retains.
+	start := c.current.HistoryStart()
+	for chunk := range c.current.Versions() {
+		if chunk.ReplacedAt != 0 {
+			start = min(start, chunk.ReplacedAt-1)
+		}
+	}
+	return &start
+}
+
 // sendReport also starts the probes that are due, which continue without a stream.
 func (c *Core) sendReport(now time.Duration) {
 	c.reportedAt, c.earlyReportAt = now, timeline.Never
@@ -81,7 +97,7 @@ func (c *Core) sendReport(now time.Duration) {
 	if !c.hasHeartbeat && c.freshness.started {
 		// The scheduler may be restoring a backup that lacks some.
 		report.FormerRevocations = &pb.RevokedNames{Names: c.current.RevokedNodes()}
-		report.FormerHistoryStart = new(c.current.HistoryStart())
+		report.FormerHistoryStart = c.findRetentionStart(now)
 	}
 	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {
 		c.leadingVersions = [2]uint64{c.reads.findHottest(), c.leadingVersions[0]}

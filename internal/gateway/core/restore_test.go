@@ -48,3 +48,16 @@ func TestGatewayDiscardsTheSnapshotOfAClusterThatAwaitsARestore(t *testing.T) {
 	h.connect("restored")
 	assert.Empty(t, h.hello.ClusterId)
 }
+
+func TestGatewayReportsItsRetainedVersionsForOneRetention(t *testing.T) {
+	restored, _ := advanceSnapshot(t, buildFleet(t, 3, 1), &pb.SnapshotDelta{
+		Number: 100, HistoryStart: 100, Chunks: []*pb.RoutingChunk{{Version: 1, Dataset: "events", End: 1, VisibleFrom: 1, ReplacedAt: 7}},
+	})
+	h := newServingHarness(restored)
+	h.connect("cluster")
+	assert.EqualValues(t, 6, h.getLastReport().GetFormerHistoryStart())
+	h.advanceTime(restored.Settings().Retention() + 1)
+	h.connect("cluster")
+	assert.NotNil(t, h.getLastReport().GetFormerRevocations())
+	assert.Nil(t, h.getLastReport().FormerHistoryStart)
+}

@@ -87,8 +87,11 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 	if status.GetMassFailure() {
 		warnings = append(warnings, "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")
 	}
-	if status.GetRestoring() || status.GetRestoreWaitingReason() != "" {
+	if status.GetRestoring() {
 		warnings = append(warnings, "a restore is waiting for "+cmp.Or(status.GetRestoreWaitingReason(), "the workers' inventories"))
+	}
+	if status.GetRevocationsUnknown() {
+		warnings = append(warnings, "too few nodes have reported the revocations that followed the backup: repeat them")
 	}
 	if status.GetPublishersPaused() {
 		warnings = append(warnings, "publishers are paused: repeat the changes that followed the backup as an administrator, and then run 'resume deletions'")

@@ -109,6 +109,8 @@ type Core struct {
 
 	runningChecks     runningChecks
 	runningAuditCount int
+	// delayedSettingsCallCount postpones the end of a restore while it is positive.
+	delayedSettingsCallCount int
 
 	workers   streamSet[*workerStream]
 	gateways  streamSet[*gatewayStream]

@@ -157,7 +157,7 @@ func (l *leader) finishRestore(step *planner.Step) {
 	// Barriers replicate the timer, so the next leader does not wait again.
 	l.restore.duration = max(l.restore.duration, l.getInventoryTimeout())
 	isInconclusive, hasRevoked := l.recoverRevocations(true)
-	if l.advancePlacement(step) && !hasRevoked {
+	if l.advancePlacement(step) && !hasRevoked && l.core.delayedSettingsCallCount == 0 {
 		operation := &pb.Operation{Kind: state.OpEndRestore, Applied: l.restore.firstRetainedNumber}
 		if isInconclusive {
 			operation.Amount = 1
@@ -184,9 +184,6 @@ func (l *leader) areInventoriesListed(step *planner.Step) bool {
 
 // explainRestore returns what the restore is waiting for, or "" if there is none.
 func (l *leader) explainRestore() string {
-	if l.state.AreRevocationsUnknown() {
-		return "the revocations that followed its backup, which too few nodes have reported; repeat them, and run 'resume deletions' to admit publishers"
-	}
 	if !l.state.IsRestoring() {
 		return ""
 	}

@@ -136,3 +136,42 @@ func TestRestoreWithoutGatewaysKeepsTheReplacedVersionOfAbsentHolders(t *testing
 	require.False(t, h.machine.State().IsRestoring())
 	assert.NotNil(t, h.getVersion(), "the version expired within its retention")
 }
+
+func TestRevokedWorkersCannotOutvoteTheirOnlyWitness(t *testing.T) {
+	for _, workerCount := range []int{2, 5} {
+		h := startClockRestore(t, workerCount)
+		for _, worker := range h.workers {
+			worker.findings.Spec, worker.findings.FormerRevocations = &pb.WorkerSpec{FeatureLevel: nodeprotocol.FeatureLevel}, &pb.RevokedNames{}
+		}
+		reported := h.workers[0].findings.GetFormerRevocations()
+		for _, worker := range h.workers[1:] {
+			reported.Names = append(reported.Names, worker.name)
+		}
+		backup := h.encodeBackup()
+		h.runFor(time.Minute)
+		require.False(t, h.machine.State().IsRestoring())
+		assert.True(t, h.machine.State().AreRevocationsUnknown(), "%d workers", workerCount)
+
+		// The witness discards the names at the end of the first restore.
+		reported.Names = nil
+		h.restoreBackup(backup, h.machine.State(), &pb.RestoreOptions{})
+		for index := range h.workers {
+			h.restartInEpoch(index, 1)
+			h.workers[index].findings.FormerRevocations = reported
+		}
+		h.runFor(time.Minute)
+		require.False(t, h.machine.State().IsRestoring())
+		assert.True(t, h.machine.State().AreRevocationsUnknown(), "%d workers, second restore", workerCount)
+	}
+}
+
+func TestRestoreEndsAfterADelayedSettingsCall(t *testing.T) {
+	h := startClockRestore(t, 3)
+	h.core.AddDelayedSettingsCalls(1)
+	h.runFor(time.Minute)
+	h.resumeDeletions()
+	h.core.AddDelayedSettingsCalls(-1)
+	h.runFor(3 * time.Second)
+	require.False(t, h.machine.State().IsRestoring())
+	assert.True(t, h.machine.State().ArePublishersPaused())
+}

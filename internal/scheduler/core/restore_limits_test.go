@@ -117,7 +117,8 @@ func TestResumeDuringARestoreConfirmsNoRevocations(t *testing.T) {
 	require.False(t, h.machine.State().IsRestoring())
 	h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{"pause_downloads": "true"}}}})
 	require.True(t, h.machine.State().AreRevocationsUnknown())
-	assert.Contains(t, h.getStatus().GetRestoreWaitingReason(), "the revocations")
+	assert.True(t, h.getStatus().GetRevocationsUnknown())
+	assert.Empty(t, h.getStatus().GetRestoreWaitingReason(), "the restore has ended")
 	h.resumeDeletions()
 	assert.False(t, h.machine.State().AreRevocationsUnknown())
 }

@@ -67,7 +67,12 @@ func (l *leader) recoverRevocations(hasInventories bool) (isInconclusive, hasPro
 			witnessesByName[name][vote.witness] = true
 		}
 	}
-	voterCount := len(witnesses)
+	voterCount, undisputed := len(witnesses), map[witness]bool{}
+	for nodeName, vote := range l.restore.revocations {
+		if !l.state.IsRevoked(nodeName) && witnessesByName[nodeName] == nil {
+			undisputed[vote.witness] = true
+		}
+	}
 	for worker := range l.state.Workers() {
 		if !hasInventories && worker.Liveness != state.Dead {
 			witnesses[witness{operator: worker.Operator}] = true
@@ -92,10 +97,16 @@ func (l *leader) recoverRevocations(hasInventories bool) (isInconclusive, hasPro
 			l.core.output.Propose(&pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: name}}})
 			hasProposed = true
 		}
+		// A node that is itself reported as revoked cannot disprove a revocation.
+		opposingCount := len(undisputed)
 		for source := range witnessesByName[name] {
+			if undisputed[source] {
+				opposingCount--
+			}
 			// The other witnesses may have missed the revocation. One operator alone may be lying.
 			isInconclusive = isInconclusive || source.gateway != "" || count >= minCount
 		}
+		isInconclusive = isInconclusive || count >= opposingCount
 	}
 	l.restore.areRevocationsRecovered = !hasProposed && (hasInventories || !isUndecided)
 	return isInconclusive || voterCount < minCount, hasProposed
@@ -114,6 +125,10 @@ func (c *Core) MustDelayCall(isRevocation bool, now time.Duration) bool {
 	return now < l.startedAt+min(l.settings.SilenceTimeout(), maxEmptyClusterDelay) && c.getAwaitedClusterID(now) == ""
 }
 
+// AddDelayedSettingsCalls counts the calls of UpdateSettings that MustDelayCall has delayed, until they return.
+// A restore ends only after them: a `resume deletions` that committed after its end would admit publishers.
+func (c *Core) AddDelayedSettingsCalls(delta int) { c.delayedSettingsCallCount += delta }
+
 // LacksRevocations reports whether no majority of nodes has shown who was revoked. Of an
 // empty cluster's calls, that matters only for a revocation and for the restore itself.
 func (c *Core) LacksRevocations(isRevocation, isRestore bool) bool {
@@ -121,8 +136,10 @@ func (c *Core) LacksRevocations(isRevocation, isRestore bool) bool {
 	switch {
 	case l == nil:
 		return false
+	case c.state.AreRevocationsUnknown():
+		return true
 	case c.state.IsRestoring():
 		return l.hasWorkers() && !l.restore.areRevocationsRecovered
 	}
-	return c.state.AreRevocationsUnknown() || !c.hasPublished() && (isRestore || isRevocation && !l.hasWorkers())
+	return !c.hasPublished() && (isRestore || isRevocation && !l.hasWorkers())
 }

@@ -48,7 +48,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		break
 	}
 	status.AwaitedClusterId, status.RestoreWaitingReason = c.getAwaitedClusterID(now), l.explainRestore()
-	status.PublishersPaused = c.state.ArePublishersPaused()
+	status.PublishersPaused, status.RevocationsUnknown = c.state.ArePublishersPaused(), c.state.AreRevocationsUnknown()
 	status.Paused = l.settings.ListPaused()
 	if l.settings.Migrating {
 		status.Migration = l.describeMigration()

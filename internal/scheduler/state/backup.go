@@ -96,7 +96,7 @@ func (s *State) endRestore(mayLackRevocations bool, firstRetainedNumber uint64) 
 	if !s.HasVersion3() {
 		return
 	}
-	s.areRevocationsUnknown, s.arePublishersPaused = mayLackRevocations, true
+	s.areRevocationsUnknown, s.arePublishersPaused = s.areRevocationsUnknown || mayLackRevocations, true
 	// Gateways get no earlier number of this epoch.
 	s.historyStart = s.transaction.number
 	for _, version := range s.replaced.Values() {

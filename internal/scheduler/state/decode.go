@@ -52,7 +52,9 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 	isOtherCluster, backupVersion := current.HasVersion3() && current.clusterID != s.clusterID, s.commandVersion
 	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired && !isOtherCluster
 	s.number = s.enterEpoch(epoch, counter)
-	s.isRestoreForced, s.areRevocationsUnknown, s.arePublishersPaused = options.GetForce(), false, false
+	s.isRestoreForced, s.arePublishersPaused = options.GetForce(), false
+	// Nodes discard their former revocations when a restore ends, so a second vote cannot recover them.
+	s.areRevocationsUnknown = current.areRevocationsUnknown && !isOtherCluster
 	s.usesSecondReleaseRules, s.lostNumber = current.usesSecondReleaseRules, 0
 	s.staged.Clear()
 	s.inheritCalls(current)

@@ -2507,6 +2507,8 @@ type GetStatusResponse struct {
 	PublishersPaused bool `protobuf:"varint,46,opt,name=publishers_paused,json=publishersPaused,proto3" json:"publishers_paused,omitempty"`
 	// The gateway names under which several processes report at once. Each counts as one gateway.
 	SharedGatewayNames []string `protobuf:"bytes,50,rep,name=shared_gateway_names,json=sharedGatewayNames,proto3" json:"shared_gateway_names,omitempty"`
+	// A restore may have lost revocations. They must be repeated before deletions are resumed.
+	RevocationsUnknown bool `protobuf:"varint,51,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2833,6 +2835,13 @@ func (x *GetStatusResponse) GetSharedGatewayNames() []string {
 		return x.SharedGatewayNames
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetRevocationsUnknown() bool {
+	if x != nil {
+		return x.RevocationsUnknown
+	}
+	return false
 }
 
 type WorkerProblem struct {
@@ -4586,7 +4595,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xe1\r\n" +
+	"\x10GetStatusRequest\"\x92\x0e\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4634,7 +4643,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0eorigin_problem\x18' \x01(\tR\roriginProblem\x12!\n" +
 	"\flost_commits\x18- \x01(\tR\vlostCommits\x12+\n" +
 	"\x11publishers_paused\x18. \x01(\bR\x10publishersPaused\x120\n" +
-	"\x14shared_gateway_names\x182 \x03(\tR\x12sharedGatewayNames\";\n" +
+	"\x14shared_gateway_names\x182 \x03(\tR\x12sharedGatewayNames\x12/\n" +
+	"\x13revocations_unknown\x183 \x01(\bR\x12revocationsUnknown\";\n" +
 	"\rWorkerProblem\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc3\x01\n" +

@@ -2189,7 +2189,8 @@ type GatewayReport struct {
 	ProbeRequests []uint32 `protobuf:"varint,18,rep,packed,name=probe_requests,json=probeRequests,proto3" json:"probe_requests,omitempty"`
 	// As in Hello.
 	AppliedChecksum uint64 `protobuf:"fixed64,20,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
-	// Set with former_revocations. The gateway's snapshot retains every version that was replaced after this number.
+	// Set with former_revocations, unless the gateway's snapshot is older than the retention.
+	// Every version that was replaced up to this number has expired in that snapshot.
 	FormerHistoryStart *uint64 `protobuf:"varint,30,opt,name=former_history_start,json=formerHistoryStart,proto3,oneof" json:"former_history_start,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
