@@ -111,7 +111,7 @@ func (s *server) checkPublishersAdmitted(isReadOnly bool) error {
 	switch current := s.machine.State(); {
 	case current.IsRestoring() || current.AreRevocationsUnknown():
 		// The caller may have been revoked after the backup.
-		return connect.NewError(connect.CodeUnavailable, "a restore is in progress: `status` shows what it waits for")
+		return connect.NewError(connect.CodeUnavailable, "a restore is in progress, or an administrator has yet to complete it: see `status`")
 	case current.ArePublishersPaused() && !isReadOnly:
 		return connect.NewError(connect.CodeUnavailable,
 			"publishers are paused after a restore, until an administrator has repeated the discarded changes and run 'chunksched resume deletions'")

@@ -153,7 +153,7 @@ func (l *leader) explainPlacement() string {
 		return reason + ", and an object is missing or wrong; repair it at the origin or by 'chunk put', restore another backup, or repeat the restore with --force"
 	case p.needsDiscardedSpace:
 		return reason + ", and the workers are full; add workers, or run 'resume deletions': from one retention after the start of the restore, " +
-			"that drops copies of the discarded versions, and the last copy of one only if nothing else makes room"
+			"that drops surplus copies and those of the discarded versions, and the last copy of one only if nothing else makes room"
 	case p.lacksSpace:
 		return reason + ", and the workers are full; add workers, or run 'resume deletions': " +
 			"if downloads stall even with the space of the discarded versions, that publishes chunks below their floor, and reads of a chunk without a copy will fail"

@@ -48,7 +48,10 @@ type balancer struct {
 	largestBlockedSize int64
 }
 
-func (p *Planner) canRebalance() bool { return !p.settings.IsRebalancePaused() && !p.step.MassFailure }
+// canRebalance ignores the pause during a restore, which only relists: its floors need free space on enough operators.
+func (p *Planner) canRebalance() bool {
+	return (!p.settings.IsRebalancePaused() || p.state.IsRestoring()) && !p.step.MassFailure
+}
 
 func (p *Planner) balanceFill() {
 	b := &p.balancer

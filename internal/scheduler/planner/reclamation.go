@@ -8,9 +8,12 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file frees the space that a restore lacks for its floors. Gateways read the discarded
-// versions until the restore ends. So their copies are dropped only after a retention, only for
-// replicas that fit nowhere, and in the order of dropRisk.
+// This file frees the space that a restore lacks for its floors. It discards the copies of later
+// versions, and the surplus copies of restored ones, which gateways read until it ends. So those are
+// dropped only after a retention, only for replicas that fit nowhere, and in the order of dropRisk.
+
+// maxLastCopyShare is the share of a worker's capacity that the floors leave at 75% fill.
+const maxLastCopyShare = 0.25
 
 // dropRisk ranks a discarded copy by what its deletion costs the gateways.
 type dropRisk int
@@ -18,9 +21,14 @@ type dropRisk int
 const (
 	riskUnlisted dropRisk = iota
 	riskTwoListedRemain
+	// A copy is unknown if its holder has restarted, or runs an earlier release.
+	riskListedAndUnknownRemain
+	riskTwoUnknownRemain
 	riskOneListedRemains
-	// The remaining holders have restarted, or run an earlier release.
 	riskUnknownRemains
+	// The remaining copy would take its holder above maxLastCopyShare.
+	riskListedExceedsShare
+	riskUnknownExceedsShare
 	riskLastCopy
 	dropRiskCount
 )
@@ -29,6 +37,13 @@ type reclaimer struct {
 	// plannedAt is the last search, and droppedAt the last one that ordered a deletion.
 	plannedAt, droppedAt time.Duration
 	isNeeded             bool
+}
+
+// plannedDrops is the state of one search that all workers share.
+type plannedDrops struct {
+	replicas map[replicaKey]bool
+	// lastCopyBytes is the size of each worker's copies with riskLastCopy.
+	lastCopyBytes map[*state.Worker]int64
 }
 
 // discardedCopies is one worker's part of one search.
@@ -52,7 +67,8 @@ func (p *Planner) reclaimSpace() {
 	if len(requests) == 0 {
 		return
 	}
-	holders, dropped := p.listDiscardedCopies(), map[replicaKey]bool{}
+	dropped := &plannedDrops{replicas: map[replicaKey]bool{}, lastCopyBytes: map[*state.Worker]int64{}}
+	holders := p.listDiscardedCopies(dropped)
 	requests = slices.DeleteFunc(requests, func(r *request) bool { return !slices.ContainsFunc(holders, r.fitsAfterReclamation) })
 	if p.reclaimer.isNeeded = len(requests) > 0; p.step.MassFailure || !p.canMostHoldersDrop(holders) {
 		return
@@ -89,14 +105,19 @@ func (p *Planner) listRequestsWithoutSpace() (requests []*request) {
 	return requests
 }
 
-// listDiscardedCopies omits a worker that has yet to finish its last deletions.
-func (p *Planner) listDiscardedCopies() (holders []*discardedCopies) {
+// listDiscardedCopies omits a worker that has yet to finish its last deletions. It fills dropped.lastCopyBytes.
+func (p *Planner) listDiscardedCopies(dropped *plannedDrops) (holders []*discardedCopies) {
 	p.fleet.usable.Reverse(func(item indexItem) bool {
 		worker, holder := item.node.worker, &discardedCopies{node: item.node, freeBytes: item.node.getFreeBytes()}
 		for _, version := range worker.Versions {
-			if version.Dataset == nil {
-				holder.versions = append(holder.versions, version)
-				holder.heldBytes += version.GetCopySize(version.FindReplica(worker))
+			replica := version.FindReplica(worker)
+			if !p.state.IsSurplusCopy(version, replica) {
+				continue
+			}
+			holder.versions = append(holder.versions, version)
+			holder.heldBytes += version.GetCopySize(replica)
+			if risk, _ := p.getDropRisk(version, replica, dropped); risk == riskLastCopy {
+				dropped.lastCopyBytes[worker] += version.Size
 			}
 		}
 		if item.node.entry.isDestination && holder.heldBytes > 0 && worker.Usage.Count[state.Dropping] == 0 {
@@ -128,7 +149,7 @@ func (r *request) fitsAfterReclamation(holder *discardedCopies) bool {
 
 // reclaimForRequest frees the space of r on one worker of queue, which take turns, and reports
 // whether it could. A worker leaves the queue once it has no further copy up to maxRisk.
-func (p *Planner) reclaimForRequest(r *request, queue *[]*discardedCopies, maxRisk dropRisk, dropped map[replicaKey]bool) bool {
+func (p *Planner) reclaimForRequest(r *request, queue *[]*discardedCopies, maxRisk dropRisk, dropped *plannedDrops) bool {
 	for !p.step.IsFull() {
 		index := slices.IndexFunc(*queue, r.fitsAfterReclamation)
 		if index < 0 {
@@ -148,40 +169,62 @@ func (p *Planner) reclaimForRequest(r *request, queue *[]*discardedCopies, maxRi
 	return false
 }
 
-func (p *Planner) dropDiscardedCopy(holder *discardedCopies, version *state.Version, maxRisk dropRisk, dropped map[replicaKey]bool) {
+func (p *Planner) dropDiscardedCopy(holder *discardedCopies, version *state.Version, maxRisk dropRisk, dropped *plannedDrops) {
 	worker := holder.node.worker
 	key, replica := replicaKey{version.ID, worker.ID}, version.FindReplica(worker)
-	if !p.state.CanDrop(version, replica, p.step.ExpiredNumber) || dropped[key] || p.getDropRisk(version, replica, dropped) > maxRisk {
+	if !p.state.CanDrop(version, replica, p.step.ExpiredNumber) || dropped.replicas[key] {
+		return
+	}
+	risk, lastHolder := p.getDropRisk(version, replica, dropped)
+	if risk > maxRisk {
 		return
 	}
 	p.step.Add(&pb.Operation{Kind: state.OpDrop, Version: version.ID, Worker: worker.ID, Incarnation: worker.Incarnation})
-	dropped[key], p.reclaimer.droppedAt = true, p.now
+	dropped.replicas[key], p.reclaimer.droppedAt = true, p.now
+	if lastHolder != nil {
+		dropped.lastCopyBytes[lastHolder] += version.Size
+	}
 	holder.freeBytes += version.GetCopySize(replica)
 	holder.heldBytes -= version.GetCopySize(replica)
 }
 
-func (p *Planner) getDropRisk(version *state.Version, replica *state.Replica, dropped map[replicaKey]bool) dropRisk {
+// getDropRisk also returns the worker that would hold the last copy, if that is a retired one.
+func (p *Planner) getDropRisk(version *state.Version, replica *state.Replica, dropped *plannedDrops) (risk dropRisk, lastHolder *state.Worker) {
 	listedCount, unknownCount := 0, 0
 	for _, other := range version.Replicas {
 		worker := other.Worker
-		switch {
-		case worker == replica.Worker || other.State != state.Retired || dropped[replicaKey{version.ID, worker.ID}]:
-		case !worker.IsEligible() || !p.fleet.isReporting(worker):
-		case other.FormerState == state.Listed:
+		isComplete := other.State == state.Retired || other.State == state.Confirmed || other.State == state.Listed
+		if worker == replica.Worker || !isComplete || other.FormerState == state.Retired || dropped.replicas[replicaKey{version.ID, worker.ID}] ||
+			!worker.IsEligible() || !p.fleet.isReporting(worker) {
+			continue
+		}
+		if other.FormerState == state.Listed {
 			listedCount++
-		case other.FormerState != state.Retired:
+		} else {
 			unknownCount++
 		}
+		if other.State == state.Retired {
+			lastHolder = worker
+		}
 	}
+	exceedsShare := lastHolder != nil && p.fleet.getNode(lastHolder).getShare(dropped.lastCopyBytes[lastHolder]+version.Size) > maxLastCopyShare
 	switch {
 	case replica.FormerState == state.Retired:
-		return riskUnlisted
+		return riskUnlisted, nil
 	case listedCount > 1:
-		return riskTwoListedRemain
+		return riskTwoListedRemain, nil
+	case listedCount == 1 && unknownCount > 0:
+		return riskListedAndUnknownRemain, nil
+	case unknownCount > 1:
+		return riskTwoUnknownRemain, nil
+	case listedCount == 1 && exceedsShare:
+		return riskListedExceedsShare, lastHolder
 	case listedCount == 1:
-		return riskOneListedRemains
-	case unknownCount > 0:
-		return riskUnknownRemains
+		return riskOneListedRemains, lastHolder
+	case exceedsShare:
+		return riskUnknownExceedsShare, lastHolder
+	case unknownCount == 1:
+		return riskUnknownRemains, lastHolder
 	}
-	return riskLastCopy
+	return riskLastCopy, nil
 }

@@ -58,3 +58,53 @@ func TestRestoreDropsTheCopiesThatGatewaysNeedLeast(t *testing.T) {
 		})
 	}
 }
+
+func (h *harness) recordCopy(worker *state.Worker, versionID uint64, formerState pb.ReplicaState) {
+	operation := h.NewOperation(state.OpRecordUnknown, nil, worker)
+	operation.Version, operation.Amount, operation.FormerState = versionID, chunkSize, formerState
+	h.RunCycle(operation)
+}
+
+func TestRestoreAtThreeQuartersFillKeepsACopyOfEachDiscardedVersion(t *testing.T) {
+	const chunkCount, capacity, firstDiscardedID = 30, 40 * chunkSize, 100
+	for restartedCount := range 4 {
+		h := newHarness(t)
+		versions := h.addChunks(chunkCount, h.AddWorkers(3, capacity))
+		for index, worker := range h.restoreOnEmptyWorkers(capacity) {
+			formerState := state.Listed
+			if index < restartedCount {
+				formerState = pb.ReplicaState_REPLICA_STATE_UNSPECIFIED
+			}
+			for offset := range uint64(chunkCount) {
+				h.recordCopy(worker, firstDiscardedID+offset, formerState)
+			}
+		}
+		h.SetSetting("pause_deletions", "false")
+		h.runCycles(400)
+		for offset, version := range versions {
+			assert.Len(t, listWorkers(h.Version(version.ID), state.Listed), 3, "%d restarted workers", restartedCount)
+			assert.NotNil(t, h.Version(firstDiscardedID+uint64(offset)), "%d restarted workers", restartedCount)
+		}
+	}
+}
+
+func TestRestoreReclaimsSurplusCopiesOfVisibleVersions(t *testing.T) {
+	const keptCount, capacity = 11, 12 * chunkSize
+	for _, workerCount := range []int{5, 6} {
+		for _, isRebalancePaused := range []string{"false", "true"} {
+			h := newHarness(t)
+			h.SetSetting("pause_rebalance", isRebalancePaused)
+			versions := h.addChunks(3*workerCount, h.AddWorkers(workerCount, capacity))
+			for _, worker := range h.restoreOnEmptyWorkers(capacity) {
+				for _, version := range versions[:keptCount] {
+					h.recordCopy(worker, version.ID, state.Listed)
+				}
+			}
+			h.SetSetting("pause_deletions", "false")
+			h.runCycles(400)
+			for _, version := range versions {
+				assert.Len(t, listWorkers(h.Version(version.ID), state.Listed), 3, "%d workers, pause_rebalance=%s", workerCount, isRebalancePaused)
+			}
+		}
+	}
+}

@@ -107,16 +107,20 @@ func isSurplus(version *Version, worker *Worker) bool {
 // CanDrop checks the three conditions of a delete order. Commits up to
 // expiredNumber are older than the retention.
 func (s *State) CanDrop(version *Version, replica *Replica, expiredNumber uint64) bool {
+	// A restore may need the space of the copies that it does not list. Their records follow its start.
+	isReclaimable := s.restoring && s.HasVersion3()
+	return s.IsSurplusCopy(version, replica) && !s.settings.AreDeletionsPaused() &&
+		(isReclaimable || !s.IsFormerHistoryRetained(expiredNumber)) &&
+		replica.Since <= expiredNumber &&
+		replica.Since <= s.watermark
+}
+
+// IsSurplusCopy reports whether CanDrop will hold once deletions run and the retention has ended.
+func (s *State) IsSurplusCopy(version *Version, replica *Replica) bool {
 	// A worker can have more copies outside the catalog than are recorded at once, and so
 	// completes its inventory only after deletions.
 	isInventorySufficient := replica.Worker.Reconciled || s.HasVersion2() && version.Dataset == nil
-	// A restore may need the space of the versions that it discards. Their records follow its start.
-	isReclaimable := s.restoring && s.HasVersion3() && version.Dataset == nil
-	return replica.State == Retired && isInventorySufficient && !s.settings.AreDeletionsPaused() &&
-		(isReclaimable || !s.IsFormerHistoryRetained(expiredNumber)) &&
-		replica.Since <= expiredNumber &&
-		replica.Since <= s.watermark &&
-		(version.Phase != Visible || version.CountEligible(Listed) >= version.Floor())
+	return replica.State == Retired && isInventorySufficient && (version.Phase != Visible || version.CountEligible(Listed) >= version.Floor())
 }
 
 // recordUnknownCopy retires a copy that the records lack.
@@ -136,7 +140,10 @@ func (s *State) recordUnknownCopy(operation *pb.Operation, worker *Worker) bool 
 	s.recordAdoption(version)
 	record := Replica{Worker: worker, State: Retired, Since: s.transaction.number}
 	if s.HasVersion3() && version.Dataset == nil {
-		record.sizeDifference, record.FormerState = size-version.Size, operation.GetFormerState()
+		record.sizeDifference = size - version.Size
+	}
+	if s.HasVersion3() && s.restoring {
+		record.FormerState = operation.GetFormerState()
 	}
 	s.touchEntry(version, worker)
 	s.addRecord(version, record)

@@ -82,7 +82,7 @@ type Replica struct {
 	// sizeDifference is the size that the worker reported, minus Version.Size. It is zero
 	// unless the version has no dataset, and so has the size that its first holder reported.
 	sizeDifference int64
-	// FormerState is the worker's claim of the state before a restore, if that has discarded the version.
+	// FormerState is the worker's claim of the state before a restore.
 	FormerState pb.ReplicaState
 	// isLink means that another record of the worker is charged for the same file.
 	isLink bool

@@ -995,7 +995,7 @@ type ReplicaRecord struct {
 	SourceWorker uint32                 `protobuf:"varint,5,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
 	// For a version without a dataset: the size that this worker reported, minus VersionRecord.size.
 	SizeDifference int64 `protobuf:"zigzag64,6,opt,name=size_difference,json=sizeDifference,proto3" json:"size_difference,omitempty"`
-	// For a version that a restore has discarded: see UnknownCopy.
+	// For a copy that a restore has recorded: see UnknownCopy.
 	FormerState ReplicaState `protobuf:"varint,7,opt,name=former_state,json=formerState,proto3,enum=chunksched.v1.ReplicaState" json:"former_state,omitempty"`
 	// A hard link to another copy on the worker, which is charged for both.
 	Link          bool `protobuf:"varint,8,opt,name=link,proto3" json:"link,omitempty"`
