@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -156,4 +157,13 @@ func TestFailedLinkDownloadsNothingWhileDownloadsArePaused(t *testing.T) {
 	setPaused(false)
 	h.advanceTime(time.Minute)
 	assert.ElementsMatch(t, []uint64{2, 3}, h.report.Complete)
+}
+
+// The scheduler charges baseSize for both versions, and no report corrects that.
+func TestFailedLinkStaysWithinItsCharge(t *testing.T) {
+	testenv.ExpectFailure(t, "the download that replaces a link is uncharged")
+	h := startHolder(t, 3*baseSize)
+	h.getVerifyFault = func(request VerifyRequest) Fault { return map[Method]Fault{VerifyLink: FaultDisk}[request.Method] }
+	h.measureDownload(2, newOrder(1, baseSize, reasonChange))
+	assert.EqualValues(t, baseSize, h.core.GetStatus().UsedBytes, "the download that replaces a link is uncharged")
 }
