@@ -21,7 +21,15 @@ const (
 	minCheckHedgeDelay = 10 * time.Second
 	// expectedCheckBytesPerSecond is about the download budget of one worker.
 	expectedCheckBytesPerSecond = 10e6
+	// peerPreferenceDuration is how long checks start on a peer that has overtaken another scheduler.
+	peerPreferenceDuration = 5 * time.Minute
 )
+
+// peerPreference selects the scheduler on which checks start, by its offset from this one.
+type peerPreference struct {
+	offset    int
+	expiresAt time.Time
+}
 
 // checkObjectWithPeers also starts an overdue check of a pending version's contents on each other scheduler in turn.
 func (s *server) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.ObjectReport {
@@ -33,13 +41,25 @@ func (s *server) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.Objec
 	}
 	names, addresses := slices.Sorted(slices.Values(s.memberNames)), s.node.GetAdvertisedAddresses()
 	delay := minCheckHedgeDelay + time.Duration(check.Spec.GetSize()/expectedCheckBytesPerSecond)*time.Second
-	var ownReport *pb.ObjectReport
-	startedAt := time.Now()
-	report, _ := hedge.Race(s.ctx, len(names), delay, func(ctx context.Context, offset int, _ func()) (*pb.ObjectReport, error) {
+	firstOffset := 0
+	if preference := s.hashingPeer.Load(); preference != nil && time.Now().Before(preference.expiresAt) {
+		firstOffset = preference.offset
+	}
+	ownReport := &pb.ObjectReport{State: state.ObjectUnchecked}
+	report, _ := hedge.Race(s.ctx, len(names), delay, func(ctx context.Context, attempt int, _ func()) (_ *pb.ObjectReport, err error) {
+		offset := (firstOffset + attempt) % len(names)
+		defer func() {
+			if attempt > 0 && err == nil && ctx.Err() == nil {
+				s.hashingPeer.Store(&peerPreference{offset, time.Now().Add(peerPreferenceDuration)})
+			}
+		}()
 		if offset > 0 {
+			// The peer's result cancels or omits the own check, whose failure would start this probe.
+			s.observeOriginFailure(&pb.ProbeOriginRequest{Object: check.Spec})
 			index := (slices.Index(names, s.name) + offset) % len(names)
 			return chunkschedv1connect.NewPeerServiceClient(s.newPeerClient(ctx, names[index], addresses[index])).HashObject(ctx, request)
 		}
+		startedAt := time.Now()
 		ownReport = s.checkObject(ctx, check)
 		if ownReport.GetState() == state.ObjectUnchecked && time.Since(startedAt) > s.getTimeout() {
 			// Unlike a prompt refusal, a late failure suggests a lossy link.

@@ -77,6 +77,7 @@ type server struct {
 	originClient *origin.Client
 	// isProbingOrigin admits one run of observeOriginFailure at a time.
 	isProbingOrigin atomic.Bool
+	hashingPeer     atomic.Pointer[peerPreference]
 	node            *consensus.Node
 	router          leaderRouter
 	metrics         *metrics
