@@ -32,6 +32,13 @@ func (t *task) recordObjectFailure(worker *state.Worker, message string) {
 	t.drawsAtRandom = t.drawsAtRandom || len(t.objectFailures) >= minObjectFailures
 }
 
+// resetObjectFailures follows the replacement of a false root, which has failed every honest download.
+func (p *Planner) resetObjectFailures(task *task) {
+	task.objectFailures, task.failedOn = nil, nil
+	task.retryAt, task.retryCount, task.failedRoundCount = 0, 0, 0
+	p.markDirty(task)
+}
+
 // getFailureQuorum returns a majority of the operators that could try the version, and
 // at least three if there are three.
 func (p *Planner) getFailureQuorum(task *task) int {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -57,4 +58,26 @@ func TestRepairOfAWrongObjectUsesTheSlowestHolder(t *testing.T) {
 	h.SetLiveness(holders[1], state.Dead)
 	h.runCycles(1)
 	assert.Equal(t, map[uint32]int{holders[2].ID: 1}, countSources([]*state.Version{version}))
+}
+
+func TestReplacedRootEndsThePostponementOfARepair(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(8, 10*chunkSize)
+	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
+	falseRoot, trueRoot := [32]byte{1}, [32]byte{2}
+	h.RunCycle(&pb.Operation{Kind: state.OpSetRoot, Version: version.ID, Root: falseRoot[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES})
+	h.failure = &pb.DownloadFailure{Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: "invalid object: its root differs"}
+	for _, worker := range workers[:3] {
+		h.SetLiveness(worker, state.Dead)
+	}
+	h.runCycles(60)
+	h.failure = nil
+	h.runCycles(15)
+	require.Zero(t, version.CountEligible(state.Listed), "the repair must be postponed")
+
+	step := &planner.Step{Now: h.now}
+	step.Add(&pb.Operation{Kind: state.OpReplaceRoot, Version: version.ID, Root: trueRoot[:]})
+	h.planner.Plan(step)
+	h.TryCycle(step.Operations...)
+	h.runUntil(15, func() bool { return version.CountEligible(state.Listed) > 0 })
 }

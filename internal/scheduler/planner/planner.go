@@ -284,12 +284,14 @@ func (p *Planner) collectConfirmations() {
 	}
 	for _, operation := range p.step.Operations {
 		kind := operation.GetKind()
-		if kind != state.OpRecordComplete && kind != state.OpSetRoot && kind != state.OpSetObjectState {
+		if kind != state.OpRecordComplete && kind != state.OpSetRoot && kind != state.OpSetObjectState && kind != state.OpReplaceRoot {
 			continue
 		}
 		version := p.state.Version(operation.GetVersion())
 		switch {
 		case version == nil:
+		case kind == state.OpReplaceRoot:
+			p.resetObjectFailures(p.getTask(version))
 		case kind == state.OpRecordComplete:
 			p.confirming[replicaKey{version.ID, operation.GetWorker()}] = true
 			p.markDirty(p.getTask(version))

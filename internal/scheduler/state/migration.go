@@ -30,11 +30,11 @@ func (s *State) ExplainUncheckedAdoption(version *Version) string {
 }
 
 // migrateAdoptions follows the raise to command version 3. Earlier releases recorded neither an
-// adoption nor a vote on a root, so it schedules a check of each import that has had a copy.
+// adoption nor a vote on a root, so it schedules a check of each version that has had a copy.
 func (s *State) migrateAdoptions() {
 	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed }
 	for _, version := range s.versions.ordered.Values() {
-		if (version.Phase == Visible || version.count(isConfirmed) > 0) && !s.isOwnUpload(version.URL) {
+		if version.Phase == Visible || version.count(isConfirmed) > 0 {
 			s.requireBackgroundHash(version)
 		}
 	}

@@ -84,6 +84,10 @@ func (s *State) resolveRevert(dataset *Dataset, request *pb.ChangeRequest) (*Cha
 		version.Format = cmp.Or(record.GetResolvedFormat(), version.Format)
 		if record.GetObjectState() != ObjectVerified {
 			version.Object = ObjectUnchecked
+			if s.HasVersion3() {
+				// The root may come from votes. The check of the object supplies it again.
+				clear(version.Root[:])
+			}
 		}
 	}
 	return change, nil

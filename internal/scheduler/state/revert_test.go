@@ -174,3 +174,16 @@ func TestRevertKeepsALaterDeletionThatFoundItsRangeEmpty(t *testing.T) {
 		assert.EqualValues(t, 1, f.publishRequest(revert).GetAddedCount())
 	}
 }
+
+func TestRevertRestoresOnlyAVerifiedRoot(t *testing.T) {
+	for _, objectState := range []pb.ObjectState{state.ObjectPresent, state.ObjectVerified} {
+		f := newRerunFixture(t)
+		id := f.publishRequest(newAddition(f.NewChunk(0, 1, 1))).GetFirstVersion()
+		root := [32]byte{1}
+		f.RunCycle(&pb.Operation{Kind: state.OpSetRoot, Version: id, Root: root[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES, ObjectState: objectState})
+		correction := f.publishRequest(newAddition(f.NewChunk(0, 1, 1)))
+		restored := f.submitPending(&pb.ChangeRequest{RevertChange: correction.GetId()}).Adds[0]
+		assert.Equal(t, objectState == state.ObjectVerified, restored.HasRoot(), objectState)
+		assert.Equal(t, objectState != state.ObjectVerified, f.NeedsObjectHash(restored), objectState)
+	}
+}

@@ -61,9 +61,10 @@ func (s *State) recordAdoption(version *Version) {
 	}
 }
 
-// requireBackgroundHash has a live version's object hashed once the version is visible, unless another check is due.
+// requireBackgroundHash has a live version's object hashed once the version is visible, unless another hash is due.
 func (s *State) requireBackgroundHash(version *Version) {
-	if !version.IsLive() || version.Object != ObjectVerified {
+	awaitsOnlySizeCheck := version.Phase == Pending && version.Object == ObjectUnchecked && !s.NeedsObjectHash(version)
+	if !version.IsLive() || version.Object != ObjectVerified && !awaitsOnlySizeCheck {
 		return
 	}
 	s.touchVersion(version)

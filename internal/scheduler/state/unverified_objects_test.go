@@ -37,3 +37,34 @@ func TestSourcesOfAnUnverifiedObjectAreNotCollected(t *testing.T) {
 	setObjectState(state.ObjectWrong)
 	assert.Equal(t, uploads[:1], f.ExcludeRebuildSources(slices.Clone(uploads)))
 }
+
+func voteForRoot(f *statetest.Fixture, version *state.Version) {
+	root := [32]byte{1}
+	f.RunCycle(&pb.Operation{Kind: state.OpSetRoot, Version: version.ID, Root: root[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES, ObjectState: state.ObjectPresent})
+}
+
+func TestUpgradeChecksTheVotedRootOfAnUpload(t *testing.T) {
+	f := statetest.NewAtVersion(t, 2, nil)
+	chunk := f.NewChunk(0, 1, 1)
+	chunk.Url = registerUpload(f, "token")
+	change := f.Put(chunk)
+	version := change.Adds[0]
+	f.Start(change)
+	f.Place(version, f.AddWorkers(3, 100)...)
+	voteForRoot(f, version)
+	require.True(t, f.TryPublish(change))
+	raiseCommandVersion(f)
+	assert.Equal(t, state.ObjectPresent, version.Object)
+}
+
+func TestVotedRootOfARepeatedImportIsChecked(t *testing.T) {
+	f := newRerunFixture(t)
+	chunk := f.NewChunk(0, 1, 1)
+	f.publishRequest(newAddition(chunk))
+	f.publishRequest(newAddition(f.NewChunk(0, 1, 1)))
+	version := f.submitPending(&pb.ChangeRequest{Add: []*pb.ChunkSpec{chunk}, Force: true}).Adds[0]
+	require.False(t, f.NeedsObjectHash(version))
+	voteForRoot(f.Fixture, version)
+	f.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectPresent})
+	assert.Equal(t, state.ObjectPresent, version.Object, "a check of the size does not verify the root")
+}
