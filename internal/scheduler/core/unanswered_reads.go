@@ -20,6 +20,8 @@ const (
 	// with workerapi.MinQueryCapacity serves six reads in minUnansweredDuration.
 	minUnansweredHeartbeats = 6 * nodeprotocol.ServingReportHeartbeats
 	minUnansweredDuration   = time.Minute
+	// incompleteListsFactor multiplies that span while the worker may be serving a gateway that sends no list.
+	incompleteListsFactor = 10
 	// maxServingReportGap is in heartbeat intervals. A longer gap means a lost list.
 	maxServingReportGap = 3 * nodeprotocol.ServingReportHeartbeats
 )
@@ -27,8 +29,9 @@ const (
 // servingReports describes the lists GatewayReport.serving_workers.
 type servingReports struct {
 	byGateway map[string]servingReport
-	// incompleteAt is the last report of a gateway without a recent list, such as one of an earlier release.
-	incompleteAt time.Duration
+	// Until incompleteUntil, a gateway may read without sending a list: one of an earlier
+	// release, or one that has lost contact.
+	incompleteUntil time.Duration
 }
 
 type servingReport struct {
@@ -51,7 +54,7 @@ func (l *leader) receiveServingWorkers(report *pb.GatewayReport, now time.Durati
 	if report.GetServingWorkers() == nil {
 		// Processes of two releases can share a name.
 		if !found || report.GetFeatureLevel() < servingReportFeatureLevel {
-			reports.incompleteAt = now
+			reports.incompleteUntil = max(reports.incompleteUntil, now)
 		}
 		return
 	}
@@ -71,9 +74,14 @@ func (l *leader) receiveServingWorkers(report *pb.GatewayReport, now time.Durati
 }
 
 func (l *leader) expireServingReports(now time.Duration) {
-	maps.DeleteFunc(l.faults.servingReports.byGateway, func(_ string, latest servingReport) bool {
+	reports := &l.faults.servingReports
+	gatewayCount := len(reports.byGateway)
+	maps.DeleteFunc(reports.byGateway, func(_ string, latest servingReport) bool {
 		return now-latest.receivedAt > maxServingReportGap*l.settings.HeartbeatInterval
 	})
+	if len(reports.byGateway) < gatewayCount {
+		reports.incompleteUntil = now + incompleteListsFactor*l.getMinUnansweredDuration()
+	}
 }
 
 // countUnansweredRead ignores a gateway that no worker serves, whose own network may be at fault.
@@ -98,12 +106,15 @@ func (l *leader) getMinUnansweredDuration() time.Duration {
 // reviewUnansweredReads discards inconclusive evidence, and returns a reason for a quarantine, or "".
 func (l *leader) reviewUnansweredReads(record *faultRecord) string {
 	evidence := &record.unanswered
-	if record.worker.Liveness != state.Alive || record.worker.IsQuarantined() || evidence.firstReportedAt <= l.faults.servingReports.incompleteAt {
+	if record.worker.Liveness != state.Alive || record.worker.IsQuarantined() {
 		*evidence = unansweredReads{}
 	}
 	duration := evidence.lastReportedAt - evidence.firstReportedAt
-	isConfirmed := evidence.hasSecondGateway || len(l.faults.servingReports.byGateway) == 1 && len(l.gateways.listProcesses()) == 1
-	if !isConfirmed || evidence.reportCount < minUnansweredReports || duration < l.getMinUnansweredDuration() {
+	reports, minDuration := &l.faults.servingReports, l.getMinUnansweredDuration()
+	hasCompleteLists := min(duration, evidence.lastReportedAt-reports.incompleteUntil) >= minDuration
+	isConfirmed := hasCompleteLists && (evidence.hasSecondGateway || len(reports.byGateway) == 1 && len(l.gateways.listProcesses()) == 1) ||
+		evidence.hasSecondGateway && duration >= incompleteListsFactor*minDuration
+	if !isConfirmed || evidence.reportCount < minUnansweredReports {
 		return ""
 	}
 	return fmt.Sprintf("it has refused or ignored every read of every gateway for %s, last for version %d", duration.Round(time.Second), record.accusedVersion)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -63,4 +64,59 @@ func TestWorkerThatServesNoGatewayIsQuarantinedWithoutAFailedAudit(t *testing.T)
 			require.GreaterOrEqual(t, h.now-startedAt, repairDelay)
 		})
 	}
+}
+
+// runWithRefusingWorker reports for repairDelayCount repair delays that worker 0 refuses two
+// gateways, along with otherReports. It returns whether the worker was quarantined.
+func (h *harness) runWithRefusingWorker(repairDelayCount time.Duration, otherReports ...*pb.GatewayReport) bool {
+	for end := h.now + repairDelayCount*h.machine.State().Settings().RepairDelay; h.now < end && !h.getRecord(0).IsQuarantined(); {
+		batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+		for _, name := range []string{"first", "second"} {
+			batch.Gateways = append(batch.Gateways, &pb.GatewayReport{
+				Name: name, UnansweredReads: h.buildFaults(0), ServingWorkers: &pb.ServingWorkers{Workers: []uint32{h.getRecord(1).ID}},
+			})
+		}
+		batch.Gateways = append(batch.Gateways, otherReports...)
+		for _, report := range batch.Gateways {
+			report.Applied = h.machine.State().Number()
+		}
+		h.core.ReceiveBatch(batch, h.now)
+		h.answerAudits(schedulercore.AuditPassed, 2*time.Second)
+	}
+	return h.getRecord(0).IsQuarantined()
+}
+
+func TestOutdatedGatewayOnlyDelaysTheQuarantineOfARefusingWorker(t *testing.T) {
+	h, outdated := newServingHarness(t), &pb.GatewayReport{Name: "outdated"}
+	require.False(t, h.runWithRefusingWorker(9, outdated))
+	require.True(t, h.runWithRefusingWorker(2, outdated))
+}
+
+// newBusyWorkerHarness ends with the last report of the only gateway that worker 0 serves.
+func newBusyWorkerHarness(t *testing.T) *harness {
+	h := newServingHarness(t)
+	require.False(t, h.runWithRefusingWorker(1, &pb.GatewayReport{Name: "served", ServingWorkers: &pb.ServingWorkers{Workers: []uint32{h.getRecord(0).ID}}}))
+	return h
+}
+
+func TestPartitionedGatewayDelaysTheQuarantineOfItsWorker(t *testing.T) {
+	require.False(t, newBusyWorkerHarness(t).runWithRefusingWorker(9))
+}
+
+func TestWorkerThatServesAPartitionedGatewayIsNeverQuarantined(t *testing.T) {
+	testenv.ExpectFailure(t, "the busy worker is quarantined")
+	require.False(t, newBusyWorkerHarness(t).runWithRefusingWorker(12), "the busy worker is quarantined")
+}
+
+func TestWorkerThatServesOneReadInEachRepairDelayIsQuarantined(t *testing.T) {
+	testenv.ExpectFailure(t, "the worker still counts toward floors")
+	h := newServingHarness(t)
+	for range 12 {
+		if h.runWithRefusingWorker(1) {
+			return
+		}
+		report := &pb.GatewayReport{Name: "first", Applied: h.machine.State().Number(), ServingWorkers: &pb.ServingWorkers{Workers: []uint32{h.getRecord(0).ID}}}
+		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
+	}
+	require.Fail(t, "the worker still counts toward floors")
 }
