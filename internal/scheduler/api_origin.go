@@ -129,11 +129,17 @@ func (s apiService) GetChunkURL(ctx context.Context, request *pb.GetChunkURLRequ
 		if version == nil || version.VisibleFrom == 0 || !getCaller(ctx).CanPublish(version.Dataset.Name) {
 			return "", state.Errorf(state.NotFound, "version %d is not a published version of the caller's datasets", request.GetVersion())
 		}
-		if version.Object != state.ObjectVerified {
-			// So may one that a patch has made visible, if an earlier release admitted it.
-			return version.URL, s.authorizeURL(getCaller(ctx), version.URL)
+		if version.Object == state.ObjectVerified {
+			return version.URL, nil
 		}
-		return version.URL, nil
+		// So may one that a patch or an adoption has made visible, if an earlier release admitted it.
+		err := s.authorizeURL(getCaller(ctx), version.URL)
+		isUncheckedImport := version.Phase == state.Visible && version.Object == state.ObjectPresent && version.Patch == nil
+		if isUncheckedImport && connect.CodeOf(err) == connect.CodePermissionDenied {
+			s.core.PrioritizeObjectCheck(version)
+			return "", state.Errorf(state.Unavailable, "the object of version %d is not yet hashed: retry", version.ID)
+		}
+		return version.URL, err
 	})
 	if err != nil {
 		return nil, err

@@ -73,6 +73,17 @@ func TestURLOfAForeignObjectNeedsItsVerifiedHash(t *testing.T) {
 	require.ErrorContains(t, getURLAs("other"), "not a published version")
 }
 
+func TestURLOfAnImportAwaitsItsHashAfterAnUpgrade(t *testing.T) {
+	f := statetest.NewAtVersion(t, 2, nil)
+	version := f.AddVisible(0, 1, 10, f.AddWorkers(3, 100)...)
+	f.MustRun(&pb.Command{CommandVersion: state.CommandVersion, Command: &pb.Command_Barrier{Barrier: &pb.Barrier{}}})
+	leader := newOfflineLeader(f)
+	leader.core = schedulercore.New(schedulercore.Config{}, leader.machine, leader.server, 0)
+	ctx := context.WithValue(t.Context(), callerKey{}, pki.Identity{Role: pki.RolePublisher, Name: "pipeline", Datasets: []string{statetest.DatasetName}})
+	_, err := leader.GetChunkURL(ctx, &pb.GetChunkURLRequest{Version: version.ID})
+	require.ErrorContains(t, err, "not yet hashed: retry")
+}
+
 func TestOneAddressCannotTakeAllConcurrentJoins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		release := make(chan struct{})

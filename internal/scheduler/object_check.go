@@ -139,7 +139,7 @@ func (s *server) readObject(ctx context.Context, check schedulercore.ObjectCheck
 	}
 	progress := writerFunc(func(data []byte) (int, error) {
 		s.metrics.objectCheckBytes.Add(float64(len(data)))
-		if !check.IsBackground {
+		if !check.IsBackground || check.IsAwaited {
 			return len(data), nil
 		}
 		return len(data), s.backgroundReads.WaitN(ctx, len(data))

@@ -35,6 +35,8 @@ type ObjectCheck struct {
 	ValidatesFormat, NeedsRows bool
 	// IsBackground means that the version is visible, so that no change waits for the check.
 	IsBackground bool
+	// IsAwaited exempts a background check from the bandwidth limit, because a caller waits for it.
+	IsAwaited bool
 	// IsPublished is as in pb.DownloadOrder.
 	IsPublished bool
 	// References are objects of visible versions on the same host, and Siblings those of

@@ -74,6 +74,8 @@ type objectTask struct {
 	// isReportedWrong means that a worker has found a visible version's object missing or
 	// wrong, since the last check.
 	isReportedWrong bool
+	// isAwaited is ObjectCheck.IsAwaited of the next check.
+	isAwaited bool
 	// refusedOperators have had a worker that the origin refused, since the last successful check.
 	refusedOperators []string
 	// report is the last result, until it has taken effect.
@@ -191,7 +193,8 @@ func (l *leader) getNeededCheck(task *objectTask) checkKind {
 		return checkPendingContents
 	case version.Phase == state.Pending && (version.AwaitsObjectCheck() || task.isWidelyRefused()):
 		return checkSize
-	case version.Phase == state.Visible && (needsRoot || task.isReportedWrong || version.Object == state.ObjectWrong):
+	case version.Phase == state.Visible && (needsRoot || task.isReportedWrong || version.Object == state.ObjectWrong),
+		version.Phase == state.Visible && task.isAwaited && version.Object != state.ObjectVerified:
 		return checkVisibleContents
 	case version.Phase == state.Visible && version.Object != state.ObjectVerified:
 		return checkUnsuspectedContents
@@ -229,7 +232,8 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 // addObjectResult reports whether the report is still needed, because the step may be fenced.
 func (l *leader) addObjectResult(step *planner.Step, version *state.Version, report *pb.ObjectReport) bool {
 	result := report.GetState()
-	if result == state.ObjectVerified && l.state.HasVersion3() && version.HasOtherRoot(report.GetRoot()) {
+	hasFalseRoot := result == state.ObjectVerified && l.state.HasVersion3() && version.HasOtherRoot(report.GetRoot())
+	if hasFalseRoot {
 		step.Add(&pb.Operation{Kind: state.OpReplaceRoot, Version: version.ID, Root: report.GetRoot()})
 	}
 	// During an upgrade, an unrequested root could make a version unreadable that only outdated workers hold.
@@ -250,7 +254,7 @@ func (l *leader) addObjectResult(step *planner.Step, version *state.Version, rep
 		step.Add(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: result})
 		return true
 	}
-	return false
+	return version.IsLive() && (needsRoot || hasFalseRoot)
 }
 
 func (l *leader) startObjectChecks() {
@@ -267,9 +271,19 @@ func (l *leader) startObjectChecks() {
 			running.counts[kind]++
 			l.core.output.CheckObject(ObjectCheck{
 				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, IsBackground: task.version.Phase == state.Visible,
-				ValidatesFormat: task.version.Object == state.ObjectUnvalidated, NeedsRows: task.version.NeedsRows(),
+				ValidatesFormat: task.version.Object == state.ObjectUnvalidated, NeedsRows: task.version.NeedsRows(), IsAwaited: task.isAwaited,
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 			})
+		}
+	}
+}
+
+// PrioritizeObjectCheck moves the check of a visible version ahead of those that no caller awaits.
+func (c *Core) PrioritizeObjectCheck(version *state.Version) {
+	if l := c.leader; l != nil {
+		if task := l.objects.getTask(version); !task.isAwaited {
+			task.isAwaited = true
+			l.objects.markDirty(task)
 		}
 	}
 }
@@ -304,7 +318,7 @@ func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration)
 		return
 	}
 	task := l.objects.getTask(version)
-	task.report, task.lastError, task.isReportedWrong = report, report.GetError(), false
+	task.report, task.lastError, task.isReportedWrong, task.isAwaited = report, report.GetError(), false, false
 	l.objects.markDirty(task)
 	isWrong, isPending := report.GetState() == state.ObjectWrong, version.Phase == state.Pending
 	if isWrong || report.GetState() == state.ObjectUnchecked {

@@ -185,8 +185,9 @@ func TestFinishedCheckIsNotRepeatedBeforeItsReportArrives(t *testing.T) {
 	assert.Len(t, h.checks, slotCount)
 }
 
-func TestSuspectObjectDoesNotQueueBehindTheChecksOfAnUpgrade(t *testing.T) {
-	const versionCount, suspectVersion = 20, 10
+// newHarnessWithQueuedChecks upgrades a cluster of 20 versions, whose first checks never end.
+func newHarnessWithQueuedChecks(t *testing.T) *harness {
+	const versionCount = 20
 	commandVersion := uint32(2)
 	h := newHarnessAtVersion(t, 0, &commandVersion)
 	h.addWorkers(3, false)
@@ -204,7 +205,26 @@ func TestSuspectObjectDoesNotQueueBehindTheChecksOfAnUpgrade(t *testing.T) {
 	commandVersion = state.CommandVersion
 	h.runFor(3 * time.Second)
 	require.NotEmpty(t, h.checks)
-	h.checks, h.workers[0].findings.SuspectObjects = nil, []uint64{suspectVersion}
+	h.checks = nil
+	return h
+}
+
+func TestAwaitedObjectDoesNotQueueBehindTheChecksOfAnUpgrade(t *testing.T) {
+	h := newHarnessWithQueuedChecks(t)
+	version := h.machine.State().Version(10)
+	h.core.PrioritizeObjectCheck(version)
+	h.runFor(2 * time.Second)
+	assert.True(t, h.answerCheck(state.ObjectVerified, "").IsAwaited)
+	h.core.PrioritizeObjectCheck(version)
+	h.runFor(3 * time.Second)
+	assert.Equal(t, state.ObjectVerified, version.Object)
+	assert.Empty(t, h.checks)
+}
+
+func TestSuspectObjectDoesNotQueueBehindTheChecksOfAnUpgrade(t *testing.T) {
+	const suspectVersion = 10
+	h := newHarnessWithQueuedChecks(t)
+	h.workers[0].findings.SuspectObjects = []uint64{suspectVersion}
 	h.sendReports()
 	h.runFor(2 * time.Second)
 	assert.EqualValues(t, suspectVersion, h.answerCheck(state.ObjectWrong, wrongHashMessage).Version)

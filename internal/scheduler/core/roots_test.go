@@ -196,3 +196,17 @@ func TestLargeImportDoesNotWaitForEveryHash(t *testing.T) {
 	assert.Len(t, h.checks, versionCount-awaitedCount, "each voted root must be checked")
 	assert.EqualValues(t, versionCount-awaitedCount, h.getVersion().Dataset.VisibleChunks)
 }
+
+func TestFencedCycleDoesNotRepeatTheHashForARoot(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunk(3, nil)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.isPartitioned = true
+	h.answerCheck(state.ObjectVerified, "")
+	require.NotEmpty(t, h.proposals)
+	h.commitNumber()
+	h.isPartitioned = false
+	h.runFor(3 * time.Second)
+	assert.Empty(t, h.checks)
+	assert.Equal(t, state.Visible, h.getVersion().Phase)
+}
