@@ -62,6 +62,7 @@ func TestRepairOfAWrongObjectUsesTheSlowestHolder(t *testing.T) {
 
 func TestReplacedRootEndsThePostponementOfARepair(t *testing.T) {
 	h := newHarness(t)
+	h.SetSetting("repair_delay", "2m")
 	workers := h.AddWorkers(8, 10*chunkSize)
 	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
 	falseRoot, trueRoot := [32]byte{1}, [32]byte{2}
