@@ -39,6 +39,8 @@ type ChangeOptions struct {
 	// DryRun validates and describes the change without committing it.
 	DryRun bool
 
+	// hasRecordedBeginning is set by Put, unless the schedulers are below command version 3.
+	hasRecordedBeginning bool
 	// These are the fields of pb.ChangeRequest.
 	skipOutdated, newObjects, detectedFormats bool
 }
@@ -75,8 +77,7 @@ func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.Chu
 func (c *Client) submitChange(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions, marker *startMarker) (*pb.Change, error) {
 	request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions), DryRun: options.DryRun, AllowShrink: options.AllowShrink}
 	response, err := callScheduler(ctx, c, func(service schedulerService, ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
-		// Put has recorded its own beginning.
-		if !options.newObjects {
+		if !options.hasRecordedBeginning {
 			request.ImportHash, request.ElapsedMicroseconds = hashChunks(additions, options.Replace), getElapsedMicroseconds(marker.startedAt)
 		}
 		return service.SubmitChange(ctx, request)

@@ -126,6 +126,7 @@ func newImportClient(t *testing.T, refusedKey int64) (*Client, chan *pb.ChangeRe
 			if slices.ContainsFunc(change.Add, func(chunk *pb.ChunkSpec) bool { return chunk.Start == refusedKey }) {
 				result = &pb.SubmitResult{Error: "overlap"}
 			} else if !request.DryRun {
+				change.ImportKey, change.ImportHash = request.ImportKey, request.ImportHash // As a scheduler does.
 				committed <- change
 			}
 			results = append(results, result)

@@ -110,12 +110,11 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 		request := options.buildRequest(dataset, group)
 		if options.IdempotencyKey != "" {
 			request.IdempotencyKey = fmt.Sprintf("%s/%d", options.IdempotencyKey, group[0].Start)
-			request.ImportKey, request.ImportHash = options.IdempotencyKey, importHash
 		}
 		size := proto.Size(request)
 		batchBytes += size
 		if batchBytes > maxBatchBytes {
-			batches, batchBytes = append(batches, &pb.SubmitChangesRequest{ImportHash: importHash}), size
+			batches, batchBytes = append(batches, &pb.SubmitChangesRequest{ImportHash: importHash, ImportKey: options.IdempotencyKey}), size
 		}
 		batch := batches[len(batches)-1]
 		batch.Changes = append(batch.Changes, request)
@@ -160,7 +159,7 @@ func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesR
 		batch := request.Changes
 		request.DryRun, request.AllowShrink = options.DryRun, options.AllowShrink
 		response, err := callScheduler(ctx, c, func(service schedulerService, ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
-			if !options.DryRun && len(changes) == 0 {
+			if !options.DryRun && (len(changes) == 0 || options.marker.isRerun) {
 				request.ElapsedMicroseconds = getElapsedMicroseconds(options.marker.startedAt)
 			}
 			return service.SubmitChanges(ctx, request)

@@ -88,6 +88,7 @@ func (c *Client) putObject(ctx context.Context, dataset string, object Object, o
 		return nil, err
 	}
 	chunk.Url, options.newObjects = upload.Url, true
+	options.StartedAt, options.hasRecordedBeginning = marker.getStartTime(), upload.AcceptsDetectedFormats
 	// Another chunk may set the dataset's format during the upload.
 	options.detectedFormats = upload.AcceptsDetectedFormats && chunk.Format != object.Format && definition.Format == format.Unspecified
 	// AllowEmpty has permitted a file without rows, which the scheduler cannot tell from a truncated one.

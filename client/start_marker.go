@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +13,9 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/origin"
 )
 
 // markerTimeout is how long the hashing for a marker continues after the context of Put has ended.
@@ -37,12 +42,27 @@ func (c *Client) openPutMarker(ctx context.Context, dataset string, object Objec
 	}
 	marker.hashing.Go(func() {
 		defer context.AfterFunc(ctx, func() { time.AfterFunc(markerTimeout, stopHashing) })()
-		if digest, err := computeSHA256(hashContext, io.NewSectionReader(object.Content, 0, object.Size)); err == nil {
+		if digest, err := computeMarkerDigest(hashContext, io.NewSectionReader(object.Content, 0, object.Size)); err == nil {
 			name := fmt.Sprintf("put-%s_%d_%d_%.32s", url.PathEscape(dataset), object.Start, object.End, digest)
 			marker.openFile(filepath.Join(c.config.credentialsDirectory, name))
 		}
 	})
 	return marker
+}
+
+// computeMarkerDigest hashes the decompressed bytes, because a rerun's gzip header can have another time.
+func computeMarkerDigest(ctx context.Context, file File) (string, error) {
+	if prefix, err := format.ReadPrefix(file); err == nil && format.IsCompressed(prefix) {
+		if decompressor, err := format.NewDecompressor(io.NewSectionReader(contextReaderAt{ctx, file}, 0, file.Size()), prefix); err == nil {
+			defer decompressor.Close()
+			hash := sha256.New()
+			if _, err := io.CopyN(hash, decompressor, origin.MaxObjectSize+1); errors.Is(err, io.EOF) {
+				return hex.EncodeToString(hash.Sum(nil)), nil
+			}
+		}
+	}
+	// An opaque object need not be a valid archive.
+	return computeSHA256(ctx, file)
 }
 
 // openSubmissionMarker takes the result of hashChunks.

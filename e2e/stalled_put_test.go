@@ -151,3 +151,22 @@ func (w workspace) restartSchedulers(dev *devCluster, duringOutage func()) {
 		w.startNode(&scheduler)
 	}
 }
+
+func TestCorrectionThatFailedBeforeARestoreFollowsTheRepeatedChange(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDev("--workers", "1", "--gateways", "1")
+	w.runCommand("dataset create events --replicas 1")
+	w.putChunk(0, 100, 1)
+	w.runCommand("backup cluster.backup")
+	w.putChunk(0, 100, 2)
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	// The age in a gateway's report is too low by its time in transit.
+	time.Sleep(3 * time.Second)
+	configPath := w.getPath("cluster", "client.yaml")
+	require.Error(t, putUnchangedRows(expired, t, configPath))
+	w.runCommand("restore cluster.backup")
+	w.putChunk(0, 100, 2)
+	w.runCommand("resume deletions")
+	assert.NoError(t, putUnchangedRows(t.Context(), t, configPath))
+}

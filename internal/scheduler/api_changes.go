@@ -35,6 +35,12 @@ func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRe
 }
 
 func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
+	if err := state.CheckIdempotencyKeyLength(len(request.GetImportKey())); err != nil {
+		return nil, err
+	}
+	for _, change := range request.GetChanges() {
+		change.ImportKey = cmp.Or(change.GetImportKey(), request.GetImportKey())
+	}
 	submissions, err := s.submitChanges(ctx, request, request.GetChanges())
 	if err != nil {
 		return nil, err

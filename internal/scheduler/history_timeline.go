@@ -53,6 +53,7 @@ func (t *historyTimeline) findPosition(current *state.State, start time.Time) st
 		return t.samples[index].time.After(start) && t.samples[index].time.After(firstTime)
 	})
 	sample := t.samples[count-1]
+	sample.position.UnixMicroseconds = start.UnixMicro()
 	if start.Before(firstTime) {
 		return current.RewindPosition(sample.position, start)
 	}

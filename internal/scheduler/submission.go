@@ -75,7 +75,7 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if elapsed := submission.GetElapsedMicroseconds(); elapsed != 0 && call != nil {
+	if elapsed := submission.GetElapsedMicroseconds(); elapsed != 0 {
 		start, err := computeStartTime(elapsed)
 		if err != nil {
 			return nil, err
@@ -86,7 +86,11 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 				return nil, err
 			}
 		}
-		call.Beginning = s.findHistoryPosition(start).ToProto()
+		if beginning := s.findHistoryPosition(start); call != nil {
+			call.Beginning = beginning.ToProto()
+		} else {
+			s.refuseOutdatedRequests(requests, refusals, beginning)
+		}
 	}
 	caller := getCaller(ctx)
 	keys := listReceiptKeys(caller.Name, submission.GetCallId(), requests)
@@ -111,6 +115,21 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 		}
 		return commitRequests(redacted)
 	})
+}
+
+// refuseOutdatedRequests sets elements of refusals. It releases the mutex between requests.
+func (s *server) refuseOutdatedRequests(requests []*pb.ChangeRequest, refusals []*state.Error, beginning state.HistoryPosition) {
+	for index, request := range requests {
+		if refusals[index] != nil {
+			continue
+		}
+		s.mutex.Lock()
+		err := s.machine.State().CheckUnrecordedBeginning(request, beginning)
+		s.mutex.Unlock()
+		if err != nil {
+			refusals[index] = convertRefusal(err)
+		}
+	}
 }
 
 // encodeRefusals returns the field SubmitChanges.refusals. Beyond maxRefusalTextBytes, it omits the texts.

@@ -97,6 +97,7 @@ func (c *Core) sendReport(now time.Duration) {
 	if !c.hasHeartbeat && c.freshness.started {
 		// The scheduler may be restoring a backup that lacks some.
 		report.FormerRevocations = &pb.RevokedNames{Names: c.current.RevokedNodes()}
+		report.FormerChangeAge = durationpb.New(now - c.freshness.changedAt)
 		report.FormerHistoryStart = c.findRetentionStart(now)
 	}
 	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {

@@ -163,6 +163,7 @@ func (s *State) applyUpdateSettings(values *pb.Settings) error {
 	}
 	if admitsPublishers {
 		s.arePublishersPaused, s.areRevocationsUnknown = false, false
+		s.restoreEnd = s.GetHistoryPosition().ToProto()
 	}
 	s.settings = updated
 	s.touchSettings()

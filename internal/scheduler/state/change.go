@@ -54,6 +54,8 @@ type Change struct {
 	replacementKey *contentKey
 	// request is set during the submission. That of a revert is its forced replacement.
 	request *pb.ChangeRequest
+	// pendingSuccessor removes the version that this change repairs during a restore. The head then stays as it is.
+	pendingSuccessor *Change
 	// skipped holds the outdated additions during the submission.
 	skipped []*Version
 	// refusal is set for the deletion of an empty range, which is remembered but makes no change.

@@ -54,8 +54,8 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 			Settings: s.encodeSettings(), HeldRetentionNanoseconds: int64(s.heldRetention), HeldSince: s.heldSince,
 			Restoring: s.restoring, LostNumber: s.lostNumber, RevokedNodes: s.revoked, Gateways: s.gateways, SilentGateways: s.silentGateways, DrainedWorkers: s.drainedWorkers,
 			LastAmbiguousChange: s.lastAmbiguousChange, RestoreForced: s.isRestoreForced, RevocationsUnknown: s.areRevocationsUnknown, EpochChanges: s.epochChanges,
-			PublishersPaused: s.arePublishersPaused,
-			ProofsRequired:   s.proofsRequired, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
+			PublishersPaused: s.arePublishersPaused, RestoreStart: s.restoreStart, RestoreEnd: s.restoreEnd, LastUndatedChange: s.lastUndatedChange,
+			ProofsRequired: s.proofsRequired, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
 		},
 		versions:  s.versions.ordered.Copy(),
 		preserved: map[*Version]*Version{},
@@ -165,7 +165,7 @@ func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*p
 			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Receipt{Receipt: record}})
 		})
 		c.history.tombstones.Scan(func(entry tombstone) bool {
-			record := &pb.TombstoneRecord{Key: entry.key[:], Change: entry.change, Version: entry.version, Sequence: entry.sequence}
+			record := &pb.TombstoneRecord{Key: entry.key[:], Change: entry.change, Version: entry.version, Sequence: entry.sequence, UnixMicroseconds: entry.unixMicroseconds}
 			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Tombstone{Tombstone: record}})
 		})
 		c.history.deletions.Scan(func(changeID uint64, entry deletion) bool {

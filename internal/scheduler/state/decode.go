@@ -51,6 +51,9 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 	// Both are one-way, and nodes may have seen the current values, unless those are another cluster's.
 	isOtherCluster, backupVersion := current.HasVersion3() && current.clusterID != s.clusterID, s.commandVersion
 	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired && !isOtherCluster
+	if current.HasVersion3() {
+		s.restoreStart, s.restoreEnd = &pb.HistoryPosition{Change: s.lastChange, UnixMicroseconds: time.UnixMilli(options.GetUnixMilliseconds()).UnixMicro()}, nil
+	}
 	s.number = s.enterEpoch(epoch, counter)
 	s.isRestoreForced, s.arePublishersPaused = options.GetForce(), false
 	// Nodes discard their former revocations when a restore ends, so a second vote cannot recover them.
@@ -178,6 +181,7 @@ func (s *State) loadRecord(record *pb.CheckpointRecord) error {
 		s.history.receipts.Set(receipt{entry.GetKeyHigh(), entry.GetKeyLow(), entry.GetRequestHash(), entry.GetChange()})
 	case *pb.CheckpointRecord_Tombstone:
 		entry := tombstone{change: record.Tombstone.GetChange(), version: record.Tombstone.GetVersion(), sequence: record.Tombstone.GetSequence()}
+		entry.unixMicroseconds = record.Tombstone.GetUnixMicroseconds()
 		copy(entry.key[:], record.Tombstone.GetKey())
 		s.history.tombstones.Set(entry)
 	case *pb.CheckpointRecord_Deletion:
@@ -201,6 +205,7 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.revoked, s.gateways, s.silentGateways = header.GetRevokedNodes(), header.GetGateways(), header.GetSilentGateways()
 	s.isRestoreForced, s.areRevocationsUnknown, s.epochChanges = header.GetRestoreForced(), header.GetRevocationsUnknown(), header.GetEpochChanges()
 	s.drainedWorkers, s.arePublishersPaused = header.GetDrainedWorkers(), header.GetPublishersPaused()
+	s.restoreStart, s.restoreEnd, s.lastUndatedChange = header.GetRestoreStart(), header.GetRestoreEnd(), header.GetLastUndatedChange()
 	s.proofsRequired, s.elapsed, s.commitTimes = header.GetProofsRequired(), time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
 	s.lastAmbiguousChange = header.GetLastAmbiguousChange()
 	for index, dataset := range header.GetDatasets() {

@@ -52,6 +52,10 @@ func (s *State) recordDeletion(change *Change, run tombstone) {
 	}
 	if entry.ranges = change.Dataset.findEmptyRanges(change.request.GetReplace()); len(entry.ranges) > 0 {
 		s.addDeletion(change.ID, entry)
+		if beginning, found := s.findReplacementBeginning(change); found {
+			beginning.key = getDeletionBeginningKey(change.Dataset, change.ID)
+			s.history.tombstones.Set(beginning)
+		}
 		if run != (tombstone{}) {
 			run.change = change.ID
 			s.history.tombstones.Set(run)

@@ -128,6 +128,7 @@ func (c *Change) addDependencies(dependencies []*Change) {
 // migrateChanges derives what command version 3 keeps of datasets and pending changes.
 // Of a request, only the keys that it alters are still known.
 func (s *State) migrateChanges() {
+	s.lastUndatedChange = s.lastChange
 	for dataset := range iterateValues(s.datasets.Scan) {
 		dataset.keyGeneration = dataset.deletedBy
 		dataset.hasExplicitFormat = dataset.Format != formatUnknown && dataset.VisibleBytes == 0

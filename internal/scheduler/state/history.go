@@ -17,7 +17,7 @@ import (
 
 // changeHistory remembers ended changes. Receipts, outcomes, tombstones and deletions are never
 // removed, because a retry may come at any time. The first two take about 100 bytes
-// a change, and a tombstone has 40 bytes.
+// a change, and a tombstone has 48 bytes.
 type changeHistory struct {
 	receipts   *btree.BTreeG[receipt]
 	outcomes   *btree.Map[uint64, outcome]

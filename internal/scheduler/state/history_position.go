@@ -1,6 +1,9 @@
 package state
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -10,17 +13,20 @@ const (
 	// The low delayBits of a sequence are the milliseconds since its other bits last increased.
 	delayBits            = 32
 	maxDelayMilliseconds = 1<<delayBits - 1
-	// maxRewoundChanges bounds the time that RewindPosition takes.
-	maxRewoundChanges = 4096
+	// rewindStride is the number of change IDs that RewindPosition skips with one lookup.
+	rewindStride = 1024
 )
 
 // HistoryPosition mirrors pb.HistoryPosition.
-type HistoryPosition struct{ Change, Version, Sequence uint64 }
+type HistoryPosition struct {
+	Change, Version, Sequence uint64
+	UnixMicroseconds          int64
+}
 
 // GetHistoryPosition returns the current position. Its sequence increases with each upload,
 // because tombstones are never removed.
 func (s *State) GetHistoryPosition() HistoryPosition {
-	return HistoryPosition{s.lastChange, s.lastVersion, uint64(s.history.tombstones.Len()+1) << delayBits}
+	return HistoryPosition{Change: s.lastChange, Version: s.lastVersion, Sequence: uint64(s.history.tombstones.Len()+1) << delayBits}
 }
 
 // AddDelay orders uploads between whose beginnings nothing was committed.
@@ -34,28 +40,87 @@ func (p HistoryPosition) LimitTo(limit *pb.HistoryPosition) HistoryPosition {
 	if limit == nil {
 		return p
 	}
-	return HistoryPosition{min(p.Change, limit.GetChange()), min(p.Version, limit.GetVersion()), min(p.Sequence, limit.GetSequence())}
+	return HistoryPosition{
+		min(p.Change, limit.GetChange()), min(p.Version, limit.GetVersion()), min(p.Sequence, limit.GetSequence()),
+		min(cmp.Or(p.UnixMicroseconds, math.MaxInt64), limit.GetUnixMicroseconds()),
+	}
 }
 
 // ToProto returns a new message.
 func (p HistoryPosition) ToProto() *pb.HistoryPosition {
-	return &pb.HistoryPosition{Change: p.Change, Version: p.Version, Sequence: p.Sequence}
+	return &pb.HistoryPosition{Change: p.Change, Version: p.Version, Sequence: p.Sequence, UnixMicroseconds: p.UnixMicroseconds}
 }
 
 // RewindPosition moves position before the changes that were submitted after start, by the leaders'
-// wall clocks. Uploads have no stored time, so the result precedes all of them.
+// wall clocks. The result has no sequence. If their times have been discarded, it precedes every change.
 func (s *State) RewindPosition(position HistoryPosition, start time.Time) HistoryPosition {
 	position.Sequence = 0
-	count := 0
+	for position.Change > rewindStride {
+		status, _ := s.GetChange(position.Change - rewindStride) // A missing change has no time.
+		if status.GetSubmittedAtUnixMilliseconds() <= start.UnixMilli() || status.GetFirstVersion() == 0 {
+			break
+		}
+		position.Change = status.GetId()
+	}
 	for id := range s.RecentChangeIDs(position.Change+1, false) {
 		status, _ := s.GetChange(id) // A recent change exists.
-		if count++; count > maxRewoundChanges || status.GetSubmittedAtUnixMilliseconds() <= start.UnixMilli() {
-			break
+		if status.GetSubmittedAtUnixMilliseconds() <= start.UnixMilli() {
+			return position
 		}
 		position.Change = id - 1
 		if first := status.GetFirstVersion(); first != 0 {
 			position.Version = min(position.Version, first-1)
 		}
 	}
+	if firstID, _, found := s.history.outcomes.Min(); found && firstID <= position.Change {
+		position.Change, position.Version = 0, 0
+	}
 	return position
+}
+
+// recordDiscardedHistoryEnd ignores a unixMicroseconds that is zero, or after the start of the restore.
+func (s *State) recordDiscardedHistoryEnd(unixMicroseconds int64) {
+	if unixMicroseconds > 0 && unixMicroseconds < s.restoreStart.GetUnixMicroseconds() {
+		s.restoreStart = &pb.HistoryPosition{Change: s.restoreStart.GetChange(), UnixMicroseconds: unixMicroseconds}
+	}
+}
+
+// skipRepeatedChanges moves a beginning that follows the changes which a restore discarded
+// after their repetitions, which are the changes before the admission of publishers.
+func (s *State) skipRepeatedChanges(beginning HistoryPosition) HistoryPosition {
+	if beginning.Change >= s.restoreStart.GetChange() && beginning.UnixMicroseconds >= s.restoreStart.GetUnixMicroseconds() {
+		beginning.Change, beginning.Version = max(beginning.Change, s.restoreEnd.GetChange()), max(beginning.Version, s.restoreEnd.GetVersion())
+	}
+	return beginning
+}
+
+// mayFollowRepeatedChange reports whether version was never submitted, and its import began before the upgrade to
+// command version 3, or between a restored backup and the last repetition. A change of that time may repeat an older one.
+func (s *State) mayFollowRepeatedChange(version *Version, importHash uint64) bool {
+	beginning, found := s.history.tombstones.Get(tombstone{key: getImportKey(version.Dataset, importHash)})
+	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
+	precedesRepetition := s.restoreStart != nil && beginning.change >= s.restoreStart.GetChange() && (s.restoreEnd == nil || beginning.change < s.restoreEnd.GetChange())
+	return found && !wasSubmitted && (precedesRepetition || beginning.change < s.lastUndatedChange)
+}
+
+// CheckUnrecordedBeginning refuses a request that would undo a change after beginning. The leader
+// calls it below command version 3, where the log cannot record a beginning.
+func (s *State) CheckUnrecordedBeginning(request *pb.ChangeRequest, beginning HistoryPosition) (refusal error) {
+	if isDeliberate(request) || beginning.Change >= s.lastChange {
+		return nil
+	}
+	isLater := func(version *Version) bool { return version.ID > beginning.Version }
+	wasDeleted := func(version *Version) bool {
+		return slices.ContainsFunc(version.Dataset.deletedRanges.findChanges(version.getKeys(), beginning.Change),
+			func(changeID uint64) bool { return s.isInEffect(version.Dataset, changeID) })
+	}
+	// Apply reports every other error.
+	_, _ = s.processRequest(request, nil, func(change *Change, _ []receipt) (*pb.Change, error) {
+		if slices.ContainsFunc(change.Removes, isLater) || slices.ContainsFunc(change.Adds, wasDeleted) {
+			refusal = Errorf(Conflict, "the request is outdated: a change of its keys was submitted after its first run began. "+
+				"Nothing was changed; to replace that change deliberately, set force (--force)")
+		}
+		return change.toProto(), nil
+	})
+	return refusal
 }

@@ -32,6 +32,8 @@ type tombstone struct {
 	// sequence orders the beginnings of uploads (upload_order.go), or is the ID of the change of the
 	// first run (runs.go). For a first run without a change, it is the next ID.
 	sequence uint64
+	// unixMicroseconds is the time of a beginning, or zero.
+	unixMicroseconds int64
 }
 
 func hashContents(kind string, dataset *Dataset, data []byte) contentKey {
@@ -266,7 +268,8 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 		switch reason := s.explainOutdated(version, request.GetImportHash()); {
 		case reason == "" || s.replacesExpectedContents(version, expected):
 			permitted = append(permitted, version)
-		case request.GetSkipOutdated() && !s.mayCorrectRebuiltChunk(version) && !s.mayRetryAfterDeletion(version, request.GetImportHash()):
+		case request.GetSkipOutdated() && !s.mayCorrectRebuiltChunk(version) &&
+			!s.mayRetryAfterDeletion(version, request.GetImportHash()) && !s.mayFollowRepeatedChange(version, request.GetImportHash()):
 			change.skipped, change.skippedCount = append(change.skipped, version), change.skippedCount+1
 			change.skipReason = cmp.Or(change.skipReason, reason)
 		default:
@@ -337,8 +340,9 @@ func (s *State) refuseRepeatedReplacement(change *Change) error {
 // findNewerRemoval returns a removed version that was requested after earlier, or nil. From command
 // version 3 on, it leaves a change of only the URL or format to explainOutdated.
 func (s *State) findNewerRemoval(change *Change, earlier tombstone) *Version {
+	beginning, hasBeginning := s.findReplacementBeginning(change)
 	for _, version := range change.Removes {
-		if !s.wasRequestedAfter(version, earlier) {
+		if !s.wasRequestedAfter(version, earlier) || hasBeginning && s.isFromEarlierUpload(version, beginning) {
 			continue
 		}
 		index, found := slices.BinarySearchFunc(change.Adds, version, compareStarts)

@@ -31,3 +31,28 @@ func TestRestoreAdmitsOnlyTheRepairOfAWrongObject(t *testing.T) {
 	f.reloadCheckpoint()
 	assert.NoError(t, f.CheckInvariants())
 }
+
+func TestRestoreAdmitsTheRepairOfAChunkWithAPendingCorrection(t *testing.T) {
+	for _, isAborted := range []bool{false, true} {
+		f := newRerunFixture(t)
+		wrong, correction := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
+		f.requireAddition(f.uploadGeneration(wrong, 1))
+		correctionID := f.Put(correction).ID
+		restoreAt(f.Fixture, encodeBackup(t, f.State), 0)
+		f.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: 1, ObjectState: state.ObjectWrong})
+		status, err := f.Submit(newAddition(f.uploadGeneration(wrong, 2)))
+		require.NoError(t, err)
+		require.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, status.GetState())
+		require.NoError(t, f.CheckInvariants())
+		f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+		f.reloadCheckpoint()
+		require.Equal(t, status.GetFirstVersion(), f.PendingChange(correctionID).Removes[0].ID)
+		if isAborted {
+			f.failChange(f.PendingChange(correctionID))
+		}
+		rerun, err := f.Submit(newAddition(correction))
+		require.NoError(t, err)
+		assert.Equal(t, isAborted, rerun.GetAddedCount() == 1)
+		assert.NoError(t, f.CheckInvariants())
+	}
+}

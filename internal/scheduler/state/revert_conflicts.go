@@ -89,7 +89,7 @@ func (s *State) listLaterDeletions(dataset *Dataset, id uint64, keys keySet, fir
 			continue
 		}
 		if altered := newKeySet(status.GetRanges()); len(altered) > 0 && (firstRevertID == 0 || laterID < firstRevertID) && index < maxSearchCount {
-			if _, revertID := s.listLaterChanges(dataset, laterID, altered); s.isInEffect(dataset, revertID) {
+			if successors, revertID := s.listLaterChanges(dataset, laterID, altered); s.isInEffect(dataset, revertID) && !s.isRevertedBy(dataset, revertID, successors) {
 				continue
 			}
 		}
@@ -97,6 +97,17 @@ func (s *State) listLaterDeletions(dataset *Dataset, id uint64, keys keySet, fir
 		changes = append(changes, laterChange{id: laterID, keys: entry.ranges})
 	}
 	return changes
+}
+
+// isRevertedBy reports whether one of changes, which are newest first, reverts id and is not itself reverted.
+func (s *State) isRevertedBy(dataset *Dataset, id uint64, changes []laterChange) bool {
+	isReverted := map[uint64]bool{}
+	for _, later := range changes {
+		if !isReverted[later.id] && s.isInEffect(dataset, later.id) {
+			isReverted[later.reverts] = true
+		}
+	}
+	return isReverted[id]
 }
 
 // getPublishedKeys returns the keys that an ended change has altered, or a superset if its contents were not kept.

@@ -187,3 +187,13 @@ func TestRevertRestoresOnlyAVerifiedRoot(t *testing.T) {
 		assert.Equal(t, objectState != state.ObjectVerified, f.NeedsObjectHash(restored), objectState)
 	}
 }
+
+func TestRevertKeepsAWiderDeletionThatWasAppliedAgain(t *testing.T) {
+	f := newRerunFixture(t)
+	f.publishRequest(newAddition(f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1)))
+	narrow, wide := f.publishRequest(newReplacement(0, 10)), f.publishRequest(newReplacement(0, 20))
+	reapplied := f.publishRequest(newRevert(f.publishRequest(newRevert(wide))))
+	f.requireRefusal(newRevert(narrow), "--force")
+	f.publishRequest(newRevert(reapplied))
+	assert.EqualValues(t, 1, f.publishRequest(newRevert(narrow)).GetAddedCount())
+}

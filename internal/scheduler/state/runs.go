@@ -59,7 +59,7 @@ func (s *State) wasRequestedAfter(version *Version, earlier tombstone) bool {
 			return entry.version > earlier.version
 		}
 	}
-	return version.ID > earlier.version
+	return version.ID > earlier.version && s.getRepairedVersionID(version) > earlier.version
 }
 
 // mayCorrectRebuiltChunk reports whether version followed a current chunk of its range, or a deletion of its keys,

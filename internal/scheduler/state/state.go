@@ -37,7 +37,11 @@ type State struct {
 	restoring bool
 
 	isRestoreForced, areRevocationsUnknown, arePublishersPaused bool
-	epochChanges                                                []*pb.EpochChange
+	// restoreStart and restoreEnd mirror pb.CheckpointHeader, and are never modified.
+	restoreStart, restoreEnd *pb.HistoryPosition
+	// lastUndatedChange is the last change below command version 3.
+	lastUndatedChange uint64
+	epochChanges      []*pb.EpochChange
 
 	// lostNumber is described in lost_commits.go.
 	lostNumber uint64

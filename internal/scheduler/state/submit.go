@@ -130,8 +130,8 @@ type acceptFunc func(change *Change, receipts []receipt) (*pb.Change, error)
 
 // processRequest returns a refusal that is not nil, unless an idempotency key determines the answer.
 func (s *State) processRequest(request *pb.ChangeRequest, refusal error, accept acceptFunc) (*pb.Change, error) {
-	if length := max(len(request.GetIdempotencyKey()), len(request.GetImportKey())); length > maxIdempotencyKeyLength {
-		return nil, Errorf(Invalid, "the idempotency key has %d bytes, expected at most %d", length, maxIdempotencyKeyLength)
+	if err := CheckIdempotencyKeyLength(max(len(request.GetIdempotencyKey()), len(request.GetImportKey()))); err != nil {
+		return nil, err
 	}
 	var receipts []receipt
 	if key := request.GetImportKey(); key != "" {
@@ -162,6 +162,14 @@ func (s *State) processRequest(request *pb.ChangeRequest, refusal error, accept 
 		}
 	}
 	return accept(change, receipts)
+}
+
+// CheckIdempotencyKeyLength takes a length in bytes.
+func CheckIdempotencyKeyLength(length int) error {
+	if length > maxIdempotencyKeyLength {
+		return Errorf(Invalid, "the idempotency key has %d bytes, expected at most %d", length, maxIdempotencyKeyLength)
+	}
+	return nil
 }
 
 func newKeyReuseError(key string, earlier receipt) error {
@@ -196,13 +204,19 @@ func (s *State) acceptChange(change *Change, receipts []receipt, recordsDeletion
 	}
 	s.adoptPendingFormat(change)
 	for _, version := range change.Removes {
-		s.leaveHead(version)
+		if change.pendingSuccessor == nil {
+			s.leaveHead(version)
+		}
 	}
 	for _, version := range change.Adds {
 		s.lastVersion++
 		version.ID = s.lastVersion
 		s.versions.Set(version.ID, version)
-		s.enterHead(version)
+		if change.pendingSuccessor == nil {
+			s.enterHead(version)
+		} else {
+			s.former.Set(version)
+		}
 		s.requireObjectCheck(version)
 		s.addUploadReferences(version, +1)
 	}
@@ -220,9 +234,7 @@ func (s *State) acceptChange(change *Change, receipts []receipt, recordsDeletion
 	if len(change.Adds) == 0 && len(change.Removes) == 0 && len(change.dependencies) == 0 {
 		s.endChange(change, &pb.Change{State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: s.number})
 	} else if s.restoring {
-		// See resolveRepairDuringRestore.
-		s.transaction.numbered = true
-		s.publishChange(change)
+		s.publishRepair(change)
 	}
 	return s.GetChange(change.ID)
 }

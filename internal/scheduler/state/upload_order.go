@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -52,10 +53,13 @@ func (s *State) withdrawBeginnings(request *pb.ChangeRequest, beginnings []tombs
 
 // recordBeginning returns the new tombstones.
 func (s *State) recordBeginning(key contentKey, dataset *Dataset, adds []*Version, replace []*pb.KeyRange, position *pb.HistoryPosition) (added []tombstone) {
-	beginning := HistoryPosition{s.lastChange, s.lastVersion, s.getNextUploadSequence()}.LimitTo(position)
-	entries := []tombstone{{key: key, change: beginning.Change, version: beginning.Version, sequence: beginning.Sequence}}
+	beginning := s.skipRepeatedChanges(s.getCommandPosition().LimitTo(position))
+	entries := []tombstone{beginning.toTombstone(key)}
 	if len(replace) > 0 {
-		entries = append(entries, tombstone{key: getReplacementKey(dataset, adds, replace), version: beginning.Version, sequence: beginning.Change + 1})
+		firstRun := tombstone{key: getReplacementKey(dataset, adds, replace), version: beginning.Version, sequence: beginning.Change + 1}
+		if _, found := s.history.tombstones.Get(firstRun); !found {
+			entries = append(entries, firstRun, beginning.toTombstone(getReplacementBeginningKey(dataset, firstRun.key)))
+		}
 	}
 	for _, entry := range entries {
 		if _, found := s.history.tombstones.Get(entry); !found {
@@ -76,7 +80,7 @@ func (s *State) recordImportBeginning(change *Change) {
 		return
 	}
 	key := getImportKey(change.Dataset, change.request.GetImportHash())
-	beginning := s.addFirstTombstone(tombstone{key: key, change: s.lastChange, version: s.lastVersion, sequence: s.getNextUploadSequence()})
+	beginning := s.addFirstTombstone(s.getCommandPosition().toTombstone(key))
 	for _, version := range change.Adds {
 		beginning.key = version.getUploadKey()
 		s.addFirstTombstone(beginning)
@@ -92,16 +96,56 @@ func (s *State) addFirstTombstone(entry tombstone) tombstone {
 	return entry
 }
 
-// getNextUploadSequence follows every upload that has begun.
-func (s *State) getNextUploadSequence() uint64 {
-	return s.GetHistoryPosition().Sequence + maxDelayMilliseconds
+// getCommandPosition follows every upload that has begun.
+func (s *State) getCommandPosition() HistoryPosition {
+	position := s.GetHistoryPosition()
+	position.Sequence += maxDelayMilliseconds
+	if milliseconds := s.transaction.unixMilliseconds; milliseconds != 0 {
+		position.UnixMicroseconds = time.UnixMilli(milliseconds + 1).UnixMicro()
+	}
+	return position
+}
+
+func (p HistoryPosition) toTombstone(key contentKey) tombstone {
+	return tombstone{key: key, change: p.Change, version: p.Version, sequence: p.Sequence, unixMicroseconds: p.UnixMicroseconds}
+}
+
+// beganBefore compares beginnings. Wall clocks decide only if one precedes the timeline of its scheduler, and so has no sequence.
+func (t tombstone) beganBefore(other tombstone) bool {
+	if t.sequence != 0 && other.sequence != 0 {
+		return t.sequence < other.sequence
+	}
+	return t.change <= other.change && t.unixMicroseconds != 0 && t.unixMicroseconds < other.unixMicroseconds
+}
+
+func getReplacementBeginningKey(dataset *Dataset, replacementKey contentKey) contentKey {
+	return hashContents("replacement beginning", dataset, replacementKey[:])
+}
+
+func getDeletionBeginningKey(dataset *Dataset, changeID uint64) contentKey {
+	return hashContents("deletion beginning", dataset, binary.BigEndian.AppendUint64(nil, changeID))
+}
+
+// findReplacementBeginning finds none for a deliberate request, or one that has made a change before. Those are dated by their commit.
+func (s *State) findReplacementBeginning(change *Change) (tombstone, bool) {
+	if earlier, found := s.findEarlierReplacement(change); !found || earlier.change != 0 || isDeliberate(change.request) {
+		return tombstone{}, false
+	}
+	return s.history.tombstones.Get(tombstone{key: getReplacementBeginningKey(change.Dataset, *change.replacementKey)})
+}
+
+func (s *State) isEarlierDeletion(dataset *Dataset, changeID uint64, beginning tombstone) bool {
+	entry, _ := s.history.deletions.Get(changeID)
+	other, found := s.history.tombstones.Get(tombstone{key: getDeletionBeginningKey(dataset, changeID)})
+	return found && other.beganBefore(beginning) || s.repeatsEarlierDeletion(entry, beginning.change)
 }
 
 // renewUploadBeginnings orders the additions of a deliberate change after every upload that has begun.
 func (s *State) renewUploadBeginnings(adds []*Version) {
 	for _, version := range adds {
 		if entry, found := s.history.tombstones.Get(tombstone{key: version.getUploadKey()}); found {
-			entry.sequence = s.getNextUploadSequence()
+			position := s.getCommandPosition()
+			entry.sequence, entry.unixMicroseconds = position.Sequence, position.UnixMicroseconds
 			s.history.tombstones.Set(entry)
 		}
 	}
@@ -121,7 +165,7 @@ func (s *State) explainChangeSince(version *Version, action string, key contentK
 		}
 	}
 	for _, changeID := range dataset.deletedRanges.findChanges(version.getKeys(), beginning.change) {
-		if entry, _ := s.history.deletions.Get(changeID); s.isInEffect(dataset, changeID) && !s.repeatsEarlierDeletion(entry, beginning.change) {
+		if s.isInEffect(dataset, changeID) && !s.isEarlierDeletion(dataset, changeID, beginning) {
 			return fmt.Sprintf("chunk %d:%d is outdated: change %d deleted keys of its range after its first %s began", version.Start, version.End, changeID, action)
 		}
 	}
@@ -133,7 +177,7 @@ func (s *State) explainChangeSince(version *Version, action string, key contentK
 func (s *State) isFromEarlierUpload(version *Version, beginning tombstone) bool {
 	other, found := s.history.tombstones.Get(tombstone{key: version.getUploadKey()})
 	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
-	return found && other.sequence < beginning.sequence && !wasSubmitted
+	return found && other.beganBefore(beginning) && !wasSubmitted
 }
 
 // repeatsEarlierDeletion reports whether entry retries a change with an ID of at most changeID.

@@ -1378,8 +1378,10 @@ type SubmitChangesRequest struct {
 	ImportHash uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
 	// With import_hash: as in CreateUploadRequest. A refusal records it only if it is the cause.
 	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Sets ChangeRequest.import_key, as allow_shrink does.
+	ImportKey     string `protobuf:"bytes,8,opt,name=import_key,json=importKey,proto3" json:"import_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitChangesRequest) Reset() {
@@ -1459,6 +1461,13 @@ func (x *SubmitChangesRequest) GetElapsedMicroseconds() int64 {
 		return x.ElapsedMicroseconds
 	}
 	return 0
+}
+
+func (x *SubmitChangesRequest) GetImportKey() string {
+	if x != nil {
+		return x.ImportKey
+	}
+	return ""
 }
 
 type SubmitChangesResponse struct {
@@ -4513,7 +4522,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"importHash\x121\n" +
 	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\"E\n" +
 	"\x14SubmitChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x96\x02\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xb5\x02\n" +
 	"\x14SubmitChangesRequest\x126\n" +
 	"\achanges\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\achanges\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
@@ -4523,7 +4532,9 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12\x1f\n" +
 	"\vimport_hash\x18\x06 \x01(\x06R\n" +
 	"importHash\x121\n" +
-	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\"N\n" +
+	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\x12\x1d\n" +
+	"\n" +
+	"import_key\x18\b \x01(\tR\timportKey\"N\n" +
 	"\x15SubmitChangesResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.chunksched.v1.SubmitResultR\aresults\"S\n" +
 	"\fSubmitResult\x12-\n" +

@@ -343,8 +343,14 @@ type CheckpointHeader struct {
 	EpochChanges       []*EpochChange `protobuf:"bytes,62,rep,name=epoch_changes,json=epochChanges,proto3" json:"epoch_changes,omitempty"`
 	// A restore has ended, and deletions have not been resumed since.
 	PublishersPaused bool `protobuf:"varint,63,opt,name=publishers_paused,json=publishersPaused,proto3" json:"publishers_paused,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last change of the restored backup, and a time after the publication of every discarded change.
+	RestoreStart *HistoryPosition `protobuf:"bytes,70,opt,name=restore_start,json=restoreStart,proto3" json:"restore_start,omitempty"`
+	// The position at which publishers were admitted after that restore.
+	RestoreEnd *HistoryPosition `protobuf:"bytes,71,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
+	// The last change below command version 3, whose beginning was not recorded.
+	LastUndatedChange uint64 `protobuf:"varint,72,opt,name=last_undated_change,json=lastUndatedChange,proto3" json:"last_undated_change,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -578,6 +584,27 @@ func (x *CheckpointHeader) GetPublishersPaused() bool {
 		return x.PublishersPaused
 	}
 	return false
+}
+
+func (x *CheckpointHeader) GetRestoreStart() *HistoryPosition {
+	if x != nil {
+		return x.RestoreStart
+	}
+	return nil
+}
+
+func (x *CheckpointHeader) GetRestoreEnd() *HistoryPosition {
+	if x != nil {
+		return x.RestoreEnd
+	}
+	return nil
+}
+
+func (x *CheckpointHeader) GetLastUndatedChange() uint64 {
+	if x != nil {
+		return x.LastUndatedChange
+	}
+	return 0
 }
 
 // EpochChange states that the numbers between its two belong to discarded histories.
@@ -1297,9 +1324,11 @@ type TombstoneRecord struct {
 	Change  uint64                 `protobuf:"varint,2,opt,name=change,proto3" json:"change,omitempty"`
 	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Orders the beginnings of uploads.
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// As in HistoryPosition.
+	UnixMicroseconds int64 `protobuf:"varint,5,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TombstoneRecord) Reset() {
@@ -1356,6 +1385,13 @@ func (x *TombstoneRecord) GetVersion() uint64 {
 func (x *TombstoneRecord) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *TombstoneRecord) GetUnixMicroseconds() int64 {
+	if x != nil {
+		return x.UnixMicroseconds
 	}
 	return 0
 }
@@ -1786,8 +1822,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0echange_details\x18\f \x01(\fH\x00R\rchangeDetails\x125\n" +
 	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06upload\x12K\n" +
 	"\fcall_receipt\x18\x0f \x01(\v2 .chunksched.v1.CallReceiptRecordB\x04\x88\xb5\x18\x03H\x00R\vcallReceiptB\b\n" +
-	"\x06record\"\x84\n" +
-	"\n" +
+	"\x06record\"\xcc\v\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1823,7 +1858,11 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0erestore_forced\x18< \x01(\bB\x04\x88\xb5\x18\x03R\rrestoreForced\x125\n" +
 	"\x13revocations_unknown\x18= \x01(\bB\x04\x88\xb5\x18\x03R\x12revocationsUnknown\x12E\n" +
 	"\repoch_changes\x18> \x03(\v2\x1a.chunksched.v1.EpochChangeB\x04\x88\xb5\x18\x03R\fepochChanges\x121\n" +
-	"\x11publishers_paused\x18? \x01(\bB\x04\x88\xb5\x18\x03R\x10publishersPaused\"q\n" +
+	"\x11publishers_paused\x18? \x01(\bB\x04\x88\xb5\x18\x03R\x10publishersPaused\x12I\n" +
+	"\rrestore_start\x18F \x01(\v2\x1e.chunksched.v1.HistoryPositionB\x04\x88\xb5\x18\x03R\frestoreStart\x12E\n" +
+	"\vrestore_end\x18G \x01(\v2\x1e.chunksched.v1.HistoryPositionB\x04\x88\xb5\x18\x03R\n" +
+	"restoreEnd\x124\n" +
+	"\x13last_undated_change\x18H \x01(\x04B\x04\x88\xb5\x18\x03R\x11lastUndatedChange\"q\n" +
 	"\vEpochChange\x12'\n" +
 	"\x0fprevious_number\x18\x01 \x01(\x04R\x0epreviousNumber\x12!\n" +
 	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x16\n" +
@@ -1896,12 +1935,13 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x10requested_ranges\x18\x11 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\x0frequestedRanges\x12D\n" +
 	"\x0ealtered_ranges\x18\x12 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\ralteredRanges\x12&\n" +
 	"\vconditional\x18\x13 \x01(\bB\x04\x88\xb5\x18\x03R\vconditional\x12<\n" +
-	"\x17first_protected_version\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\x15firstProtectedVersion\"w\n" +
+	"\x17first_protected_version\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\x15firstProtectedVersion\"\xaa\x01\n" +
 	"\x0fTombstoneRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12 \n" +
-	"\bsequence\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\bsequence\"\xd8\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\bsequence\x121\n" +
+	"\x11unix_microseconds\x18\x05 \x01(\x03B\x04\x88\xb5\x18\x03R\x10unixMicroseconds\"\xd8\x01\n" +
 	"\x0eDeletionRecord\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\x04R\x06change\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12/\n" +
@@ -1965,17 +2005,18 @@ var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*StageChunks)(nil),         // 16: chunksched.v1.StageChunks
 	(*Settings)(nil),            // 17: chunksched.v1.Settings
 	(*Dataset)(nil),             // 18: chunksched.v1.Dataset
-	(*Registration)(nil),        // 19: chunksched.v1.Registration
-	(*WorkerStatus)(nil),        // 20: chunksched.v1.WorkerStatus
-	(ChunkFormat)(0),            // 21: chunksched.v1.ChunkFormat
-	(*Patch)(nil),               // 22: chunksched.v1.Patch
-	(ObjectState)(0),            // 23: chunksched.v1.ObjectState
-	(ReplicaState)(0),           // 24: chunksched.v1.ReplicaState
-	(Reason)(0),                 // 25: chunksched.v1.Reason
-	(ChangePriority)(0),         // 26: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),            // 27: chunksched.v1.KeyRange
-	(*Call)(nil),                // 28: chunksched.v1.Call
-	(*CallOutcome)(nil),         // 29: chunksched.v1.CallOutcome
+	(*HistoryPosition)(nil),     // 19: chunksched.v1.HistoryPosition
+	(*Registration)(nil),        // 20: chunksched.v1.Registration
+	(*WorkerStatus)(nil),        // 21: chunksched.v1.WorkerStatus
+	(ChunkFormat)(0),            // 22: chunksched.v1.ChunkFormat
+	(*Patch)(nil),               // 23: chunksched.v1.Patch
+	(ObjectState)(0),            // 24: chunksched.v1.ObjectState
+	(ReplicaState)(0),           // 25: chunksched.v1.ReplicaState
+	(Reason)(0),                 // 26: chunksched.v1.Reason
+	(ChangePriority)(0),         // 27: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),            // 28: chunksched.v1.KeyRange
+	(*Call)(nil),                // 29: chunksched.v1.Call
+	(*CallOutcome)(nil),         // 30: chunksched.v1.CallOutcome
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	1,  // 0: chunksched.v1.CheckpointRecord.header:type_name -> chunksched.v1.CheckpointHeader
@@ -1994,31 +2035,33 @@ var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	18, // 13: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
 	3,  // 14: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
 	2,  // 15: chunksched.v1.CheckpointHeader.epoch_changes:type_name -> chunksched.v1.EpochChange
-	19, // 16: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	20, // 17: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	21, // 18: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
-	6,  // 19: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	21, // 20: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	22, // 21: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
-	23, // 22: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
-	24, // 23: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	25, // 24: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	24, // 25: chunksched.v1.ReplicaRecord.former_state:type_name -> chunksched.v1.ReplicaState
-	26, // 26: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
-	5,  // 27: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
-	27, // 28: chunksched.v1.PendingChangeRecord.requested_ranges:type_name -> chunksched.v1.KeyRange
-	27, // 29: chunksched.v1.PendingChangeRecord.altered_ranges:type_name -> chunksched.v1.KeyRange
-	27, // 30: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
-	28, // 31: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
-	29, // 32: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
-	15, // 33: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
-	5,  // 34: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
-	5,  // 35: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	19, // 16: chunksched.v1.CheckpointHeader.restore_start:type_name -> chunksched.v1.HistoryPosition
+	19, // 17: chunksched.v1.CheckpointHeader.restore_end:type_name -> chunksched.v1.HistoryPosition
+	20, // 18: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	21, // 19: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	22, // 20: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
+	6,  // 21: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	22, // 22: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	23, // 23: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
+	24, // 24: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
+	25, // 25: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	26, // 26: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	25, // 27: chunksched.v1.ReplicaRecord.former_state:type_name -> chunksched.v1.ReplicaState
+	27, // 28: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
+	5,  // 29: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
+	28, // 30: chunksched.v1.PendingChangeRecord.requested_ranges:type_name -> chunksched.v1.KeyRange
+	28, // 31: chunksched.v1.PendingChangeRecord.altered_ranges:type_name -> chunksched.v1.KeyRange
+	28, // 32: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
+	29, // 33: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
+	30, // 34: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
+	15, // 35: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
+	5,  // 36: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
+	5,  // 37: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }

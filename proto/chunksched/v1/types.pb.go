@@ -1473,11 +1473,13 @@ func (x *Change) GetClusterId() string {
 type HistoryPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last IDs that had been issued.
-	Change        uint64 `protobuf:"varint,1,opt,name=change,proto3" json:"change,omitempty"`
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Change   uint64 `protobuf:"varint,1,opt,name=change,proto3" json:"change,omitempty"`
+	Version  uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// By a leader's wall clock. It orders two positions of which one has no sequence.
+	UnixMicroseconds int64 `protobuf:"varint,4,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HistoryPosition) Reset() {
@@ -1527,6 +1529,13 @@ func (x *HistoryPosition) GetVersion() uint64 {
 func (x *HistoryPosition) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *HistoryPosition) GetUnixMicroseconds() int64 {
+	if x != nil {
+		return x.UnixMicroseconds
 	}
 	return 0
 }
@@ -1670,11 +1679,12 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"readyCount\x12\x16\n" +
 	"\x06served\x18\x0e \x01(\bR\x06served\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x1e \x01(\tR\tclusterId\"_\n" +
+	"cluster_id\x18\x1e \x01(\tR\tclusterId\"\x8c\x01\n" +
 	"\x0fHistoryPosition\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\x04R\x06change\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence*{\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12+\n" +
+	"\x11unix_microseconds\x18\x04 \x01(\x03R\x10unixMicroseconds*{\n" +
 	"\vChunkFormat\x12\x1c\n" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
