@@ -2537,8 +2537,11 @@ type SnapshotDelta struct {
 	// Like checksum, for the fields of feature level 1. A scheduler of level 0 sends
 	// neither, so a snapshot that came from one fails this check and is replaced.
 	ExtendedChecksum *uint64 `protobuf:"fixed64,18,opt,name=extended_checksum,json=extendedChecksum,proto3,oneof" json:"extended_checksum,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Pairs of exclusive bounds of all the numbers in this epoch that only lost commits can
+	// have had. Set in a full snapshot, and when they change. No checksum covers them.
+	SkippedRanges []uint64 `protobuf:"varint,30,rep,packed,name=skipped_ranges,json=skippedRanges,proto3" json:"skipped_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotDelta) Reset() {
@@ -2688,6 +2691,13 @@ func (x *SnapshotDelta) GetExtendedChecksum() uint64 {
 		return *x.ExtendedChecksum
 	}
 	return 0
+}
+
+func (x *SnapshotDelta) GetSkippedRanges() []uint64 {
+	if x != nil {
+		return x.SkippedRanges
+	}
+	return nil
 }
 
 // ChunkColumns holds RoutingChunks of one dataset in fewer bytes. Each
@@ -3893,7 +3903,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x02 \x01(\rR\treadCount\"\xd4\x05\n" +
+	"read_count\x18\x02 \x01(\rR\treadCount\"\xfb\x05\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -3913,7 +3923,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\x12@\n" +
 	"\rchunk_columns\x18\x0f \x03(\v2\x1b.chunksched.v1.ChunkColumnsR\fchunkColumns\x12'\n" +
 	"\x0fproofs_required\x18\x10 \x01(\bR\x0eproofsRequired\x120\n" +
-	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01B\x14\n" +
+	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01\x12%\n" +
+	"\x0eskipped_ranges\x18\x1e \x03(\x04R\rskippedRangesB\x14\n" +
 	"\x12_extended_checksum\"\xa0\x03\n" +
 	"\fChunkColumns\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12/\n" +
