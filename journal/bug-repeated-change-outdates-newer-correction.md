@@ -11,3 +11,5 @@
 **Cost.** In the ambiguous case the publisher has to decide, with `--force`. Every change before `resume deletions` counts as a repetition, and a discarded change that no reporting gateway got counts as older than such a command.
 
 **Test.** `TestImportIsNeverSkippedForARepeatedChange`, `TestCorrectionThatFailedBeforeARestoreFollowsTheRepeatedChange`.
+
+**Open.** After the loss of all disks, the state cannot tell an administrator's new correction during the pause from a repetition, so the rerun replaces both. `TestPausedCommandKeepsAnAdministratorsLaterCorrection` is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -74,7 +75,7 @@ func TestImportIsNeverSkippedForARepeatedChange(t *testing.T) {
 			}
 			f.RunCycle(ending)
 			f.Put(f.NewChunk(0, 10, 1))
-			f.MustRun(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{"pause_deletions": "false"}}}})
+			f.admitPublishers()
 			if test.hasNewChange {
 				f.Put(f.NewChunk(0, 10, 1))
 			}
@@ -132,4 +133,18 @@ func TestImportIsNeverSkippedForAChangeBeforeTheUpgrade(t *testing.T) {
 	raiseCommandVersion(f.Fixture)
 	f.reloadCheckpoint()
 	assert.ErrorContains(t, f.submitRerun(newImportPart(1, f.NewChunk(0, 10, 1)), 1).Err, "is outdated")
+}
+
+func (f rerunFixture) admitPublishers() {
+	f.MustRun(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{"pause_deletions": "false"}}}})
+}
+
+func TestPausedCommandKeepsAnAdministratorsLaterCorrection(t *testing.T) {
+	testenv.ExpectFailure(t, "the rerun replaced the correction")
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	f.completeRestore(encodeBackup(t, f.State))
+	require.NoError(t, f.submitRerun(newAddition(f.NewChunk(0, 10, 1)), 2).Err)
+	f.admitPublishers()
+	assert.Error(t, f.submitRerun(newAddition(f.NewChunk(0, 10, 1)), 1).Err, "the rerun replaced the correction")
 }
