@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model) of backup and restore.
 
-**Symptom.** Found by reading: the command, sent in step 3, took effect after the restore, and so counted as step 5.
+**Symptom.** With workers of 673dc45, the command, sent in step 3, took effect after the restore, and so counted as step 5.
 
 **Cause.** Administrators' calls wait for the vote on revocations, which can end in the same cycle as the restore.
 
