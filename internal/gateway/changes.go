@@ -75,7 +75,7 @@ func serveChanges(e *exchange) error {
 	pinned := e.query.Snapshot()
 	earlierChunks, isRetained := pinned.ChunksAsOf(since.snapshot, dataset.Name, math.MinInt64, math.MaxInt64)
 	if !isRetained {
-		return newHistoryProblem("snapshot %d precedes the history, which starts at snapshot %d", since.snapshot, pinned.HistoryStart())
+		return newHistoryProblem("snapshot %d is not in the history, which starts at snapshot %d", since.snapshot, pinned.HistoryStart())
 	}
 	if e.parameters.Has(cursorParameter) && since.fingerprint != computeFingerprint(earlierChunks) {
 		return newHistoryProblem("the cursor does not describe dataset %q in snapshot %d of this cluster", dataset.Name, since.snapshot)

@@ -94,7 +94,7 @@ func (c *Cluster) Publish(delta *pb.SnapshotDelta) uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delta.Base = c.Snapshot().Number()
-	delta.Number = delta.Base + 1
+	delta.Number = max(delta.Number, delta.Base+1)
 	delta.ProofsRequired = delta.ProofsRequired || c.Snapshot().AreProofsRequired()
 	next, err := c.Snapshot().Advance(delta)
 	require.NoError(c.t, err)

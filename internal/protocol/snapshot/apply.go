@@ -75,7 +75,7 @@ func (s *Snapshot) checkSequence(delta *pb.SnapshotDelta) error {
 }
 
 func (s *Snapshot) isUnchangedBy(delta *pb.SnapshotDelta) bool {
-	entryCount := len(delta.Datasets) + len(delta.Workers) + len(delta.RemovedWorkers) + len(delta.Chunks) + len(delta.ExpiredVersions)
+	entryCount := len(delta.Datasets) + len(delta.Workers) + len(delta.RemovedWorkers) + len(delta.Chunks) + len(delta.ExpiredVersions) + len(delta.SkippedRanges)
 	if entryCount > 0 || delta.Full || delta.Settings != nil {
 		return false
 	}

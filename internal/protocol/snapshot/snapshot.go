@@ -155,6 +155,8 @@ type content struct {
 	versions       tree[versionLocation]
 	// replicaCounts has the number of chunks that name each worker, if not zero.
 	replicaCounts tree[int]
+	// skippedRanges is as in pb.SnapshotDelta.
+	skippedRanges []uint64
 }
 
 // versionLocation locates a version in its dataset's indexes. It is not a pointer,
@@ -218,6 +220,16 @@ func (s *Snapshot) LastChange() uint64 { return s.lastChange }
 func (s *Snapshot) Dataset(name string) *Dataset {
 	dataset, _ := s.datasets.Get(name)
 	return dataset
+}
+
+// IsSkippedNumber reports whether only a commit that the schedulers have lost can have had number.
+func (s *Snapshot) IsSkippedNumber(number uint64) bool {
+	for index := 1; index < len(s.skippedRanges); index += 2 {
+		if s.skippedRanges[index-1] < number && number < s.skippedRanges[index] {
+			return true
+		}
+	}
+	return false
 }
 
 // HasDatasets counts deleted datasets too.

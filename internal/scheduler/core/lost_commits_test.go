@@ -146,3 +146,17 @@ func TestWorkersLearnThatGatewaysGetNoSnapshotAfterALoss(t *testing.T) {
 	h.runFor(2 * time.Second)
 	assert.True(t, h.workers[0].lastAssignment.GetRestoring())
 }
+
+func TestSnapshotsListSkippedNumbersUntilARestore(t *testing.T) {
+	h := newHarness(t, 3)
+	kept := h.commitNumber()
+	h.apply(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{SkipUnixMilliseconds: restoreTime.UnixMilli()}}})
+	for range 2 {
+		h.commitNumber()
+		assert.False(t, h.machine.Snapshot().IsSkippedNumber(kept))
+		assert.True(t, h.machine.Snapshot().IsSkippedNumber(kept+1))
+		h.restartFromCheckpoint()
+	}
+	h.restoreOnEmptySchedulers()
+	assert.False(t, h.machine.Snapshot().IsSkippedNumber(kept+1))
+}

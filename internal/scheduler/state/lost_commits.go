@@ -58,6 +58,14 @@ func (s *State) listSkips() []*pb.EpochChange {
 	return nil
 }
 
+// encodeSkippedRanges returns the value of SnapshotDelta.skipped_ranges.
+func (s *State) encodeSkippedRanges() (bounds []uint64) {
+	for _, skip := range s.listSkips() {
+		bounds = append(bounds, skip.GetPreviousNumber(), skip.GetFirstNumber())
+	}
+	return bounds
+}
+
 // IsSkippedNumber reports whether only a lost commit can have had number.
 func (s *State) IsSkippedNumber(number uint64) bool {
 	return slices.ContainsFunc(s.listSkips(), func(skip *pb.EpochChange) bool {

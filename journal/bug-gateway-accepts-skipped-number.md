@@ -1,0 +1,15 @@
+# Gateways accepted the number of a lost commit
+
+**Found by** an independent tester (a model) of the consensus fixes, by reading.
+
+**Symptom.** After two old disks, and without a gateway that revealed the loss, the change feed omitted the lost changes' ranges. `min_snapshot` did not notice that its correction was gone.
+
+**Cause.** Only the schedulers knew which numbers they had skipped.
+
+**Fix.** Snapshots list the skipped ranges, and gateways refuse such numbers. Restarting the history at each skip was rejected: every power loss would make the feed's clients read everything again.
+
+**Cost.** A client that has seen a lost number gets one error, whose header has the new number.
+
+**Limit.** Gateways of earlier releases ignore the ranges. The first skipped number stays valid as `min_snapshot`: a client that waits for the next snapshot sends the same request after a power loss that lost nothing.
+
+**Tests.** `TestSkippedNumberIsRefusedAsSinceAndMinSnapshot`, `TestSnapshotsListSkippedNumbersUntilARestore`.
