@@ -144,8 +144,8 @@ func (c *Connection) AwaitHeader() error { return c.codec.AwaitHeader() }
 func (c *Connection) AwaitHeaderOrLoss() error {
 	// A long body that the worker is slow to read also counts as unacknowledged, so a repeat uses AwaitHeader.
 	if c.mayBeClosed {
-		setAcknowledgementTimeout(c.plain, acknowledgementTimeout)
-		defer setAcknowledgementTimeout(c.plain, 0)
+		clearTimeout := startAcknowledgementTimeout(c.plain)
+		defer clearTimeout()
 	}
 	return c.AwaitHeader()
 }

@@ -66,12 +66,29 @@ func TestUnacknowledgedRequestWithALongBodyIsLost(t *testing.T) {
 	checkRequestLoss(t, http.MethodPost, make([]byte, 1<<20))
 }
 
-func checkRequestLoss(t *testing.T, method string, body []byte) {
+func TestAcknowledgedRequestOutlastsLostKeepaliveProbes(t *testing.T) {
+	t.Parallel()
+	runExchange, _ := startExchangeServer(t, http.MethodPost, make([]byte, 1<<20))
+	for _, path := range []string{"/", "/outage"} {
+		_, err := runExchange(path)
+		require.NoError(t, err)
+	}
+}
+
+// startExchangeServer returns a function that sends one request on a pooled connection, and the server's end of that connection.
+func startExchangeServer(t *testing.T, method string, body []byte) (func(path string) (mayBeStale bool, err error), <-chan net.Conn) {
 	accepted := make(chan net.Conn, 1)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
-		if request.URL.Path == "/slow" {
+		switch request.URL.Path {
+		case "/slow":
 			time.Sleep(acknowledgementTimeout * 3 / 2)
+		case "/outage":
+			connection := <-accepted
+			time.Sleep(acknowledgementTimeout)
+			setFilter(t, connection, dropPacket)
+			time.Sleep(acknowledgementTimeout * 3 / 2)
+			setFilter(t, connection, acceptPacket)
 		}
 	}))
 	server.Config.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
@@ -79,15 +96,16 @@ func checkRequestLoss(t *testing.T, method string, body []byte) {
 		return ctx
 	}
 	server.StartTLS()
-	defer server.Close()
+	t.Cleanup(server.Close)
 	config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.ServerName = "127.0.0.1"
 	pool := NewPool(1, func(target Target) (*Connection, error) { return Dial(t.Context(), target.Address, config) })
-	defer pool.Close()
-	runExchange := func(path string) (mayBeStale bool, err error) {
+	t.Cleanup(pool.Close)
+	return func(path string) (mayBeStale bool, err error) {
 		connection, err := pool.Acquire(t.Context(), Target{"worker", server.Listener.Addr().String()}, 0)
 		require.NoError(t, err)
 		defer connection.Release()
+		require.NoError(t, connection.plain.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}))
 		require.NoError(t, connection.Send(&httpcodec.Request{Method: method, URI: path, Body: body}))
 		connection.SetDeadline(time.Now().Add(30 * time.Second))
 		if err = connection.AwaitHeaderOrLoss(); err == nil {
@@ -96,7 +114,11 @@ func checkRequestLoss(t *testing.T, method string, body []byte) {
 		// Release discards a connection whose writer has not reported yet.
 		require.Eventually(t, func() bool { return len(connection.bodySent) == cap(connection.bodySent) }, time.Minute, time.Millisecond)
 		return connection.MayBeStale(), err
-	}
+	}, accepted
+}
+
+func checkRequestLoss(t *testing.T, method string, body []byte) {
+	runExchange, accepted := startExchangeServer(t, method, body)
 	for _, path := range []string{"/", "/slow"} {
 		_, err := runExchange(path)
 		require.NoError(t, err)

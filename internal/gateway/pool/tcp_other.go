@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// setAcknowledgementTimeout has no effect without TCP_USER_TIMEOUT.
-func setAcknowledgementTimeout(*net.TCPConn, time.Duration) {}
+// startAcknowledgementTimeout has no effect without TCP_USER_TIMEOUT.
+func startAcknowledgementTimeout(*net.TCPConn) (clearTimeout func()) { return func() {} }
 
 // getRoundTrip returns an upper bound.
 func (c *Connection) getRoundTrip() time.Duration { return c.handshakeDuration }
