@@ -39,6 +39,8 @@ type engineStream struct {
 	backupDelay time.Duration
 	// window is nil between two windows.
 	window *backupWindow
+	// buffered is the result of bufferRemainder. It precedes unread.
+	buffered ringBuffer
 	// unread precedes the next bytes of primary.
 	unread []byte
 	// openedAt is zero after the first Read, and for a backup.
@@ -85,7 +87,7 @@ func (s *engineStream) closeStream() {
 }
 
 func (s *engineStream) releaseBuffer() {
-	s.unread = nil
+	s.buffered, s.unread = ringBuffer{}, nil
 	if s.reservedBytes > 0 {
 		s.primary.query.router.answerMemory.Release(s.reservedBytes)
 		s.reservedBytes = 0
@@ -108,7 +110,11 @@ func (s *engineStream) reopenLongAnswer() {
 	mayBeAborted := size > 0 && errors.Is(err, ErrEngineFailed)
 	if err == nil && size == len(data) {
 		data = s.bufferRemainder(data)
-		size, mayBeAborted = len(data), data == nil
+		if data != nil {
+			s.buffered = ringBuffer{data: data, size: len(data)}
+			return
+		}
+		mayBeAborted = true
 	}
 	if !mayBeAborted {
 		// The primary repeats err.
@@ -157,12 +163,28 @@ func (s *engineStream) Read(buffer []byte) (int, error) {
 	if hasWaited {
 		s.reopenLongAnswer()
 	}
+	byteCount, err := s.readReplicas(buffer)
+	if s.buffered.size == 0 {
+		return byteCount, err
+	}
+	if byteCount > 0 || err == nil {
+		// The buffer stays full until the answer ends: its worker would preempt a connection that is not read.
+		s.buffered.exchangeBytes(buffer[:byteCount])
+		return byteCount, nil
+	}
+	// The primary repeats err.
+	byteCount = s.buffered.dequeueBytes(buffer)
+	if s.buffered.size == 0 {
+		s.releaseBuffer()
+	}
+	return byteCount, nil
+}
+
+// readReplicas returns the bytes that follow s.buffered, from the primary or a backup.
+func (s *engineStream) readReplicas(buffer []byte) (int, error) {
 	if len(s.unread) > 0 {
 		byteCount := copy(buffer, s.unread)
 		s.unread = s.unread[byteCount:]
-		if len(s.unread) == 0 {
-			s.releaseBuffer()
-		}
 		return byteCount, nil
 	}
 	if s.primary.offset == 0 || s.primary.err != nil {
@@ -190,7 +212,7 @@ func (s *engineStream) Read(buffer []byte) (int, error) {
 		s.closeWindow()
 	}
 	if hasBackupWon {
-		return s.Read(buffer)
+		return s.readReplicas(buffer)
 	}
 	return byteCount, err
 }

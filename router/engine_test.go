@@ -3,6 +3,8 @@ package router_test
 import (
 	"bytes"
 	"context"
+	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -191,4 +193,53 @@ func TestSlowEngineAnswerIsComputedOnce(t *testing.T) {
 func TestEngineAnswerIsComputedOnceWithoutFreeBuffers(t *testing.T) {
 	testenv.ExpectFailure(t, "the answer was computed again")
 	requireOneEngineCall(t, 600_000, 0, true)
+}
+
+func TestBufferedEngineAnswerKeepsReadingItsWorker(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "10s", "repair_delay": "10m"}, router.Config{})
+	expected := make([]byte, 35<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	var requestCount atomic.Int64
+	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
+		fault := fakecluster.Fault{Alter: func([]byte) []byte { return expected }}
+		if requestCount.Add(1) == 1 {
+			// The second request shows that the router has read 1 MiB beyond its buffer.
+			fault.BreakAfter = 17 << 20
+		}
+		return fault
+	})
+	query, chunk := r.pinNewest()
+	reader, err := query.OpenEngine(t.Context(), chunk, 0, 1, router.EngineRequest{SkipAgreement: true})
+	require.NoError(t, err)
+	time.Sleep(workerapi.MinPreemptedStall / 2)
+	prefix := make([]byte, 2<<20)
+	_, err = io.ReadFull(reader, prefix)
+	assert.EqualValues(t, 2, requestCount.Load(), "the connection was not read while the buffer was forwarded")
+	remainder, err := readAll(reader, err)
+	require.NoError(t, err)
+	assert.True(t, bytes.Equal(expected, append(prefix, remainder...)))
+	assert.True(t, r.IsAnswerMemoryFree())
+}
+
+func TestBufferStaysReservedAfterABackupHasWon(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "500ms"}, router.Config{})
+	expected := bytes.Repeat([]byte("0123456789"), 100_000)
+	var requestCount atomic.Int64
+	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
+		fault := fakecluster.Fault{Alter: func([]byte) []byte { return expected }}
+		if requestCount.Add(1) == 1 {
+			fault.BreakAfter, fault.Stall = 700_000, true
+		}
+		return fault
+	})
+	query, chunk := r.pinNewest()
+	reader, err := query.OpenEngine(t.Context(), chunk, 0, 1, router.EngineRequest{SkipAgreement: true})
+	require.NoError(t, err)
+	time.Sleep(workerapi.MinPreemptedStall / 2)
+	_, err = io.ReadFull(reader, make([]byte, 1))
+	assert.False(t, r.IsAnswerMemoryFree(), "the buffer is held without a reservation")
+	remainder, err := readAll(reader, err)
+	require.NoError(t, err)
+	assert.True(t, bytes.Equal(expected[1:], remainder))
+	assert.True(t, r.IsAnswerMemoryFree())
 }
