@@ -57,12 +57,16 @@ type operatorRequest struct {
 	acceptedNumber int
 	// isRepeat means that the previous request had the same acceptedNumber.
 	isRepeat bool
+	// hasUsedRetry means that one such repeat was made without voterFailure.hasExtraRetry.
+	hasUsedRetry bool
 }
 
 type voterFailure struct {
 	operator string
 	err      error
 	failedAt time.Time
+	// hasExtraRetry means that another operator's long computation has failed since.
+	hasExtraRetry bool
 }
 
 // blockID identifies an answer up to and including one block.
@@ -152,8 +156,7 @@ func (s *agreementStream) acceptNextBlock() error {
 			case errors.Is(next.err, gatewaycore.ErrRestart) || errors.Is(next.err, ErrQueryTimeout):
 				return next.err
 			case next.err != nil:
-				s.removeVoter(next.operator)
-				s.failures = append(s.failures, voterFailure{operator: next.operator, err: next.err, failedAt: time.Now()})
+				s.recordVoterFailure(next, time.Since(startedAt))
 			case next.id.number <= s.accepted.id.number && !next.id.isLast:
 				// The voter has started late, or is slow.
 				next.proceed <- struct{}{}
@@ -170,6 +173,20 @@ func (s *agreementStream) acceptNextBlock() error {
 			}
 		}
 	}
+}
+
+// recordVoterFailure takes the elapsed wait for the current block. In a rolling restart, the earlier holders have
+// returned when the next one fails. Each operator grants extra retries once for each block, which bounds the requests.
+func (s *agreementStream) recordVoterFailure(failed vote, elapsed time.Duration) {
+	request := s.requests[failed.operator]
+	isFirstFailure := !request.isRepeat || s.accepted.id.number > request.acceptedNumber
+	if isFirstFailure && elapsed >= s.query.snapshot.Settings().SilenceTimeout() {
+		for index := range s.failures {
+			s.failures[index].hasExtraRetry = true
+		}
+	}
+	s.removeVoter(failed.operator)
+	s.failures = append(s.failures, voterFailure{operator: failed.operator, err: failed.err, failedAt: time.Now()})
 }
 
 // hasTimedOut reports whether to stop waiting for the voters that have no vote in unmatched.
@@ -242,7 +259,7 @@ func (s *agreementStream) newError(unmatched []vote) error {
 		ErrNoAgreement, s.chunk.Version, strings.Join(s.dissenters, ", "), strings.Join(failureDetails, "; "))
 }
 
-// canRetry allows an operator two requests for each accepted block. The second
+// canRetry allows an operator two requests for each accepted block, besides its extra retries. The second
 // is for a worker that has returned while the other engines were computing.
 func (s *agreementStream) canRetry(entry voterFailure) bool {
 	request := s.requests[entry.operator]
@@ -251,7 +268,9 @@ func (s *agreementStream) canRetry(entry voterFailure) bool {
 		return false
 	case s.accepted.id.number > request.acceptedNumber:
 		return true
-	case request.isRepeat || errors.Is(entry.err, ErrOverloaded) || time.Since(entry.failedAt) < s.query.snapshot.Settings().SilenceTimeout():
+	case errors.Is(entry.err, ErrOverloaded):
+		return false
+	case !entry.hasExtraRetry && (request.hasUsedRetry || time.Since(entry.failedAt) < s.query.snapshot.Settings().SilenceTimeout()):
 		return false
 	}
 	return slices.ContainsFunc(s.rankReplicas(), func(worker *Worker) bool {
@@ -261,17 +280,18 @@ func (s *agreementStream) canRetry(entry voterFailure) bool {
 
 // startVoter returns false if no operator is left to ask.
 func (s *agreementStream) startVoter() bool {
-	target := s.target
+	target, isExtraRetry := s.target, false
 	if operators := s.listUnaskedOperators(); len(operators) > 0 {
 		target.operator = operators[0]
 	} else if index := slices.IndexFunc(s.failures, s.canRetry); index >= 0 {
-		target.operator = s.failures[index].operator
+		target.operator, isExtraRetry = s.failures[index].operator, s.failures[index].hasExtraRetry
 		s.failures = slices.Delete(s.failures, index, index+1)
 	} else {
 		return false
 	}
 	previous, wasAsked := s.requests[target.operator]
-	s.requests[target.operator] = operatorRequest{acceptedNumber: s.accepted.id.number, isRepeat: wasAsked && previous.acceptedNumber == s.accepted.id.number}
+	isRepeat := wasAsked && previous.acceptedNumber == s.accepted.id.number
+	s.requests[target.operator] = operatorRequest{acceptedNumber: s.accepted.id.number, isRepeat: isRepeat, hasUsedRetry: isRepeat && (previous.hasUsedRetry || !isExtraRetry)}
 	s.votingOperators = append(s.votingOperators, target.operator)
 	s.voters.Go(func() { s.runVoter(target) })
 	return true

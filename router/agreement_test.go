@@ -149,3 +149,27 @@ func TestRetriedOperatorDoesNotAgreeWithItself(t *testing.T) {
 		assert.LessOrEqual(t, worker.ReadCount.Load(), int64(2))
 	}
 }
+
+func TestAgreementOutlastsARollingRestartOfEngines(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "200ms"}, router.Config{})
+	outage := fakecluster.Fault{Status: http.StatusBadGateway}
+	lateFailure := fakecluster.Fault{Delay: 6 * r.cluster.Snapshot().Settings().SilenceTimeout(), Status: http.StatusBadGateway}
+	r.setFaultSequences([]fakecluster.Fault{outage, outage}, []fakecluster.Fault{lateFailure, outage, outage})
+	_, err := r.runEngine(true)
+	require.NoError(t, err)
+}
+
+func TestRequestsAreBoundedIfEveryEngineFailsLate(t *testing.T) {
+	for name, requireAgreement := range map[string]bool{"agreement": true, "one engine": false} {
+		t.Run(name, func(t *testing.T) {
+			r := startRouter(t, map[string]string{"heartbeat_interval": "200ms"}, router.Config{})
+			lateFailure := fakecluster.Fault{Delay: 2 * r.cluster.Snapshot().Settings().SilenceTimeout(), Status: http.StatusBadGateway}
+			r.setWorkerFaults(lateFailure, lateFailure, lateFailure)
+			_, err := r.runEngine(requireAgreement)
+			require.ErrorIs(t, err, router.ErrEngineFailed)
+			for _, worker := range r.cluster.Workers {
+				assert.LessOrEqual(t, worker.ReadCount.Load(), int64(4))
+			}
+		})
+	}
+}

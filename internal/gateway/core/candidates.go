@@ -34,6 +34,8 @@ type candidate struct {
 	throughput float64
 	// stalledTime is the duration of its transfers since the last one that made progress.
 	stalledTime time.Duration
+	// computeTime is the duration of its longest engine attempt that failed before an answer.
+	computeTime time.Duration
 	state       candidateState
 	// failure is the outcome of the last failed attempt.
 	failure Outcome

@@ -208,6 +208,9 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 			return true
 		}
 		r.discountPause(now)
+		if r.request.Engine {
+			r.recordFailedComputation(entry, now-entry.startedAt)
+		}
 		r.recordFailure(entry, outcome, 0, now)
 		if !r.request.Engine && (outcome == Overloaded || outcome == Broken) && !r.selector.hasRecentCompletion(entry.worker.ID, now) {
 			// Only the leader can tell an overloaded worker from one that never serves.
@@ -217,6 +220,22 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 		break
 	}
 	return false
+}
+
+// recordFailedComputation restarts the retries at each candidate's first long attempt that fails:
+// in a rolling restart, the holders that failed earlier have returned meanwhile.
+func (r *Read) recordFailedComputation(failed *candidate, elapsed time.Duration) {
+	retryPeriod := retryHeartbeats * r.selector.getHeartbeatInterval()
+	if elapsed >= retryPeriod && failed.computeTime < retryPeriod {
+		r.restartRetryPeriod()
+		for index := range r.candidates {
+			// An engine that has computed about as long has probably failed on the query itself.
+			if entry := &r.candidates[index]; entry.computeTime+retryPeriod <= elapsed {
+				entry.expireExclusion()
+			}
+		}
+	}
+	failed.computeTime = max(failed.computeTime, elapsed)
 }
 
 func (r *Read) acceptWinner(index int, now time.Duration) {
