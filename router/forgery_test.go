@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -213,4 +214,13 @@ func TestOverloadOfUpgradedHoldersAdmitsNoUnprovenAnswer(t *testing.T) {
 	_, err := r.readAnswer(true)
 	require.ErrorIs(t, err, router.ErrOverloaded)
 	assert.Zero(t, r.cluster.Workers[0].ReadCount.Load())
+}
+
+func TestOldWorkerAddsCapacityToOverloadedUpgradedOnes(t *testing.T) {
+	testenv.ExpectFailure(t, "the read fails beside an idle holder")
+	r := startRouterOf(t, fakecluster.NewUpgrading(t, nil), router.Config{})
+	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.FeatureLevel = min(worker.Id-1, 1) })
+	r.setWorkerFaults(fakecluster.Fault{}, fakecluster.Fault{Status: 429}, fakecluster.Fault{Status: 429})
+	_, err := r.readAnswer(true)
+	require.NoError(t, err, "the read fails beside an idle holder")
 }
