@@ -68,19 +68,16 @@ func (s *server) auditWorker(audit schedulercore.Audit) schedulercore.AuditResul
 	defer cancel()
 	client := s.newWorkerClient(audit.Name, audit.Address)
 	defer client.transport.CloseIdleConnections()
-	result := client.auditCopies(ctx, audit.Copies, func() error { return s.probeWorker(audit.Name, audit.Address) })
-	if audit.MayBeOverloaded && errors.Is(result.Err, errOverloadedRead) {
-		result.Outcome = schedulercore.AuditInconclusive
-	}
-	return result
+	return client.auditCopies(ctx, audit, func() error { return s.probeWorker(audit.Name, audit.Address) })
 }
 
 // auditCopies blames the worker for an unanswered read only if probe succeeds afterwards,
 // which excludes a pause or a partition.
-func (c workerClient) auditCopies(ctx context.Context, copies []schedulercore.StoredChunk, probe func() error) schedulercore.AuditResult {
-	for index, chunk := range copies {
+func (c workerClient) auditCopies(ctx context.Context, audit schedulercore.Audit, probe func() error) schedulercore.AuditResult {
+	for index, chunk := range audit.Copies {
 		err := c.auditCopy(ctx, chunk)
-		if index == 0 && errors.Is(err, errOverloadedRead) {
+		// With MayBeOverloaded, retries would consume the query capacity that gateways need.
+		if index == 0 && !audit.MayBeOverloaded && errors.Is(err, errOverloadedRead) {
 			err = c.repeatOverloadedAudit(ctx, chunk)
 		}
 		isIgnored := errors.Is(err, errUnansweredRead) && probe() == nil

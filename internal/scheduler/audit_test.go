@@ -52,7 +52,7 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 	} {
 		var requestCount atomic.Int64
 		address := pkitest.Serve(t, authority.Issue(pki.RoleWorker, "worker").ServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if name == "mostly overloaded" && requestCount.Add(1) < 100 {
+			if requestCount.Add(1) < 100 && name == "mostly overloaded" {
 				writer.WriteHeader(workerapi.StatusOverloaded)
 				return
 			}
@@ -70,6 +70,9 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 			t.Parallel()
 			result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []schedulercore.StoredChunk{chunk}, MayBeOverloaded: name == "busy old release"})
 			assert.Equal(t, worker.expected, result.Outcome, "%v", result.Err)
+			if name == "busy old release" {
+				assert.EqualValues(t, 1, requestCount.Load(), "retries consume the worker's query capacity")
+			}
 		})
 	}
 }
@@ -85,7 +88,7 @@ func TestUnansweredReadFailsAnAuditOnlyIfTheWorkerPassesAProbe(t *testing.T) {
 	client.responseTimeout = 100 * time.Millisecond
 	defer client.transport.CloseIdleConnections()
 	for expected, probeError := range map[schedulercore.AuditOutcome]error{schedulercore.AuditFailed: nil, schedulercore.AuditInconclusive: assert.AnError} {
-		result := client.auditCopies(t.Context(), []schedulercore.StoredChunk{chunk}, func() error { return probeError })
+		result := client.auditCopies(t.Context(), schedulercore.Audit{Copies: []schedulercore.StoredChunk{chunk}}, func() error { return probeError })
 		assert.Equal(t, expected, result.Outcome)
 		assert.ErrorIs(t, result.Err, errUnansweredRead)
 	}
