@@ -114,6 +114,14 @@ def main() -> None:
     check_examples("letter-case", "present", "letter case")
     publish_values("duplicate-name", texts, texts, first_column="value")
     check_examples("duplicate-name", None, "the same name")
+    for dataset, first_column, fields, expected_value, expected_error in (
+        ("nested-case", "key", {"v": 7, "V": 8}, '"V":', "the same name"),
+        ("masked-case", "Value", {"value_1": 7}, '"value":', "the same name"),
+        ("distinct-parents", "v", {"a": {"v": 7}, "V": {"v": 8}}, '"V":', None),
+    ):
+        values = pa.array([fields])
+        publish_values(dataset, values, values, first_column=first_column)
+        check_examples(dataset, expected_value, expected_error)
     publish_values(
         "durations", pa.array([1], pa.duration("s")), pa.array([1], pa.duration("ms"))
     )

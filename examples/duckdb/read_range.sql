@@ -46,13 +46,25 @@ SET VARIABLE schema_check = (
     )
 );
 
+-- parquet_schema lists the fields in preorder. pending_count is the size of the traversal's
+-- stack, so a field's parent is the last earlier one whose pending_count is not higher.
 SET VARIABLE name_check = (
-    SELECT error('two columns have the same name, ignoring letter case: DuckDB renames one to ' || column_name)
-    FROM (
-        SELECT column_name FROM (DESCRIBE FROM read_parquet(getvariable('chunk_urls')[1]))
-        EXCEPT
-        SELECT name FROM parquet_schema(getvariable('chunk_urls')[1])
+    WITH fields AS (
+        SELECT
+            column_id, name, coalesce(num_children, 0) - 1 AS delta,
+            sum(delta) OVER (ORDER BY column_id) - delta AS pending_count
+        FROM parquet_schema(getvariable('chunk_urls')[1])
     )
+    SELECT error('two columns have the same name, ignoring letter case: ' || max(name))
+    FROM (
+        SELECT child.name, max(parent.column_id) AS parent_id
+        FROM fields AS child
+        JOIN fields AS parent ON parent.column_id < child.column_id AND parent.pending_count <= child.pending_count
+        GROUP BY child.column_id, child.name
+    )
+    -- DuckDB ignores the case of ASCII letters only.
+    GROUP BY parent_id, translate(name, 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz')
+    HAVING count(*) > 1
 );
 
 -- The first and the last chunk can reach beyond the range. A comparison with a
