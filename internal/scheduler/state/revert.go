@@ -84,10 +84,10 @@ func (s *State) resolveRevert(dataset *Dataset, request *pb.ChangeRequest) (*Cha
 		version.Format = cmp.Or(record.GetResolvedFormat(), version.Format)
 		if record.GetObjectState() != ObjectVerified {
 			version.Object = ObjectUnchecked
-			if s.HasVersion3() {
-				// The root may come from votes. The check of the object supplies it again.
-				clear(version.Root[:])
-			}
+		}
+		if s.HasVersion3() && (record.GetObjectState() != ObjectVerified || id <= s.lastUndatedChange) {
+			// The root may come from votes, which command version 2 did not record. The leader computes it again.
+			clear(version.Root[:])
 		}
 	}
 	return change, nil

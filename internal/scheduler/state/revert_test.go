@@ -188,6 +188,23 @@ func TestRevertRestoresOnlyAVerifiedRoot(t *testing.T) {
 	}
 }
 
+func TestRevertRestoresNoRootRecordedBeforeTheUpgrade(t *testing.T) {
+	f := rerunFixture{Fixture: statetest.NewAtVersion(t, 2, nil)}
+	workers := f.AddWorkers(3, 100)
+	var change *state.Change
+	for range 2 {
+		change = f.Put(f.NewChunk(0, 1, 1))
+		f.Start(change)
+		f.Place(change.Adds[0], workers...)
+		voteForRoot(f.Fixture, change.Adds[0])
+		require.True(t, f.TryPublish(change))
+	}
+	raiseCommandVersion(f.Fixture)
+	f.reloadCheckpoint()
+	restored := f.submitPending(&pb.ChangeRequest{RevertChange: change.ID}).Adds[0]
+	assert.False(t, restored.HasRoot())
+}
+
 func TestRevertKeepsAWiderDeletionThatWasAppliedAgain(t *testing.T) {
 	f := newRerunFixture(t)
 	f.publishRequest(newAddition(f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1)))
