@@ -12,6 +12,6 @@ Counting only the gateways that a worker has recently served was rejected: a pau
 
 **Cost.** While workers are disputed, a gateway starts up to eight further probes for each heartbeat, and one for each worker in a quarter of `repair_delay`.
 
-**Limits.** Gateways of earlier releases ignore the list until they are upgraded. If most workers admit only the schedulers, no gateway passes the test of its own network, and none is replaced: every node observes the same as when the gateways have lost their routes.
+**Limits.** Gateways of earlier releases ignore the list until they are upgraded. If most workers admit only the schedulers, no gateway passes the test of its own network, and none is replaced: every node observes the same as when the gateways have lost their routes (`TestStatusNamesAMajorityOfWorkersThatNoGatewayReaches`).
 
 **Tests.** `TestGatewaysAreAskedToProbeADisputedWorker`, `TestGatewayWithoutReadsReportsTheDisputedWorkersThatItCannotReach`, `TestProbesOfDisputedWorkersAreRateLimited`.

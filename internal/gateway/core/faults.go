@@ -46,6 +46,7 @@ func (s *Selector) recordRefusal(id uint32, version uint64, now time.Duration) {
 	})
 	if isFault {
 		s.recordFault(id, version, pb.WorkerFaultKind_WORKER_FAULT_KIND_REFUSAL, now)
+		s.RecordUnansweredRead(id, version)
 	}
 }
 

@@ -205,3 +205,23 @@ func TestWorkerThatIsAlwaysOverloadedIsReportedRepeatedly(t *testing.T) {
 	}
 	assert.GreaterOrEqual(t, len(sequences), 5, "reports in the second minute")
 }
+
+func TestWorkerThatLacksEveryCopyIsReportedAndNeverListedAsServing(t *testing.T) {
+	h := newServingHarness(buildFleet(t, 3, 1))
+	isReported := false
+	for range 4 * nodeprotocol.ServingReportHeartbeats {
+		for seed := range uint64(20) {
+			read := startRead(h.Selector(), h.Snapshot(), seed, h.now)
+			if read.listWorkerIDs()[0] == 1 {
+				read.finishLast(gatewaycore.Missing)
+			}
+			read.finishLast(gatewaycore.Succeeded)
+			read.Complete(h.now)
+		}
+		h.acknowledge(h.getLastReport().Sequence, 1)
+		h.advanceTime(heartbeatInterval)
+		require.NotContains(t, h.getLastReport().GetServingWorkers().GetWorkers(), uint32(1))
+		isReported = isReported || len(h.getLastReport().GetUnansweredReads()) > 0
+	}
+	assert.True(t, isReported)
+}

@@ -203,6 +203,10 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 		entry.state = candidateReady
 		r.selector.addPending(entry.worker.ID, -1)
 		r.selector.RecordOutcome(entry.worker.ID, outcome)
+		if r.request.Engine && outcome == Missing {
+			// A query that the engine fails or rejects has used the worker's capacity.
+			r.selector.recordServingWorker(entry.worker.ID)
+		}
 		if outcome == Succeeded {
 			r.acceptWinner(index, now)
 			return true

@@ -14,7 +14,7 @@ import (
 // RecordOutcome takes the outcome of an attempt, which may have been cancelled.
 func (s *Selector) RecordOutcome(id uint32, outcome Outcome) {
 	s.updateHealth(id, func(health workerHealth) workerHealth {
-		health.hasServed = health.hasServed || outcome == Succeeded || outcome == Missing || outcome == Rejected
+		health.hasServed = health.hasServed || outcome == Succeeded || outcome == Rejected
 		health.wasOverloaded = health.wasOverloaded || outcome == Overloaded
 		return health
 	})

@@ -122,8 +122,13 @@ func (l *leader) receiveGatewayFaults(gateway *gatewayTracker, report *pb.Gatewa
 	l.receiveServingWorkers(report, now)
 	for _, fault := range report.GetWorkerFaults() {
 		record := l.requestAudit(fault, report.GetApplied())
-		if record != nil {
-			record.gatewayReports[report.GetName()] = now
+		if record == nil {
+			continue
+		}
+		record.gatewayReports[report.GetName()] = now
+		if record.unanswered.reportCount > 0 {
+			// An ejected worker gets few reads. A repeated fault adds to the count, but not to the duration.
+			record.unanswered.reportCount++
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -169,4 +170,12 @@ func TestGatewayNameReportsAWorkerOnlyIfMostOfItsProcessesDo(t *testing.T) {
 		}
 		assert.Equal(t, expected, h.getRecord(0).Liveness, "%d of 4 processes report the worker", reporterCount)
 	}
+}
+
+func TestStatusNamesAMajorityOfWorkersThatNoGatewayReaches(t *testing.T) {
+	testenv.ExpectFailure(t, "status shows every worker as healthy")
+	h := newHarness(t, 12)
+	h.reportFromGateways(4, 4, 7, 2*h.machine.State().Settings().RepairDelay)
+	status := h.getStatus()
+	assert.True(t, status.GetAliveWorkers() == 5 || len(status.GetFaultyWorkers()) == 7, "status shows every worker as healthy")
 }

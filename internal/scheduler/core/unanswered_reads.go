@@ -20,7 +20,8 @@ const (
 	// with workerapi.MinQueryCapacity serves six reads in minUnansweredDuration.
 	minUnansweredHeartbeats = 6 * nodeprotocol.ServingReportHeartbeats
 	minUnansweredDuration   = time.Minute
-	// incompleteListsFactor multiplies that span while the worker may be serving a gateway that sends no list.
+	// incompleteListsFactor multiplies that span while the worker may be serving a gateway that sends
+	// no list, or while only one of several active gateways reports it.
 	incompleteListsFactor = 10
 	// maxServingReportGap is in heartbeat intervals. A longer gap means a lost list.
 	maxServingReportGap = 3 * nodeprotocol.ServingReportHeartbeats
@@ -103,6 +104,17 @@ func (l *leader) getMinUnansweredDuration() time.Duration {
 	return max(l.settings.RepairDelay, minUnansweredHeartbeats*l.settings.HeartbeatInterval, minUnansweredDuration)
 }
 
+// isOnlyActiveGateway reports whether no other gateway process can have been served after since.
+func (l *leader) isOnlyActiveGateway(gateway *gatewayTracker, since time.Duration) bool {
+	for name, report := range l.faults.servingReports.byGateway {
+		if name != gateway.name && report.servedAt > since {
+			return false
+		}
+	}
+	processes, _ := l.gateways.byName.Get(gateway.name)
+	return len(processes) == 1
+}
+
 // reviewUnansweredReads discards inconclusive evidence, and returns a reason for a quarantine, or "".
 func (l *leader) reviewUnansweredReads(record *faultRecord) string {
 	evidence := &record.unanswered
@@ -112,8 +124,8 @@ func (l *leader) reviewUnansweredReads(record *faultRecord) string {
 	duration := evidence.lastReportedAt - evidence.firstReportedAt
 	reports, minDuration := &l.faults.servingReports, l.getMinUnansweredDuration()
 	hasCompleteLists := min(duration, evidence.lastReportedAt-reports.incompleteUntil) >= minDuration
-	isConfirmed := hasCompleteLists && (evidence.hasSecondGateway || len(reports.byGateway) == 1 && len(l.gateways.listProcesses()) == 1) ||
-		evidence.hasSecondGateway && duration >= incompleteListsFactor*minDuration
+	isConfirmed := hasCompleteLists && (evidence.hasSecondGateway || l.isOnlyActiveGateway(evidence.firstGateway, evidence.firstReportedAt)) ||
+		(hasCompleteLists || evidence.hasSecondGateway) && duration >= incompleteListsFactor*minDuration
 	if !isConfirmed || evidence.reportCount < minUnansweredReports {
 		return ""
 	}

@@ -33,7 +33,8 @@ func TestWorkerThatServesNoGatewayIsQuarantinedWithoutAFailedAudit(t *testing.T)
 		"is accused by one of two processes": {[]gateway{refusedProcess, {hasSharedName: true}}, schedulercore.AuditPassed, false},
 		"is busy with another gateway":       {[]gateway{refused, refused, {servingIndexes: []int{0}}}, schedulercore.AuditPassed, false},
 		"may serve an outdated gateway":      {[]gateway{refused, refused, {isOutdated: true}}, schedulercore.AuditPassed, false},
-		"is accused by one of two gateways":  {[]gateway{refused, {}}, schedulercore.AuditPassed, false},
+		"is accused by one of two gateways":  {[]gateway{refused, {servingIndexes: []int{1}}}, schedulercore.AuditPassed, false},
+		"refuses the only active gateway":    {[]gateway{refused, {}}, schedulercore.AuditPassed, true},
 		"is accused by unserved gateways":    {[]gateway{{isRefused: true}, {isRefused: true}}, schedulercore.AuditPassed, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -119,4 +120,38 @@ func TestWorkerThatServesOneReadInEachRepairDelayIsQuarantined(t *testing.T) {
 		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
 	}
 	require.Fail(t, "the worker still counts toward floors")
+}
+
+func TestEjectedWorkerIsQuarantinedOnlyIfItsRefusalsRecur(t *testing.T) {
+	for _, isRecurring := range []bool{false, true} {
+		h := newServingHarness(t)
+		for index := 0; index < 100 && !h.getRecord(0).IsQuarantined(); index++ {
+			report := &pb.GatewayReport{
+				Name: "gateway", Applied: h.machine.State().Number(), WorkerFaults: h.buildFaults(0),
+				ServingWorkers: &pb.ServingWorkers{Workers: []uint32{h.getRecord(1).ID}},
+			}
+			if index == 0 || isRecurring && index%30 == 0 {
+				report.UnansweredReads = h.buildFaults(0)
+			}
+			h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
+			h.answerAudits(schedulercore.AuditPassed, 2*time.Second)
+		}
+		require.Equal(t, isRecurring, h.getRecord(0).IsQuarantined())
+	}
+}
+
+func TestOtherActiveGatewayOnlyDelaysTheQuarantineOfARefusingWorker(t *testing.T) {
+	h := newServingHarness(t)
+	startedAt, repairDelay := h.now, h.machine.State().Settings().RepairDelay
+	serving := &pb.ServingWorkers{Workers: []uint32{h.getRecord(1).ID}}
+	for !h.getRecord(0).IsQuarantined() {
+		require.Less(t, h.now-startedAt, 11*repairDelay)
+		applied := h.machine.State().Number()
+		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{
+			{Name: "local", Applied: applied, ServingWorkers: serving, UnansweredReads: h.buildFaults(0)},
+			{Name: "remote", Applied: applied, ServingWorkers: serving},
+		}}, h.now)
+		h.answerAudits(schedulercore.AuditPassed, 2*time.Second)
+	}
+	require.GreaterOrEqual(t, h.now-startedAt, 10*repairDelay)
 }

@@ -148,3 +148,13 @@ func TestPausedCommandKeepsAnAdministratorsLaterCorrection(t *testing.T) {
 	f.admitPublishers()
 	assert.Error(t, f.submitRerun(newAddition(f.NewChunk(0, 10, 1)), 1).Err, "the rerun replaced the correction")
 }
+
+func TestStartMarkerPrecedesALaterChangeOfCommandVersion1(t *testing.T) {
+	testenv.ExpectFailure(t, "the beginning follows the correction")
+	f := statetest.NewAtVersion(t, 1, nil)
+	f.Put(f.NewChunk(0, 10, 1))
+	expected := f.GetHistoryPosition()
+	f.Put(f.NewChunk(0, 10, 1))
+	beginning := f.RewindPosition(f.GetHistoryPosition(), getTestTime(1))
+	assert.LessOrEqual(t, beginning.Change, expected.Change, "the beginning follows the correction")
+}
