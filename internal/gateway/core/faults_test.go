@@ -13,6 +13,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -224,4 +225,17 @@ func TestWorkerThatLacksEveryCopyIsReportedAndNeverListedAsServing(t *testing.T)
 		isReported = isReported || len(h.getLastReport().GetUnansweredReads()) > 0
 	}
 	assert.True(t, isReported)
+}
+
+func TestWorkerThatIgnoresEngineQueriesIsNotListedAsServing(t *testing.T) {
+	testenv.ExpectFailure(t, "a cancelled engine attempt counts as serving")
+	h := newServingHarness(buildFleet(t, 3, 1))
+	request := newRequest(h.Snapshot(), 1)
+	request.Engine = true
+	h.Selector().StartRead(request, &readHarness{now: h.now}, h.now).Cancel()
+	for range nodeprotocol.ServingReportHeartbeats {
+		h.acknowledge(h.getLastReport().Sequence, 1)
+		h.advanceTime(heartbeatInterval)
+		require.Empty(t, h.getLastReport().GetServingWorkers().GetWorkers(), "a cancelled engine attempt counts as serving")
+	}
 }
