@@ -80,22 +80,79 @@ func (s *State) getFirstVersionID(version *Version) uint64 {
 	return version.ID
 }
 
-// recordDiscardedRepetition dates a repeated deletion by its first run, and the contents of a deliberate change by that change.
+// recordDiscardedRepetition dates a repeated deletion or deliberate change by its first run. It follows the update of the head.
 func (s *State) recordDiscardedRepetition(change *Change) {
-	if !s.mayHaveDiscardedHistory() {
+	if !s.HasVersion3() {
 		return
 	}
-	if isDeliberate(change.request) || change.reverts != 0 {
-		for _, version := range change.Adds {
-			if s.getFirstVersionID(version) != version.ID {
-				s.setDiscardedVersion(s.getChunkKey(version, nil), version.ID)
-			}
-		}
+	if isDeliberate(change.request) {
+		s.recordDeliberateChange(change)
 	} else if change.replacementKey != nil {
 		if version, found := s.findDiscardedVersion(*change.replacementKey); found {
 			s.setDiscardedVersion(getRepeatedDeletionKey(change.Dataset, change.ID), version)
 		}
 	}
+}
+
+// recordDeliberateChange also handles a revert. Each addition, and the deletion, counts as new
+// unless it repeats a discarded deliberate one and undoes no change that followed that one.
+func (s *State) recordDeliberateChange(change *Change) {
+	dataset := change.Dataset
+	var emptiedRanges []byte
+	for _, keys := range dataset.findEmptyRanges(change.request.GetReplace()) {
+		emptiedRanges = appendRange(emptiedRanges, keys.start, keys.end)
+	}
+	if len(emptiedRanges) > 0 {
+		for _, id := range s.recordOccurrence("deliberate deletion", dataset, emptiedRanges, s.lastVersion) {
+			if s.findLaterVersion(change.Removes, id) == nil {
+				s.setDiscardedVersion(getRepeatedDeletionKey(dataset, change.ID), id)
+				break
+			}
+		}
+	}
+	for _, version := range change.Adds {
+		firstID := version.ID
+		for _, id := range s.recordOccurrence("deliberate addition", dataset, version.appendContents(nil), version.ID) {
+			if s.findLaterVersion(FindOverlapping(change.Removes, version.Start, version.End), id) == nil && !s.hasDeletionSince(version, id) {
+				firstID = id
+				break
+			}
+		}
+		if s.getFirstVersionID(version) != firstID {
+			s.setDiscardedVersion(s.getChunkKey(version, nil), firstID)
+		}
+	}
+}
+
+// recordOccurrence stores versionID for the next occurrence of contents, which deliberate changes can
+// write many times. It returns the IDs that discarded histories have for this occurrence and the later ones.
+func (s *State) recordOccurrence(kind string, dataset *Dataset, contents []byte, versionID uint64) (discardedIDs []uint64) {
+	contentsKey, isRecorded := hashContents(kind, dataset, contents), false
+	for index := uint64(0); ; index++ {
+		entry := tombstone{key: hashContents("occurrence", dataset, binary.BigEndian.AppendUint64(contentsKey[:], index)), version: versionID}
+		if _, found := s.history.tombstones.Get(entry); found {
+			continue
+		}
+		if !isRecorded {
+			s.history.tombstones.Set(entry)
+			isRecorded = true
+		}
+		id, found := s.findDiscardedVersion(entry.key)
+		if !found {
+			return discardedIDs
+		}
+		discardedIDs = append(discardedIDs, id)
+	}
+}
+
+// findLaterVersion returns one of versions whose first run followed lastID, or nil.
+func (s *State) findLaterVersion(versions []*Version, lastID uint64) *Version {
+	for _, version := range versions {
+		if s.getFirstVersionID(version) > lastID {
+			return version
+		}
+	}
+	return nil
 }
 
 // refuseDiscardedRepetition checks the first repetition of a discarded request. Later ones have ordinary tombstones.
@@ -108,9 +165,8 @@ func (s *State) refuseDiscardedRepetition(change *Change) error {
 			"Nothing was changed; leave that range out, or to undo the later change, set force (--force)", version.Start, version.End)
 	}
 	if earlier, _ := s.findEarlierReplacement(change); change.replacementKey != nil && earlier.change == 0 {
-		lastID, found := s.findDiscardedVersion(*change.replacementKey)
-		for _, version := range change.Removes {
-			if found && s.getFirstVersionID(version) > lastID {
+		if lastID, found := s.findDiscardedVersion(*change.replacementKey); found {
+			if version := s.findLaterVersion(change.Removes, lastID); version != nil {
 				return newRefusal(version)
 			}
 		}
@@ -136,6 +192,12 @@ func (s *State) isOutdatedRepetition(version *Version) bool {
 			return true
 		}
 	}
+	return s.hasDeletionSince(version, firstID)
+}
+
+// hasDeletionSince reports whether keys of version have a deletion whose first run followed firstID.
+func (s *State) hasDeletionSince(version *Version, firstID uint64) bool {
+	dataset := version.Dataset
 	return slices.ContainsFunc(dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy), func(changeID uint64) bool {
 		lastID, isRepeated := s.findDiscardedVersion(getRepeatedDeletionKey(dataset, changeID))
 		if entry, _ := s.history.deletions.Get(changeID); !isRepeated {

@@ -114,3 +114,75 @@ func TestRaisedEpochIsNotAnotherRestore(t *testing.T) {
 	restoreAt(f.Fixture, backup, time.Minute)
 	assert.True(t, f.HasRestoreSince(restoredNumber))
 }
+
+func newForcedRequest(request *pb.ChangeRequest) *pb.ChangeRequest {
+	request.Force = true
+	return request
+}
+
+func TestDiscardedDeliberateChangeCanBeRepeatedInOrder(t *testing.T) {
+	for _, kind := range []string{"revert", "revert of an append", "force", "force of former contents", "forced deletion", "expect"} {
+		t.Run(kind, func(t *testing.T) {
+			f := newRerunFixture(t)
+			original, first, second, last := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
+			if kind != "revert of an append" {
+				f.requireAddition(original)
+			}
+			backup := encodeBackup(t, f.State)
+			publishDeliberateChange := func() {
+				request := newRevert(f.publishRequest(newAddition(first)))
+				switch kind {
+				case "force":
+					request = newForcedRequest(newAddition(second))
+				case "force of former contents":
+					request = newForcedRequest(newAddition(original))
+				case "forced deletion":
+					request = newForcedRequest(newReplacement(0, 10))
+				case "expect":
+					request = newAddition(second)
+					request.ExpectedVersions = []uint64{f.GetHistoryPosition().Version}
+				}
+				f.publishRequest(request)
+			}
+			for range 3 {
+				publishDeliberateChange()
+				f.requireAddition(last)
+				f.completeRestore(backup)
+			}
+			publishDeliberateChange()
+			correction := f.publishRequest(newAddition(f.NewChunk(0, 10, 1)))
+			f.requireRefusal(newAddition(last), discardedMessage)
+			f.publishRequest(newRevert(correction))
+			f.requireRefusal(newAddition(last), discardedMessage)
+		})
+	}
+}
+
+func TestDeliberateChangeIsNewUnlessItRepeatsOneInOrder(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	backup := encodeBackup(t, f.State)
+	first, forced, third, last := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
+	f.requireAddition(first)
+	f.publishRequest(newForcedRequest(newAddition(forced)))
+	f.publishRequest(newForcedRequest(newReplacement(0, 10)))
+	f.requireAddition(third)
+	f.requireAddition(last)
+	for _, requests := range [][]*pb.ChangeRequest{
+		{newForcedRequest(newAddition(first))},
+		{newAddition(third), newForcedRequest(newAddition(forced))},
+		{newAddition(third), newForcedRequest(newReplacement(0, 10))},
+	} {
+		f := f
+		f.Fixture = new(*f.Fixture)
+		f.reloadCheckpoint()
+		f.completeRestore(backup)
+		for _, request := range requests {
+			f.publishRequest(request)
+		}
+		f.requireRefusal(newAddition(last), discardedMessage)
+	}
+	f.completeRestore(backup)
+	f.publishRequest(newForcedRequest(newAddition(forced)))
+	f.requireRefusal(newAddition(first), discardedMessage)
+}
