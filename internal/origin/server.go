@@ -123,6 +123,10 @@ func serve(ctx context.Context, config Config, store *objectStore) error {
 	})
 	if !config.PlainHTTP {
 		group.Go(func() error { handler.credentials.RunRenewal(ctx, logger); return nil })
+		group.Go(func() error {
+			handler.credentials.PollClocks(ctx, handler.credentials.SchedulerList().GetAll)
+			return nil
+		})
 		group.Go(func() error { handler.revocations.Run(ctx, settings.Default().HeartbeatInterval, logger); return nil })
 	}
 	return group.Wait()

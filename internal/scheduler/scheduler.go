@@ -136,6 +136,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s.tasks.Go(func() { s.writeEvents(ctx) })
 	s.tasks.Go(func() { s.origins.SynchronizeClocks(ctx) })
 	s.tasks.Go(func() { s.credentials.RunRenewal(ctx, s.logger) })
+	s.tasks.Go(func() { s.pollPeerClocks(ctx, config.Peers) })
 	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
 	group.Go(func() error {
 		serverTLS := s.credentials.PublicServerTLS()
@@ -239,6 +240,16 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 	s.memberNames = append(slices.Collect(maps.Keys(peers)), s.name)
 	s.credentials.SetSchedulerNames(s.memberNames)
 	return err
+}
+
+// pollPeerClocks uses the same addresses as the consensus: the configured and the advertised ones.
+func (s *server) pollPeerClocks(ctx context.Context, peers map[string]string) {
+	s.credentials.PollClocks(ctx, func() []string {
+		advertised := s.node.GetAdvertisedAddresses()
+		addresses := slices.AppendSeq(advertised[:], maps.Values(peers))
+		slices.Sort(addresses)
+		return slices.Compact(addresses)
+	})
 }
 
 func (s *server) checkReady() error {

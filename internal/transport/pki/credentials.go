@@ -40,6 +40,7 @@ type Credentials struct {
 	sessions     sessionCache
 	isRevoked    atomic.Pointer[func(name string) bool]
 	requests     requestSet
+	clock        medianClock
 	// receivedAt is when this machine got the certificate, by its own clock.
 	receivedAt atomic.Pointer[time.Time]
 	// renewalClaimedAt is the time at which ClaimRenewal last returned true.

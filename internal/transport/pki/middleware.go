@@ -35,7 +35,7 @@ func (c *Credentials) Require(next http.Handler, roles ...Role) http.Handler {
 		ctx, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
 		active := &activeRequest{identity: identity, certificate: request.TLS.VerifiedChains[0][0], writer: writer, cancel: cancel}
-		c.requests.add(active)
+		c.requests.add(active, &c.clock)
 		defer c.requests.remove(active)
 		// A revocation between Authorize and add has not seen this request.
 		if err := c.checkRevocation(identity); err != nil {

@@ -92,7 +92,7 @@ type requestSet struct {
 	clientRequests map[*activeRequest]struct{}
 }
 
-func (s *requestSet) add(request *activeRequest) {
+func (s *requestSet) add(request *activeRequest, clock *medianClock) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.requests == nil {
@@ -100,21 +100,21 @@ func (s *requestSet) add(request *activeRequest) {
 	}
 	s.requests[request] = struct{}{}
 	if request.identity.Role.isClient() {
-		s.scheduleExpiry(request)
+		s.scheduleExpiry(request, clock.getTime())
 	}
 }
 
 // scheduleExpiry also extends the client's other requests, because a connection cannot
 // present a renewed certificate. The caller holds the mutex.
-func (s *requestSet) scheduleExpiry(request *activeRequest) {
+func (s *requestSet) scheduleExpiry(request *activeRequest, now time.Time) {
 	request.expiresAt = getLifetimeEnd(request.certificate)
-	request.expiry = time.AfterFunc(time.Until(request.expiresAt), func() {
-		s.abort(request, checkClientLifetime(request.identity, request.certificate))
+	request.expiry = time.AfterFunc(request.expiresAt.Sub(now), func() {
+		s.abort(request, checkClientLifetime(request.identity, request.certificate, getLifetimeEnd(request.certificate)))
 	})
 	for other := range s.clientRequests {
 		if other.expiresAt.Before(request.expiresAt) && other.identity.equal(request.identity) {
 			other.expiresAt = request.expiresAt
-			other.expiry.Reset(time.Until(other.expiresAt))
+			other.expiry.Reset(other.expiresAt.Sub(now))
 		}
 	}
 	s.clientRequests[request] = struct{}{}

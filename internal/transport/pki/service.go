@@ -47,7 +47,7 @@ func (c *Credentials) MountIdentityService(mux *http.ServeMux) {
 type identityService struct{ credentials *Credentials }
 
 func (s identityService) Join(_ context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
-	token, err := s.credentials.authority.VerifyToken(request.Token)
+	token, err := s.credentials.authority.verifyTokenAt(request.Token, s.credentials.clock.getTime())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err.Error())
 	}

@@ -111,7 +111,9 @@ func ParseToken(text string) (*Token, error) {
 }
 
 // VerifyToken decodes a token and checks its signature and expiry.
-func (a *Authority) VerifyToken(text string) (*Token, error) {
+func (a *Authority) VerifyToken(text string) (*Token, error) { return a.verifyTokenAt(text, time.Now()) }
+
+func (a *Authority) verifyTokenAt(text string, now time.Time) (*Token, error) {
 	token, err := ParseToken(text)
 	switch {
 	case err != nil:
@@ -120,7 +122,7 @@ func (a *Authority) VerifyToken(text string) (*Token, error) {
 		return nil, fmt.Errorf("the join token of %s %w", token.Identity, ErrOtherCluster)
 	case !ecdsa.VerifyASN1(&a.key.PublicKey, token.digest[:], token.signature):
 		return nil, fmt.Errorf("the join token of %s has an invalid signature: it is truncated or altered", token.Identity)
-	case !token.ExpiresAt.IsZero() && time.Now().After(token.ExpiresAt):
+	case !token.ExpiresAt.IsZero() && now.After(token.ExpiresAt):
 		return nil, fmt.Errorf("the join token of %s expired at %s", token.Identity, token.ExpiresAt.Format(time.RFC3339))
 	}
 	return token, nil

@@ -23,8 +23,8 @@ func getLifetimeEnd(leaf *x509.Certificate) time.Time {
 }
 
 // checkClientLifetime enforces --ttl, which TLS would extend by clockSkew.
-func checkClientLifetime(identity Identity, leaf *x509.Certificate) error {
-	if end := getLifetimeEnd(leaf); identity.Role.isClient() && !time.Now().Before(end) {
+func checkClientLifetime(identity Identity, leaf *x509.Certificate, now time.Time) error {
+	if end := getLifetimeEnd(leaf); identity.Role.isClient() && !now.Before(end) {
 		return fmt.Errorf("the certificate of %s %w at %s: create new credentials with `chunksched token create`", identity, errExpired, end.Format(time.RFC3339))
 	}
 	return nil

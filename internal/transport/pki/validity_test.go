@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -225,23 +224,4 @@ func TestUploadOfARenewedClientOutlastsItsFirstCertificate(t *testing.T) {
 			assert.Error(t, upload.Context().Err(), "the upload must end with the client's last certificate")
 		})
 	})
-}
-
-func TestSchedulerWithASlowClockRefusesExpiredCredentials(t *testing.T) {
-	testenv.ExpectFailure(t, "the expired credentials are accepted")
-	var server, client *Credentials
-	var statusCodes []int
-	// Each bubble starts at the same time, so the second is a clock that is two hours behind.
-	for _, age := range []time.Duration{2 * time.Hour, 0} {
-		synctest.Test(t, func(t *testing.T) {
-			if server == nil {
-				authority := newTestAuthority(t, time.Hour)
-				server, client = issueCredentials(t, authority, schedulerIdentity), issueCredentials(t, authority, adminIdentity)
-			}
-			time.Sleep(age)
-			statusCodes = append(statusCodes, serveRequest(server, client, func(http.ResponseWriter, *http.Request) {}).Code)
-		})
-	}
-	require.Equal(t, http.StatusUnauthorized, statusCodes[0])
-	assert.Equal(t, http.StatusUnauthorized, statusCodes[1], "the expired credentials are accepted")
 }

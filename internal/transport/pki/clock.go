@@ -1,0 +1,129 @@
+package pki
+
+import (
+	"context"
+	"crypto/tls"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+)
+
+const (
+	clockPollInterval = 5 * time.Second
+	clockPollTimeout  = 10 * time.Second
+)
+
+// clockSample bounds the wall clock of a scheduler at receivedAt, which has a monotonic reading.
+type clockSample struct {
+	address                      string
+	earliest, latest, receivedAt time.Time
+}
+
+// medianClock decides expiry, so that one wrong wall clock neither extends nor shortens
+// a lifetime. Its zero value is the local clock.
+type medianClock struct {
+	mutex sync.RWMutex
+	// samples is by scheduler name. The sample of an unreachable scheduler remains valid.
+	samples map[string]clockSample
+}
+
+func clampTime(value, earliest, latest time.Time) time.Time {
+	switch {
+	case value.Before(earliest):
+		return earliest
+	case value.After(latest):
+		return latest
+	}
+	return value
+}
+
+// getTime returns the local time, unless a majority of the clocks is ahead of it, or behind it.
+func (m *medianClock) getTime() time.Time {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	now := time.Now()
+	times := append(make([]time.Time, 0, 4), now)
+	for _, sample := range m.samples {
+		age := now.Sub(sample.receivedAt)
+		times = append(times, clampTime(now, sample.earliest.Add(age), sample.latest.Add(age)))
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return clampTime(now, times[(len(times)-1)/2], times[len(times)/2])
+}
+
+// storeSample also deletes the samples of replaced schedulers. addresses are those of the current ones.
+func (m *medianClock) storeSample(name string, sample clockSample, addresses []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.samples == nil {
+		m.samples = map[string]clockSample{}
+	}
+	maps.DeleteFunc(m.samples, func(_ string, other clockSample) bool {
+		return other.address == sample.address || !slices.Contains(addresses, other.address)
+	})
+	m.samples[name] = sample
+}
+
+// PollClocks reads the clocks of the schedulers at getAddresses until ctx ends. Client
+// certificates and join tokens then expire by the median of those and the local clock.
+func (c *Credentials) PollClocks(ctx context.Context, getAddresses func() []string) {
+	for {
+		c.sampleClocks(ctx, getAddresses())
+		if !ctxtime.Sleep(ctx, clockPollInterval) {
+			return
+		}
+	}
+}
+
+// sampleClocks reads the Date header, which every release sends, even while it is not ready.
+func (c *Credentials) sampleClocks(ctx context.Context, addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, clockPollTimeout)
+	defer cancel()
+	transport := &http.Transport{
+		DialContext: (&net.Dialer{Timeout: clockPollTimeout}).DialContext, TLSHandshakeTimeout: clockPollTimeout,
+		TLSClientConfig: c.newClockTLS(), DisableKeepAlives: true,
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, address := range addresses {
+		request, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+address+"/healthz", nil)
+		if err != nil || address == "" {
+			continue
+		}
+		calls.Go(func() {
+			sentAt := time.Now()
+			response, err := transport.RoundTrip(request)
+			if err != nil {
+				return
+			}
+			defer response.Body.Close()
+			receivedAt, name := time.Now(), response.TLS.PeerCertificates[0].Subject.CommonName
+			if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && name != c.identity.Name {
+				// Date is truncated to seconds.
+				c.clock.storeSample(name, clockSample{address, date, date.Add(time.Second + receivedAt.Sub(sentAt)), receivedAt}, addresses)
+			}
+		})
+	}
+}
+
+// newClockTLS sends no certificate and ignores the dates of the scheduler's, because either
+// clock may be wrong. The holder of an expired one also has the CA key.
+func (c *Credentials) newClockTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			leaf := state.PeerCertificates[0]
+			if err := leaf.CheckSignatureFrom(c.ca); err != nil {
+				return err
+			}
+			_, err := c.checkPeer(leaf, []Role{RoleScheduler})
+			return err
+		},
+	}
+}
