@@ -8,7 +8,7 @@
 
 **Fix.** Publishers' changes are unavailable until `resume deletions` follows the end of the restore. `status`, the output of `restore` and the error say so. The alternative, to refuse each second change of a range until then, would also refuse the repetition of two discarded corrections.
 
-An in-place restore also keeps the discarded history's tombstones and chunks, under derived keys. A repetition is dated by its first run, and refused if its range has a later change, new or repeated. A deliberate change counts as new, so a repetition that follows it needs `--force`.
+An in-place restore also keeps the discarded history's tombstones and chunks, under derived keys. A repetition is dated by its first run, and refused if its range has a later change, new or repeated.
 
 **Cost.** Publishers wait for the operator, who repeats the changes with an administrator's credentials. A put that began before the repeated change of its range is then refused as outdated, and needs `--force`.
 

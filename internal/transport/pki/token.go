@@ -111,7 +111,9 @@ func ParseToken(text string) (*Token, error) {
 }
 
 // VerifyToken decodes a token and checks its signature and expiry.
-func (a *Authority) VerifyToken(text string) (*Token, error) { return a.verifyTokenAt(text, time.Now()) }
+func (a *Authority) VerifyToken(text string) (*Token, error) {
+	return a.verifyTokenAt(text, time.Now())
+}
 
 func (a *Authority) verifyTokenAt(text string, now time.Time) (*Token, error) {
 	token, err := ParseToken(text)
