@@ -23,6 +23,11 @@ func getRepeatedDeletionKey(dataset *Dataset, changeID uint64) contentKey {
 	return hashContents("repeated deletion", dataset, binary.BigEndian.AppendUint64(nil, changeID))
 }
 
+// getDeliberateContentsKey dates contents by their last deliberate addition, until a restore discards that one.
+func getDeliberateContentsKey(version *Version) contentKey {
+	return hashContents("deliberate contents", version.Dataset, version.appendContents(nil))
+}
+
 // inheritDiscardedHistory takes the state of the same cluster that a restore replaces.
 func (s *State) inheritDiscardedHistory(replaced *State) {
 	addEntry := func(key contentKey, version uint64) {
@@ -74,6 +79,9 @@ func (s *State) mayHaveDiscardedHistory() bool { return s.HasVersion3() && len(s
 
 // getFirstVersionID returns the ID that the contents of version had in a discarded history, or else its own.
 func (s *State) getFirstVersionID(version *Version) uint64 {
+	if entry, found := s.history.tombstones.Get(tombstone{key: getDeliberateContentsKey(version)}); found {
+		return entry.version
+	}
 	if id, found := s.findDiscardedVersion(s.getChunkKey(version, nil)); found {
 		return id
 	}
@@ -119,7 +127,7 @@ func (s *State) recordDeliberateChange(change *Change) {
 			}
 		}
 		if s.getFirstVersionID(version) != firstID {
-			s.setDiscardedVersion(s.getChunkKey(version, nil), firstID)
+			s.history.tombstones.Set(tombstone{key: getDeliberateContentsKey(version), version: firstID})
 		}
 	}
 }

@@ -186,3 +186,15 @@ func TestDeliberateChangeIsNewUnlessItRepeatsOneInOrder(t *testing.T) {
 	f.publishRequest(newForcedRequest(newAddition(forced)))
 	f.requireRefusal(newAddition(first), discardedMessage)
 }
+
+func TestRepeatedRevertKeepsTheOrderForAnotherRestore(t *testing.T) {
+	f := newRerunFixture(t)
+	backup := encodeBackup(t, f.State)
+	first, reverted, last := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
+	for range 3 {
+		f.requireAddition(first)
+		f.publishRequest(newRevert(f.publishRequest(newAddition(reverted))))
+		f.requireAddition(last)
+		f.completeRestore(backup)
+	}
+}
