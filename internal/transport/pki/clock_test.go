@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -107,4 +108,11 @@ func TestOnlySchedulersOfTheClusterSupplyOneClockEach(t *testing.T) {
 	}
 	server.sampleClocks(t.Context(), addresses)
 	assert.WithinDuration(t, time.Now(), server.clock.getTime(), time.Minute)
+}
+
+func TestSlowClockWithoutAMajorityRefusesExpiredCredentials(t *testing.T) {
+	testenv.ExpectFailure(t, "the expired credentials are accepted")
+	authority := newTestAuthority(t, time.Hour)
+	server, admin := newSchedulerWithPeers(t, authority, 2*time.Hour), issueCredentials(t, authority, adminIdentity)
+	assert.Equal(t, http.StatusUnauthorized, getStatusCode(server, admin), "the expired credentials are accepted")
 }
