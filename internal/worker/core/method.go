@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -33,12 +34,12 @@ func (keys *contentIndex) remove(fingerprint, version uint64) {
 	*keys = slices.Delete(*keys, index, index+1)
 }
 
-// findCopy returns a complete copy with this SHA-256. A copy in DROPPING is not complete,
-// because its deletion has begun.
+// findCopy returns the newest complete copy with this SHA-256: an older one may be a separate file that
+// a restore discarded, whose charge a link does not share. A copy in DROPPING is not complete.
 func (c *Core) findCopy(sha256 string) (version uint64, found bool) {
 	fingerprint := nodeprotocol.ComputeFingerprint(sha256)
-	index := c.contents.search(fingerprint, 0)
-	if index == len(c.contents) || c.contents[index].fingerprint != fingerprint {
+	index := c.contents.search(fingerprint, math.MaxUint64) - 1
+	if index < 0 || c.contents[index].fingerprint != fingerprint {
 		return 0, false
 	}
 	return c.contents[index].version, true
