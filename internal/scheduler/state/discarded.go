@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -30,20 +31,20 @@ func getDeliberateContentsKey(version *Version) contentKey {
 
 // inheritDiscardedHistory takes the state of the same cluster that a restore replaces.
 func (s *State) inheritDiscardedHistory(replaced *State) {
-	addEntry := func(key contentKey, version uint64) {
-		if earlier, found := s.findDiscardedVersion(key); !found || version < earlier {
-			s.setDiscardedVersion(key, version)
+	addEntry := func(entry tombstone) {
+		if earlier, found := s.findDiscardedEntry(entry.key); !found || entry.version < earlier.version {
+			s.setDiscardedEntry(entry.key, entry)
 		}
 	}
 	backupTombstones := s.history.tombstones.Copy()
 	for entry := range replaced.history.tombstones.Scan {
 		if _, found := backupTombstones.Get(entry); !found {
-			addEntry(entry.key, entry.version)
+			addEntry(entry)
 		}
 	}
 	for version := range replaced.Versions() {
 		if version.IsLive() && s.Version(version.ID) == nil {
-			addEntry(replaced.getChunkKey(version, nil), version.ID)
+			addEntry(tombstone{key: replaced.getChunkKey(version, nil), version: version.ID})
 		}
 	}
 	s.beginTransaction()
@@ -65,14 +66,14 @@ func (s *State) isCancellationOf(status *pb.Change, change *Change) bool {
 		(status.GetSubmittedAtUnixMilliseconds() == 0 || status.GetSubmittedAtUnixMilliseconds() == change.submittedAt)
 }
 
-// findDiscardedVersion returns the tombstone.version that key had in a discarded history.
-func (s *State) findDiscardedVersion(key contentKey) (uint64, bool) {
-	entry, found := s.history.tombstones.Get(tombstone{key: getDiscardedKey(key)})
-	return entry.version, found
+// findDiscardedEntry returns the tombstone that key had in a discarded history.
+func (s *State) findDiscardedEntry(key contentKey) (tombstone, bool) {
+	return s.history.tombstones.Get(tombstone{key: getDiscardedKey(key)})
 }
 
-func (s *State) setDiscardedVersion(key contentKey, version uint64) {
-	s.history.tombstones.Set(tombstone{key: getDiscardedKey(key), version: version})
+func (s *State) setDiscardedEntry(key contentKey, entry tombstone) {
+	entry.key = getDiscardedKey(key)
+	s.history.tombstones.Set(entry)
 }
 
 func (s *State) mayHaveDiscardedHistory() bool { return s.HasVersion3() && len(s.epochChanges) > 0 }
@@ -82,8 +83,8 @@ func (s *State) getFirstVersionID(version *Version) uint64 {
 	if entry, found := s.history.tombstones.Get(tombstone{key: getDeliberateContentsKey(version)}); found {
 		return entry.version
 	}
-	if id, found := s.findDiscardedVersion(s.getChunkKey(version, nil)); found {
-		return id
+	if entry, found := s.findDiscardedEntry(s.getChunkKey(version, nil)); found {
+		return entry.version
 	}
 	return version.ID
 }
@@ -96,8 +97,8 @@ func (s *State) recordDiscardedRepetition(change *Change) {
 	if isDeliberate(change.request) {
 		s.recordDeliberateChange(change)
 	} else if change.replacementKey != nil {
-		if version, found := s.findDiscardedVersion(*change.replacementKey); found {
-			s.setDiscardedVersion(getRepeatedDeletionKey(change.Dataset, change.ID), version)
+		if firstRun, found := s.findDiscardedEntry(*change.replacementKey); found {
+			s.setDiscardedEntry(getRepeatedDeletionKey(change.Dataset, change.ID), firstRun)
 		}
 	}
 }
@@ -111,18 +112,18 @@ func (s *State) recordDeliberateChange(change *Change) {
 		emptiedRanges = appendRange(emptiedRanges, keys.start, keys.end)
 	}
 	if len(emptiedRanges) > 0 {
-		for _, id := range s.recordOccurrence("deliberate deletion", dataset, emptiedRanges, s.lastVersion) {
-			if s.findLaterVersion(change.Removes, id) == nil {
-				s.setDiscardedVersion(getRepeatedDeletionKey(dataset, change.ID), id)
+		for _, firstRun := range s.recordOccurrence("deliberate deletion", dataset, emptiedRanges, s.lastVersion) {
+			if s.findLaterVersion(change.Removes, firstRun.version) == nil {
+				s.setDiscardedEntry(getRepeatedDeletionKey(dataset, change.ID), firstRun)
 				break
 			}
 		}
 	}
 	for _, version := range change.Adds {
 		firstID := version.ID
-		for _, id := range s.recordOccurrence("deliberate addition", dataset, version.appendContents(nil), version.ID) {
-			if s.findLaterVersion(FindOverlapping(change.Removes, version.Start, version.End), id) == nil && !s.hasDeletionSince(version, id) {
-				firstID = id
+		for _, firstRun := range s.recordOccurrence("deliberate addition", dataset, version.appendContents(nil), version.ID) {
+			if !s.wouldUndoLaterChange(version, FindOverlapping(change.Removes, version.Start, version.End), firstRun.version) {
+				firstID = firstRun.version
 				break
 			}
 		}
@@ -133,11 +134,11 @@ func (s *State) recordDeliberateChange(change *Change) {
 }
 
 // recordOccurrence stores versionID for the next occurrence of contents, which deliberate changes can
-// write many times. It returns the IDs that discarded histories have for this occurrence and the later ones.
-func (s *State) recordOccurrence(kind string, dataset *Dataset, contents []byte, versionID uint64) (discardedIDs []uint64) {
+// write many times. It returns the entries that discarded histories have for this occurrence and the later ones.
+func (s *State) recordOccurrence(kind string, dataset *Dataset, contents []byte, versionID uint64) (discardedRuns []tombstone) {
 	contentsKey, isRecorded := hashContents(kind, dataset, contents), false
 	for index := uint64(0); ; index++ {
-		entry := tombstone{key: hashContents("occurrence", dataset, binary.BigEndian.AppendUint64(contentsKey[:], index)), version: versionID}
+		entry := tombstone{key: hashContents("occurrence", dataset, binary.BigEndian.AppendUint64(contentsKey[:], index)), version: versionID, sequence: s.lastChange}
 		if _, found := s.history.tombstones.Get(entry); found {
 			continue
 		}
@@ -145,11 +146,11 @@ func (s *State) recordOccurrence(kind string, dataset *Dataset, contents []byte,
 			s.history.tombstones.Set(entry)
 			isRecorded = true
 		}
-		id, found := s.findDiscardedVersion(entry.key)
+		run, found := s.findDiscardedEntry(entry.key)
 		if !found {
-			return discardedIDs
+			return discardedRuns
 		}
-		discardedIDs = append(discardedIDs, id)
+		discardedRuns = append(discardedRuns, run)
 	}
 }
 
@@ -163,54 +164,81 @@ func (s *State) findLaterVersion(versions []*Version, lastID uint64) *Version {
 	return nil
 }
 
+func describeOutdatedRepetition(version *Version) string {
+	return fmt.Sprintf("the request repeats one that a restore discarded, and a later change has altered the keys %d:%d", version.Start, version.End)
+}
+
 // refuseDiscardedRepetition checks the first repetition of a discarded request. Later ones have ordinary tombstones.
 func (s *State) refuseDiscardedRepetition(change *Change) error {
 	if !s.mayHaveDiscardedHistory() || change.reverts != 0 {
 		return nil
 	}
 	newRefusal := func(version *Version) error {
-		return Errorf(Conflict, "the request repeats one that a restore discarded, and a later change has altered the keys %d:%d. "+
-			"Nothing was changed; leave that range out, or to undo the later change, set force (--force)", version.Start, version.End)
+		return Errorf(Conflict, "%s. Nothing was changed; leave that range out, or to undo the later change, set force (--force)", describeOutdatedRepetition(version))
 	}
 	if earlier, _ := s.findEarlierReplacement(change); change.replacementKey != nil && earlier.change == 0 {
-		if lastID, found := s.findDiscardedVersion(*change.replacementKey); found {
-			if version := s.findLaterVersion(change.Removes, lastID); version != nil {
+		if firstRun, found := s.findDiscardedEntry(*change.replacementKey); found {
+			if version := s.findLaterVersion(change.Removes, firstRun.version); version != nil {
 				return newRefusal(version)
 			}
 		}
 	}
-	if index := slices.IndexFunc(change.Adds, s.isOutdatedRepetition); index >= 0 {
-		return newRefusal(change.Adds[index])
+	for _, version := range change.Adds {
+		if s.isOutdatedRepetition(version, change.request) {
+			return newRefusal(version)
+		}
 	}
 	return nil
 }
 
-func (s *State) isOutdatedRepetition(version *Version) bool {
-	dataset, key := version.Dataset, s.getChunkKey(version, nil)
-	firstID, found := s.findDiscardedVersion(key)
-	if !found {
-		firstID, found = s.findDiscardedVersion(version.getUploadKey())
-	}
-	current, _ := dataset.head.Get(version.Start)
-	if _, wasSubmitted := s.history.tombstones.Get(tombstone{key: key}); !found || wasSubmitted || version.hasSameBytes(current) {
+// isOutdatedRepetition dates version by its discarded submission, or else by the discarded beginning of its upload or import.
+func (s *State) isOutdatedRepetition(version *Version, request *pb.ChangeRequest) bool {
+	if !s.mayHaveDiscardedHistory() || isDeliberate(request) {
 		return false
 	}
-	for other := range dataset.iterateHead(version.Start, version.End) {
-		if s.getFirstVersionID(other) > firstID {
+	dataset, key := version.Dataset, s.getChunkKey(version, nil)
+	current, _ := dataset.head.Get(version.Start)
+	if _, wasSubmitted := s.history.tombstones.Get(tombstone{key: key}); wasSubmitted || version.hasSameBytes(current) {
+		return false
+	}
+	if firstRun, found := s.findDiscardedEntry(key); found {
+		return s.wouldUndoLaterChange(version, slices.Collect(dataset.iterateHead(version.Start, version.End)), firstRun.version)
+	}
+	return s.hasChangeSinceBeginning(version, version.getUploadKey()) ||
+		request.GetImportHash() != 0 && s.hasChangeSinceBeginning(version, getImportKey(dataset, request.GetImportHash()))
+}
+
+// wouldUndoLaterChange reports whether one of replaced, or a deletion of keys of version, first ran after version firstID.
+func (s *State) wouldUndoLaterChange(version *Version, replaced []*Version, firstID uint64) bool {
+	return s.findLaterVersion(replaced, firstID) != nil ||
+		s.hasLaterDeletion(version, func(firstRun tombstone) bool { return firstRun.version >= firstID })
+}
+
+// hasChangeSinceBeginning is explainChangeSince for the discarded beginning that has key.
+func (s *State) hasChangeSinceBeginning(version *Version, key contentKey) bool {
+	beginning, found := s.findDiscardedEntry(key)
+	if !found {
+		return false
+	}
+	for other := range version.Dataset.iterateHead(version.Start, version.End) {
+		upload, hasUpload := s.findDiscardedEntry(other.getUploadKey())
+		_, hasReturned := s.history.tombstones.Get(tombstone{key: getDeliberateContentsKey(other)})
+		beganEarlier := hasUpload && !hasReturned && upload.change <= beginning.change && upload.beganBefore(beginning)
+		if s.getFirstVersionID(other) > beginning.version && !beganEarlier {
 			return true
 		}
 	}
-	return s.hasDeletionSince(version, firstID)
+	return s.hasLaterDeletion(version, func(firstRun tombstone) bool { return max(firstRun.change, firstRun.sequence) > beginning.change })
 }
 
-// hasDeletionSince reports whether keys of version have a deletion whose first run followed firstID.
-func (s *State) hasDeletionSince(version *Version, firstID uint64) bool {
+// hasLaterDeletion reports whether keys of version have a deletion in effect whose first run satisfies isLater.
+func (s *State) hasLaterDeletion(version *Version, isLater func(firstRun tombstone) bool) bool {
 	dataset := version.Dataset
 	return slices.ContainsFunc(dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy), func(changeID uint64) bool {
-		lastID, isRepeated := s.findDiscardedVersion(getRepeatedDeletionKey(dataset, changeID))
+		firstRun, isRepeated := s.findDiscardedEntry(getRepeatedDeletionKey(dataset, changeID))
 		if entry, _ := s.history.deletions.Get(changeID); !isRepeated {
-			lastID = entry.submitVersion
+			firstRun = tombstone{version: entry.submitVersion, sequence: changeID}
 		}
-		return lastID >= firstID && s.isInEffect(dataset, changeID)
+		return isLater(firstRun) && s.isInEffect(dataset, changeID)
 	})
 }

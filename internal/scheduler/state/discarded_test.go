@@ -46,7 +46,7 @@ func TestRepetitionAfterAnInPlaceRestoreKeepsALaterChange(t *testing.T) {
 		requests := f.discardRequests(t, restoreCount)
 		f.requireAddition(f.NewChunk(0, 10, 1))
 		for _, request := range requests {
-			f.requireRefusal(request, discardedMessage)
+			f.requireOutdatedRepetition(request)
 		}
 		f.publishRequest(newReplacement(0, 30))
 		f.requireRefusal(requests[0], discardedMessage)
@@ -65,7 +65,7 @@ func TestDiscardedChangesCanBeRepeatedOnlyInTheirOrder(t *testing.T) {
 	requests := f.discardRequests(t, 1)
 	f.publishRequest(requests[4])
 	for _, request := range requests[:4] {
-		f.requireRefusal(request, discardedMessage)
+		f.requireOutdatedRepetition(request)
 	}
 }
 
@@ -197,4 +197,54 @@ func TestRepeatedRevertKeepsTheOrderForAnotherRestore(t *testing.T) {
 		f.requireAddition(last)
 		f.completeRestore(backup)
 	}
+}
+
+// requireOutdatedRepetition expects a refusal, or with skip_outdated a change that skips every chunk.
+func (f rerunFixture) requireOutdatedRepetition(request *pb.ChangeRequest) {
+	if !request.GetSkipOutdated() {
+		f.requireRefusal(request, discardedMessage)
+		return
+	}
+	status := f.publishRequest(request)
+	require.Zero(f.T, status.GetAddedCount()+status.GetRemovedCount())
+	require.EqualValues(f.T, len(request.GetAdd()), status.GetSkippedCount())
+	require.Contains(f.T, status.GetSkipReason(), discardedMessage)
+}
+
+func TestRepeatedImportKeepsTheChangesAfterItsDiscardedBeginning(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(20, 30, 1))
+	backup := encodeBackup(t, f.State)
+	earlierPut := f.beginUpload(f.NewChunk(30, 40, 1))
+	firstPart, correction := newImportPart(1, f.NewChunk(0, 10, 1)), f.NewChunk(10, 20, 1)
+	f.publishRequest(firstPart)
+	publishOtherChanges := func() {
+		f.requireAddition(f.beginUpload(correction))
+		f.requireAddition(f.beginUpload(earlierPut))
+		f.publishRequest(newReplacement(20, 30))
+	}
+	publishOtherChanges()
+	f.completeRestore(backup)
+	publishOtherChanges()
+	assert.EqualValues(t, 1, f.publishRequest(firstPart).GetAddedCount())
+	for _, start := range []int64{10, 20} {
+		part := newImportPart(1, f.NewChunk(start, start+10, 1))
+		f.requireOutdatedRepetition(part)
+		part.SkipOutdated = false
+		f.requireOutdatedRepetition(part)
+	}
+	assert.EqualValues(t, 1, f.publishRequest(newImportPart(1, f.NewChunk(30, 40, 1))).GetAddedCount())
+}
+
+func TestRepeatedDeletionOutdatesOnlyAnUploadThatBeganBeforeIt(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	backup := encodeBackup(t, f.State)
+	earlier := f.beginUpload(f.NewChunk(0, 10, 1))
+	f.publishRequest(newReplacement(0, 10))
+	later := f.beginUpload(f.NewChunk(0, 10, 1))
+	f.completeRestore(backup)
+	f.publishRequest(newReplacement(0, 10))
+	f.requireRefusal(newAddition(f.beginUpload(earlier)), discardedMessage)
+	f.requireAddition(f.beginUpload(later))
 }

@@ -264,14 +264,19 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 	}
 	expected := slices.Sorted(slices.Values(request.GetExpectedVersions()))
 	permitted := adds[:0]
+	skipVersion := func(version *Version, reason string) {
+		change.skipped, change.skippedCount = append(change.skipped, version), change.skippedCount+1
+		change.skipReason = cmp.Or(change.skipReason, reason)
+	}
 	for _, version := range adds {
 		switch reason := s.explainOutdated(version, request.GetImportHash()); {
+		case request.GetSkipOutdated() && s.isOutdatedRepetition(version, request):
+			skipVersion(version, describeOutdatedRepetition(version))
 		case reason == "" || s.replacesExpectedContents(version, expected):
 			permitted = append(permitted, version)
 		case request.GetSkipOutdated() && !s.mayCorrectRebuiltChunk(version) &&
 			!s.mayRetryAfterDeletion(version, request.GetImportHash()) && !s.mayFollowRepeatedChange(version, request.GetImportHash()):
-			change.skipped, change.skippedCount = append(change.skipped, version), change.skippedCount+1
-			change.skipReason = cmp.Or(change.skipReason, reason)
+			skipVersion(version, reason)
 		default:
 			return nil, Errorf(Conflict, "%s. Nothing was changed; to revert deliberately, set force (--force)", reason)
 		}
