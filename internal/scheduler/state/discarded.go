@@ -38,7 +38,10 @@ func (s *State) inheritDiscardedHistory(replaced *State) {
 	}
 	backupTombstones := s.history.tombstones.Copy()
 	for entry := range replaced.history.tombstones.Scan {
-		if _, found := backupTombstones.Get(entry); !found {
+		// A beginning without a sequence may have been moved before the repeated changes.
+		_, isRepeated := replaced.findDiscardedEntry(entry.key)
+		isRewound := isRepeated && entry.sequence == 0 && entry.unixMicroseconds != 0
+		if _, found := backupTombstones.Get(entry); !found && !isRewound {
 			addEntry(entry)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -243,8 +244,12 @@ func TestRepeatedDeletionOutdatesOnlyAnUploadThatBeganBeforeIt(t *testing.T) {
 	earlier := f.beginUpload(f.NewChunk(0, 10, 1))
 	f.publishRequest(newReplacement(0, 10))
 	later := f.beginUpload(f.NewChunk(0, 10, 1))
-	f.completeRestore(backup)
-	f.publishRequest(newReplacement(0, 10))
-	f.requireRefusal(newAddition(f.beginUpload(earlier)), discardedMessage)
-	f.requireAddition(f.beginUpload(later))
+	for _, marker := range []*pb.HistoryPosition{nil, {UnixMicroseconds: 1}, nil} {
+		f.completeRestore(backup)
+		f.publishRequest(newReplacement(0, 10))
+		f.requireRefusal(newAddition(f.beginUpload(earlier)), discardedMessage)
+		target := &pb.UploadTarget{Dataset: statetest.DatasetName, Sha256: later.GetSha256(), Keys: &pb.KeyRange{End: 10}, Beginning: marker}
+		f.MustRun(&pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{ContentUrl: later.GetUrl(), Token: "token", Target: target}}})
+		f.requireAddition(later)
+	}
 }

@@ -158,6 +158,10 @@ func (s *State) explainChangeSince(version *Version, action string, key contentK
 	if !found {
 		return ""
 	}
+	// A marker can date a rerun before the repetitions of changes that preceded its first run.
+	if _, wasDiscarded := s.findDiscardedEntry(key); wasDiscarded && !s.hasChangeSinceBeginning(version, key) {
+		return ""
+	}
 	dataset, firstRun := version.Dataset, tombstone{version: beginning.version, sequence: beginning.change + 1}
 	for newer := range dataset.iterateHead(version.Start, version.End) {
 		if s.wasRequestedAfter(newer, firstRun) && !s.isFromEarlierUpload(newer, beginning) {
