@@ -79,6 +79,16 @@ func (c *testCluster) addSpareWorkers() {
 	for version := range c.getState().Versions() {
 		class.Capacity += 2 * version.Size
 	}
+	if c.getState().IsRestoring() {
+		// The publisher has yet to repeat the discarded changes.
+		for _, change := range c.checker.changes {
+			for _, chunk := range change.Add {
+				if change.id == 0 {
+					class.Capacity += 2 * chunk.Size
+				}
+			}
+		}
+	}
 	for _, host := range c.listRunningWorkers() {
 		class.Capacity += host.Class.Capacity / 10
 	}
