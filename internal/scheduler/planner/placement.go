@@ -91,6 +91,10 @@ func (p *Planner) findIdleOffer(r request, fallback offer) offer {
 
 func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *node) {
 	version, destination := task.version, accepted.node
+	if destination.worker == task.unreliableHolder {
+		// Otherwise the new copy would be retired at once, and assigned again.
+		task.unreliableHolder = nil
+	}
 	p.addDownload(version, reason, accepted, source)
 	operation := p.emit(task, state.OpAssign, destination.worker, reason)
 	if source != nil {
