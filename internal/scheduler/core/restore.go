@@ -50,6 +50,8 @@ type restoreProgress struct {
 	revocations      revocationVotes
 	// areRevocationsRecovered means that further votes are not awaited before administrators' calls.
 	areRevocationsRecovered bool
+	// isVoteInconclusive means that the votes so far may miss a revocation.
+	isVoteInconclusive bool
 }
 
 func (l *leader) observeNumber(number uint64) {

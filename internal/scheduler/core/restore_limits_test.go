@@ -182,3 +182,36 @@ func TestNewGatewayNeverServesTheEmptyCluster(t *testing.T) {
 		assert.Empty(t, h.fullSnapshots)
 	}
 }
+
+func TestInconclusiveVoteRestrictsAdministratorsUntilTheRestoreEnds(t *testing.T) {
+	none, former := &pb.RevokedNames{}, &pb.RevokedNames{Names: []string{"former"}}
+	for name, test := range map[string]struct {
+		votes                      []*pb.RevokedNames
+		isSilent, lacksRevocations bool
+	}{
+		"no witness":     {lacksRevocations: true},
+		"tied vote":      {votes: []*pb.RevokedNames{former, former, none, none}, lacksRevocations: true},
+		"silent workers": {isSilent: true, lacksRevocations: true},
+		"majority":       {votes: []*pb.RevokedNames{former, former, former, none}},
+		"no revocation":  {votes: []*pb.RevokedNames{none, none, none, none}},
+	} {
+		h := startRestoreOfDroppedChunk(t, false)
+		for _, worker := range h.workers {
+			worker.findings.Spec, worker.isSilent = &pb.WorkerSpec{FeatureLevel: nodeprotocol.FeatureLevel, Capacity: 1000}, test.isSilent
+		}
+		for index, vote := range test.votes {
+			h.workers[index].findings.FormerRevocations = vote
+		}
+		h.runFor(time.Minute)
+		require.True(t, h.machine.State().IsRestoring(), name)
+		assert.Equal(t, test.lacksRevocations, h.core.LacksRevocations(false, false), name)
+		assert.False(t, h.core.MustDelayCall(false, h.now), name)
+	}
+}
+
+func TestRestoreWithoutWorkersRestrictsAdministrators(t *testing.T) {
+	h := startClockRestore(t, 0)
+	require.True(t, h.machine.State().IsRestoring())
+	assert.True(t, h.core.LacksRevocations(false, false))
+	assert.False(t, h.core.MustDelayCall(false, h.now))
+}

@@ -109,7 +109,8 @@ func (l *leader) recoverRevocations(hasInventories bool) (isInconclusive, hasPro
 		isInconclusive = isInconclusive || count >= opposingCount
 	}
 	l.restore.areRevocationsRecovered = !hasProposed && (hasInventories || !isUndecided)
-	return isInconclusive || voterCount < minCount, hasProposed
+	l.restore.isVoteInconclusive = isInconclusive || voterCount < l.getMinWitnessCount()
+	return l.restore.isVoteInconclusive, hasProposed
 }
 
 // MustDelayCall reports whether running nodes may yet show that an administrator was revoked. Of an
@@ -120,7 +121,7 @@ func (c *Core) MustDelayCall(isRevocation bool, now time.Duration) bool {
 	}
 	l := c.leader
 	if c.state.IsRestoring() {
-		return now < l.startedAt+2*l.settings.SilenceTimeout()
+		return l.hasWorkers() && !l.restore.areRevocationsRecovered && now < l.startedAt+2*l.settings.SilenceTimeout()
 	}
 	return now < l.startedAt+min(l.settings.SilenceTimeout(), maxEmptyClusterDelay) && c.getAwaitedClusterID(now) == ""
 }
@@ -139,7 +140,7 @@ func (c *Core) LacksRevocations(isRevocation, isRestore bool) bool {
 	case c.state.AreRevocationsUnknown():
 		return true
 	case c.state.IsRestoring():
-		return l.hasWorkers() && !l.restore.areRevocationsRecovered
+		return !l.restore.areRevocationsRecovered || l.restore.isVoteInconclusive
 	}
 	return !c.hasPublished() && (isRestore || isRevocation && !l.hasWorkers())
 }
