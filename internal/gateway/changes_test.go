@@ -117,8 +117,9 @@ func TestSkippedNumberIsRefusedAsSinceAndMinSnapshot(t *testing.T) {
 		ranges, _ := g.readChanges("since", kept)
 		assert.Equal(t, "[{10 20}]", ranges)
 		requireProblem(t, g.get(fmt.Sprint(changesPath, "since=", kept+1)), http.StatusGone, "history_expired")
+		requireProblem(t, g.get(fmt.Sprint(datasetPath, "/rows?min_snapshot=", kept+1)), http.StatusGone, "history_expired")
 		requireProblem(t, g.get(fmt.Sprint(datasetPath, "/rows?min_snapshot=", kept+2)), http.StatusGone, "history_expired")
-		for _, number := range []uint64{kept, kept + 1, first} {
+		for _, number := range []uint64{kept, first} {
 			assert.Equal(t, http.StatusOK, g.get(fmt.Sprint(datasetPath, "/rows?min_snapshot=", number)).status)
 		}
 	}

@@ -113,8 +113,7 @@ func (e *exchange) pinSnapshot(minNumber uint64) error {
 	if query != nil {
 		e.setQuery(query)
 	}
-	// The first skipped number is that of a client that waits for the successor of a kept snapshot.
-	if err == nil && query.Snapshot().IsSkippedNumber(e.minSnapshot) && query.Snapshot().IsSkippedNumber(e.minSnapshot-1) {
+	if err == nil && query.Snapshot().IsSkippedNumber(e.minSnapshot) {
 		return newProblem(codeHistoryExpired, "the schedulers have lost min_snapshot %d, so its changes may be missing; to accept that, continue with this answer's %s", e.minSnapshot, snapshotHeader)
 	}
 	return err
