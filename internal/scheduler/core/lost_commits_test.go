@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -159,4 +160,17 @@ func TestSnapshotsListSkippedNumbersUntilARestore(t *testing.T) {
 	}
 	h.restoreOnEmptySchedulers()
 	assert.False(t, h.machine.Snapshot().IsSkippedNumber(kept+1))
+}
+
+func TestOutdatedGatewayRefusesASkippedNumber(t *testing.T) {
+	testenv.ExpectFailure(t, "the gateway's history includes the skipped numbers")
+	h := newHarness(t, 3)
+	kept := h.commitNumber()
+	h.apply(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{SkipUnixMilliseconds: restoreTime.UnixMilli()}}})
+	// Feature level 1 ignores skipped_ranges, and accepts every since from history_start on.
+	hello := newHello(0)
+	hello.FeatureLevel = 1
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "outdated", hello, h.now))
+	h.runFor(10 * time.Second)
+	assert.True(t, len(h.fullSnapshots) == 0 || h.machine.Snapshot().HistoryStart() > kept+1, "the gateway's history includes the skipped numbers")
 }
