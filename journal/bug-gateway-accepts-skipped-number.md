@@ -8,8 +8,8 @@
 
 **Fix.** Snapshots list the skipped ranges, and gateways refuse such numbers. Restarting the history at each skip was rejected: every power loss would make the feed's clients read everything again.
 
-**Cost.** A client that has seen a lost number gets one error, whose header has the new number.
+**Cost.** A client that has seen a lost number gets one error, whose header has the new number. So does one that waits for the next snapshot across a power loss that lost nothing: its request equals that for a correction in the first lost commit.
 
-**Limit.** Gateways of earlier releases ignore the ranges. The first skipped number stays valid as `min_snapshot`: a client that waits for the next snapshot sends the same request after a power loss that lost nothing.
+**Limit.** Gateways of earlier releases ignore the ranges: `TestOutdatedGatewayRefusesASkippedNumber` is expected to fail. Withholding their snapshots would leave them stale after every power loss.
 
 **Tests.** `TestSkippedNumberIsRefusedAsSinceAndMinSnapshot`, `TestSnapshotsListSkippedNumbersUntilARestore`.

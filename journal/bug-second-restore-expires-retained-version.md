@@ -8,6 +8,6 @@
 
 **Fix.** They report a number below the replacement of every version that they retain.
 
-**Cost.** A second restore may retain again, for one retention, a version that the first expired while it kept an older one.
+**Cost.** A second restore may retain again, for one retention, a version that the first expired while it kept an older one: `TestSecondRestoreKeepsAVersionExpired` is expected to fail. A fix needs the list of retained versions in gateways' reports.
 
 **Test.** `TestGatewayReportsItsRetainedVersionsForOneRetention`.

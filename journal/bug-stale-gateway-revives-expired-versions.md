@@ -8,6 +8,6 @@
 
 **Fix.** A gateway whose snapshot is older than the retention omits it, and the workers' copies decide.
 
-**Cost.** None. A younger snapshot can still renew the retention of a version that has expired since that snapshot.
+**Cost.** None. A younger snapshot can still renew the retention of a version that has expired since that snapshot: `TestRestoreWithAStaleGatewayKeepsAVersionExpired` is expected to fail. A fix needs the time of each replacement, which snapshots lack.
 
 **Test.** `TestGatewayReportsItsRetainedVersionsForOneRetention`.
