@@ -48,6 +48,8 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	l.expireSilentWorkers(now)
 	l.markPostponedSuspects(now)
 	step.MassFailure = l.isMassFailure(now)
+	// The first publication would end the wait for a restore, and a change can precede the first refused node.
+	step.WithholdsPublications = l.core.isUnpublishedAndAwaitingRestore(now)
 	l.advanceRestore(step)
 	l.addWorkerOperations(step)
 	if l.state.HasVersion2() {

@@ -50,7 +50,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 		return state.Errorf(state.Unavailable, "gateway %q already has %d streams to this scheduler: give each gateway its own token", name, count)
 	}
 	// A gateway that may be serving this cluster's chunks must get their corrections.
-	welcome.AwaitsRestore = !c.hasPublished() && c.getAwaitedClusterID(now) != ""
+	welcome.AwaitsRestore = c.isUnpublishedAndAwaitingRestore(now)
 	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
 	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
 		return nil

@@ -113,6 +113,10 @@ func (c *Core) areWorkersWaiting(now time.Duration) bool {
 // getAwaitedClusterID returns the cluster whose restore the nodes are waiting for, or "".
 func (c *Core) getAwaitedClusterID(now time.Duration) string { return c.findWaitingNode(now).clusterID }
 
+func (c *Core) isUnpublishedAndAwaitingRestore(now time.Duration) bool {
+	return !c.hasPublished() && c.getAwaitedClusterID(now) != ""
+}
+
 // CheckNotAwaitingRestore fails while nodes are waiting for the restore of another cluster.
 func (c *Core) CheckNotAwaitingRestore(now time.Duration) error {
 	node := c.findWaitingNode(now)

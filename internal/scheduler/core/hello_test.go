@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -85,6 +86,7 @@ func TestLeftoverWorkerBlocksARebuiltClusterOnlyUntilItsFirstChunk(t *testing.T)
 	h := newHarness(t, 3)
 	h.refuseForeignWorkers(2)
 	require.ErrorContains(t, h.core.CheckNotAwaitingRestore(h.now), "publish a chunk")
+	h.runFor(time.Minute) // The operator stops the refused workers, as the error instructs.
 	h.submitChunkWithRoot(3, nil, trueRoot)
 	h.completeChunk(trueRoot, trueRoot, trueRoot)
 	h.refuseForeignWorkers(10)
@@ -149,4 +151,29 @@ func TestLeftoverGatewayDoesNotStopAClusterWithASilentGateway(t *testing.T) {
 	require.Error(t, h.core.OpenGatewayStream(gatewayStream+1, "former", newForeignHello(false), h.now))
 	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
 	assert.NoError(t, h.core.OpenGatewayStream(gatewayStream+2, "gateway", newHello(0), h.now))
+}
+
+func TestPendingChangeIsNotPublishedWhileNodesAwaitARestore(t *testing.T) {
+	for name, refuseNodes := range map[string]func(*harness){
+		"workers": func(h *harness) { h.refuseForeignWorkers(2) },
+		"gateway": func(h *harness) {
+			require.Error(h.t, h.core.OpenGatewayStream(gatewayStream, "former", newForeignHello(false), h.now))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 3)
+			h.submitChunkWithRoot(3, nil, trueRoot)
+			refuseNodes(h)
+			h.completeChunk(trueRoot, trueRoot, trueRoot)
+			for range 30 {
+				refuseNodes(h)
+				h.runFor(2 * time.Second)
+			}
+			require.True(t, h.getVersion().Phase == state.Pending, "the change was published")
+			require.Equal(t, "other", h.getStatus().GetAwaitedClusterId())
+
+			h.runFor(time.Minute)
+			assert.Equal(t, state.Visible, h.getVersion().Phase, "the refused nodes have stopped")
+		})
+	}
 }

@@ -275,7 +275,7 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 func (p *Planner) publishChanges() {
 	a := &p.admission
 	var deferred []*changeTask
-	for a.publishable.Len() > 0 && !p.step.IsFull() {
+	for a.publishable.Len() > 0 && !p.step.IsFull() && !p.step.WithholdsPublications {
 		_, current, _ := a.publishable.PopMin()
 		change := current.change
 		if !current.isStarted || current.readyCount < int64(len(change.Adds)) {
