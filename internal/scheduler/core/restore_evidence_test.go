@@ -175,3 +175,39 @@ func TestRestoreEndsAfterADelayedSettingsCall(t *testing.T) {
 	require.False(t, h.machine.State().IsRestoring())
 	assert.True(t, h.machine.State().ArePublishersPaused())
 }
+
+// restoreTwiceOnEmptyDisks ends a restore with an inconclusive vote on the revocation of
+// worker 1, and then restores a backup from before or after that vote on empty schedulers.
+func restoreTwiceOnEmptyDisks(t *testing.T, isBackupAfterVote bool) *state.State {
+	h := startClockRestore(t, 2)
+	finishRestore := func(revokedNames ...string) {
+		for _, worker := range h.workers {
+			worker.findings.Spec, worker.findings.FormerRevocations = &pb.WorkerSpec{FeatureLevel: nodeprotocol.FeatureLevel}, &pb.RevokedNames{}
+		}
+		h.workers[0].findings.FormerRevocations.Names = revokedNames
+		h.runFor(time.Minute)
+		require.False(t, h.machine.State().IsRestoring())
+	}
+	backup := h.encodeBackup()
+	finishRestore(h.workers[1].name)
+	require.True(t, h.machine.State().AreRevocationsUnknown())
+	if isBackupAfterVote {
+		backup = h.encodeBackup()
+	}
+	h.restoreBackup(backup, state.New(), &pb.RestoreOptions{})
+	for index := range h.workers {
+		h.restartInEpoch(index, 1)
+	}
+	finishRestore() // The witness has discarded the names at the end of the first restore.
+	return h.machine.State()
+}
+
+func TestRestoreOnEmptyDisksKeepsTheBackupsRevocationWarning(t *testing.T) {
+	assert.True(t, restoreTwiceOnEmptyDisks(t, true).AreRevocationsUnknown())
+}
+
+func TestRepeatedRestoreOnEmptyDisksKeepsTheRevocationWarning(t *testing.T) {
+	testenv.ExpectFailure(t, "the revocation is lost without a warning")
+	restored := restoreTwiceOnEmptyDisks(t, false)
+	assert.True(t, restored.AreRevocationsUnknown(), "the revocation is lost without a warning")
+}

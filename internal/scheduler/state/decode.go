@@ -57,7 +57,7 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 	s.number = s.enterEpoch(epoch, counter)
 	s.isRestoreForced, s.arePublishersPaused = options.GetForce(), false
 	// Nodes discard their former revocations when a restore ends, so a second vote cannot recover them.
-	s.areRevocationsUnknown = current.areRevocationsUnknown && !isOtherCluster
+	s.areRevocationsUnknown = s.areRevocationsUnknown || current.areRevocationsUnknown && !isOtherCluster
 	s.usesSecondReleaseRules, s.lostNumber = current.usesSecondReleaseRules, 0
 	s.staged.Clear()
 	s.inheritCalls(current)
