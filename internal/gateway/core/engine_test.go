@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestEngineReadOutlastsARollingRestart(t *testing.T) {
@@ -26,5 +27,26 @@ func TestEngineReadOutlastsARollingRestart(t *testing.T) {
 			})
 			assert.NoError(t, h.err, "restart of the %s, seed %d", name, seed)
 		}
+	}
+}
+
+func TestEngineReadOutlastsRestartsAtEqualIntervals(t *testing.T) {
+	testenv.ExpectFailure(t, "no restarted engine was retried")
+	const computeTime = 50 * time.Second
+	fleet := buildFleet(t, 3, 1)
+	for restartInterval := time.Second; restartInterval <= 15*time.Second; restartInterval += time.Second {
+		h, request := &readHarness{}, newRequest(fleet, 0)
+		request.Engine = true
+		h.Read = gatewaycore.NewSelector(fleet, "").StartRead(request, h, 0)
+		// Each engine restarts once, in the order of the attempts, and is available again at once.
+		hasRestarted := map[uint32]bool{}
+		h.runToEnd(func(attempt recordedAttempt) reply {
+			if hasRestarted[attempt.worker.ID] {
+				return reply{gatewaycore.Succeeded, computeTime}
+			}
+			hasRestarted[attempt.worker.ID] = true
+			return reply{gatewaycore.Missing, time.Duration(len(hasRestarted))*restartInterval - attempt.startedAt}
+		})
+		assert.NoError(t, h.err, "no restarted engine was retried: restartInterval %s", restartInterval)
 	}
 }

@@ -71,20 +71,25 @@ func TestWorkerThatServesNoGatewayIsQuarantinedWithoutAFailedAudit(t *testing.T)
 // gateways, along with otherReports. It returns whether the worker was quarantined.
 func (h *harness) runWithRefusingWorker(repairDelayCount time.Duration, otherReports ...*pb.GatewayReport) bool {
 	for end := h.now + repairDelayCount*h.machine.State().Settings().RepairDelay; h.now < end && !h.getRecord(0).IsQuarantined(); {
-		batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
-		for _, name := range []string{"first", "second"} {
-			batch.Gateways = append(batch.Gateways, &pb.GatewayReport{
-				Name: name, UnansweredReads: h.buildFaults(0), ServingWorkers: &pb.ServingWorkers{Workers: []uint32{h.getRecord(1).ID}},
-			})
-		}
-		batch.Gateways = append(batch.Gateways, otherReports...)
-		for _, report := range batch.Gateways {
-			report.Applied = h.machine.State().Number()
-		}
-		h.core.ReceiveBatch(batch, h.now)
-		h.answerAudits(schedulercore.AuditPassed, 2*time.Second)
+		h.reportRefusingWorker(otherReports...)
 	}
 	return h.getRecord(0).IsQuarantined()
+}
+
+// reportRefusingWorker sends one batch of those reports, and passes all audits for 2 s.
+func (h *harness) reportRefusingWorker(otherReports ...*pb.GatewayReport) {
+	batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+	for _, name := range []string{"first", "second"} {
+		batch.Gateways = append(batch.Gateways, &pb.GatewayReport{
+			Name: name, UnansweredReads: h.buildFaults(0), ServingWorkers: &pb.ServingWorkers{Workers: []uint32{h.getRecord(1).ID}},
+		})
+	}
+	batch.Gateways = append(batch.Gateways, otherReports...)
+	for _, report := range batch.Gateways {
+		report.Applied = h.machine.State().Number()
+	}
+	h.core.ReceiveBatch(batch, h.now)
+	h.answerAudits(schedulercore.AuditPassed, 2*time.Second)
 }
 
 func TestOutdatedGatewayOnlyDelaysTheQuarantineOfARefusingWorker(t *testing.T) {
@@ -154,4 +159,14 @@ func TestOtherActiveGatewayOnlyDelaysTheQuarantineOfARefusingWorker(t *testing.T
 		h.answerAudits(schedulercore.AuditPassed, 2*time.Second)
 	}
 	require.GreaterOrEqual(t, h.now-startedAt, 10*repairDelay)
+}
+
+func TestWorkerThatServesOnlyAuditsStaysQuarantined(t *testing.T) {
+	testenv.ExpectFailure(t, "a passed audit ended the quarantine")
+	h := newServingHarness(t)
+	require.True(t, h.runWithRefusingWorker(2))
+	for end := h.now + 2*h.machine.State().Settings().RepairDelay; h.now < end; {
+		h.reportRefusingWorker()
+		require.True(t, h.getRecord(0).IsQuarantined(), "a passed audit ended the quarantine")
+	}
 }
