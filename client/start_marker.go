@@ -27,8 +27,8 @@ const markerTimeout = 500 * time.Millisecond
 type startMarker struct {
 	hashing     sync.WaitGroup
 	stopHashing context.CancelFunc
-	// The other fields are valid after hashing. path is empty if there is no file.
-	path      string
+	// The other fields are valid after hashing. paths has two files for compressed content.
+	paths     []string
 	startedAt time.Time
 	isRerun   bool
 }
@@ -42,27 +42,34 @@ func (c *Client) openPutMarker(ctx context.Context, dataset string, object Objec
 	}
 	marker.hashing.Go(func() {
 		defer context.AfterFunc(ctx, func() { time.AfterFunc(markerTimeout, stopHashing) })()
-		if digest, err := computeMarkerDigest(hashContext, io.NewSectionReader(object.Content, 0, object.Size)); err == nil {
-			name := fmt.Sprintf("put-%s_%d_%d_%.32s", url.PathEscape(dataset), object.Start, object.End, digest)
-			marker.openFile(filepath.Join(c.config.credentialsDirectory, name))
+		// The first digest is faster, so it has a file even if the decompression exceeds markerTimeout.
+		for _, computeDigest := range []func(context.Context, File) (string, error){computeSHA256, computeDecompressedDigest} {
+			if digest, err := computeDigest(hashContext, io.NewSectionReader(object.Content, 0, object.Size)); err == nil && digest != "" {
+				name := fmt.Sprintf("put-%s_%d_%d_%.32s", url.PathEscape(dataset), object.Start, object.End, digest)
+				marker.openFile(filepath.Join(c.config.credentialsDirectory, name))
+			}
 		}
 	})
 	return marker
 }
 
-// computeMarkerDigest hashes the decompressed bytes, because a rerun's gzip header can have another time.
-func computeMarkerDigest(ctx context.Context, file File) (string, error) {
-	if prefix, err := format.ReadPrefix(file); err == nil && format.IsCompressed(prefix) {
-		if decompressor, err := format.NewDecompressor(io.NewSectionReader(contextReaderAt{ctx, file}, 0, file.Size()), prefix); err == nil {
-			defer decompressor.Close()
-			hash := sha256.New()
-			if _, err := io.CopyN(hash, decompressor, origin.MaxObjectSize+1); errors.Is(err, io.EOF) {
-				return hex.EncodeToString(hash.Sum(nil)), nil
-			}
-		}
+// computeDecompressedDigest identifies a rerun whose gzip header has another time. It returns "" if file
+// is not compressed, or its decompressed size exceeds origin.MaxObjectSize.
+func computeDecompressedDigest(ctx context.Context, file File) (string, error) {
+	prefix, err := format.ReadPrefix(file)
+	if err != nil || !format.IsCompressed(prefix) {
+		return "", err
 	}
-	// An opaque object need not be a valid archive.
-	return computeSHA256(ctx, file)
+	decompressor, err := format.NewDecompressor(io.NewSectionReader(contextReaderAt{ctx, file}, 0, file.Size()), prefix)
+	if err != nil {
+		return "", err
+	}
+	defer decompressor.Close()
+	hash := sha256.New()
+	if _, err := io.CopyN(hash, decompressor, origin.MaxObjectSize+1); !errors.Is(err, io.EOF) {
+		return "", err
+	}
+	return hex.EncodeToString(hash.Sum(nil)), nil
 }
 
 // openSubmissionMarker takes the result of hashChunks.
@@ -83,11 +90,17 @@ func getElapsedMicroseconds(startedAt time.Time) int64 {
 func (m *startMarker) openFile(path string) {
 	text, _ := os.ReadFile(path)
 	firstStart, err := time.Parse(time.RFC3339Nano, string(text))
-	if m.path, m.isRerun = path, err == nil && firstStart.Before(m.startedAt); m.isRerun {
-		m.startedAt = firstStart
-	} else {
-		_ = os.WriteFile(path, []byte(m.startedAt.Format(time.RFC3339Nano)), 0o600)
+	outdatedPaths := []string{path}
+	if err == nil && !firstStart.After(m.startedAt) {
+		outdatedPaths = nil
 	}
+	if err == nil && firstStart.Before(m.startedAt) {
+		m.startedAt, m.isRerun, outdatedPaths = firstStart, true, m.paths
+	}
+	for _, outdatedPath := range outdatedPaths {
+		_ = os.WriteFile(outdatedPath, []byte(m.startedAt.Format(time.RFC3339Nano)), 0o600)
+	}
+	m.paths = append(m.paths, path)
 }
 
 func (m *startMarker) getStartTime() time.Time {
@@ -108,7 +121,7 @@ func (m *startMarker) recordOutcome(ctx context.Context, err error) {
 }
 
 func (m *startMarker) removeFile() {
-	if m.path != "" {
-		_ = os.Remove(m.path) // A scheduler keeps only the first beginning, so a remaining file has no effect.
+	for _, path := range m.paths {
+		_ = os.Remove(path) // A scheduler keeps only the first beginning, so a remaining file has no effect.
 	}
 }

@@ -2,6 +2,8 @@ package client
 
 import (
 	"bytes"
+	"context"
+	"os"
 	"testing"
 	"time"
 
@@ -24,4 +26,37 @@ func TestRecompressedFileFindsItsMarker(t *testing.T) {
 		marker.recordOutcome(t.Context(), ErrUnavailable)
 		assert.Equal(t, index == 1, marker.isRerun, index)
 	}
+}
+
+// slowDecompressionReader delays the reads of a decompressor, which are smaller than those of computeSHA256.
+type slowDecompressionReader struct{ *bytes.Reader }
+
+func (r slowDecompressionReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if len(buffer) == 4096 {
+		time.Sleep(markerTimeout / 5)
+	}
+	return r.Reader.ReadAt(buffer, offset)
+}
+
+func TestCompressedFileHasAMarkerBeforeItsDecompressionEnds(t *testing.T) {
+	cluster := &Client{}
+	cluster.config.credentialsDirectory = t.TempDir()
+	var buffer bytes.Buffer
+	writer, err := gzip.NewWriterLevel(&buffer, gzip.NoCompression)
+	require.NoError(t, err)
+	_, err = writer.Write(make([]byte, 1<<20))
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	content := bytes.NewReader(buffer.Bytes())
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	first := cluster.openPutMarker(ctx, "events", Object{End: 10, Content: slowDecompressionReader{content}, Size: content.Size()}, PutOptions{})
+	first.recordOutcome(ctx, ErrUnavailable)
+
+	rerun := cluster.openPutMarker(t.Context(), "events", Object{End: 10, Content: content, Size: content.Size()}, PutOptions{})
+	assert.WithinDuration(t, first.startedAt, rerun.getStartTime(), 0)
+	rerun.recordOutcome(t.Context(), nil)
+	entries, err := os.ReadDir(cluster.config.credentialsDirectory)
+	require.NoError(t, err)
+	assert.Empty(t, entries)
 }
