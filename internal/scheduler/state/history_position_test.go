@@ -158,3 +158,40 @@ func TestStartMarkerPrecedesALaterChangeOfCommandVersion1(t *testing.T) {
 	beginning := f.RewindPosition(f.GetHistoryPosition(), getTestTime(1))
 	assert.LessOrEqual(t, beginning.Change, expected.Change, "the beginning follows the correction")
 }
+
+func TestImportDoesNotHaveTheBeginningOfAnAbandonedPut(t *testing.T) {
+	for _, importHash := range []uint64{0, 7} {
+		f := newRerunFixture(t)
+		f.requireAddition(f.NewChunk(0, 10, 1))
+		chunk := f.NewChunk(10, 20, 1)
+		f.uploadGeneration(chunk, 1)
+		stalledPut := f.uploadGeneration(f.NewChunk(10, 20, 1), 1)
+		deletion := newReplacement(10, 20)
+		deletion.Dataset, deletion.ImportHash = statetest.DatasetName, 1
+		command := state.BuildSubmitCommands([]*pb.ChangeRequest{deletion}, 1)[0]
+		command.Call, command.GetSubmitChanges().ReceiptKeys = &pb.Call{Beginning: f.GetHistoryPosition().ToProto()}, [][]byte{nil}
+		require.ErrorContains(t, f.MustRun(command).Submissions[0].Err, "has no chunk")
+		require.EqualValues(t, 1, f.publishRequest(newImportPart(importHash, chunk)).GetAddedCount())
+		f.reloadCheckpoint()
+		require.ErrorContains(t, f.MustRun(command).Submissions[0].Err, "was submitted after it")
+		f.requireRefusal(newAddition(stalledPut), "after its first upload began")
+	}
+}
+
+func TestDeletionOfAnEmptyRangeOutdatesAnEarlierAddition(t *testing.T) {
+	testenv.ExpectFailure(t, "the earlier addition was accepted")
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	require.ErrorContains(t, f.submitRerun(newReplacement(10, 20), 2).Err, "has no chunk")
+	assert.Error(t, f.submitRerun(newAddition(f.NewChunk(10, 20, 1)), 1).Err, "the earlier addition was accepted")
+}
+
+func TestDiscardedChangeCanBeRepeatedAfterARetryInTheOutage(t *testing.T) {
+	testenv.ExpectFailure(t, "is outdated")
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	restoreAt(f.Fixture, encodeBackup(t, f.State), 20*time.Minute)
+	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore, UnixMicroseconds: getTestTime(10).UnixMicro()})
+	f.Put(f.NewChunk(0, 10, 1))
+	assert.NoError(t, f.submitRerun(newAddition(f.NewChunk(0, 10, 1)), 15).Err)
+}

@@ -61,6 +61,16 @@ func (s *State) getRepairedVersionID(version *Version) uint64 {
 	return version.ID
 }
 
+// isEarlierRepair reports whether status is a repair that a restore published while change id was pending.
+func (s *State) isEarlierRepair(dataset *Dataset, status *pb.Change, id uint64) bool {
+	version := &Version{Dataset: dataset, ID: status.GetFirstVersion()}
+	if s.getRepairedVersionID(version) == version.ID {
+		return false
+	}
+	other, _ := s.GetChange(id) // A missing change has no snapshot.
+	return status.GetSnapshot() < other.GetSnapshot()
+}
+
 // publishRepair takes an accepted result of resolveRepairDuringRestore. Its versions keep the age of the repaired ones.
 func (s *State) publishRepair(change *Change) {
 	for index, version := range change.Adds {

@@ -56,3 +56,23 @@ func TestRestoreAdmitsTheRepairOfAChunkWithAPendingCorrection(t *testing.T) {
 		assert.NoError(t, f.CheckInvariants())
 	}
 }
+
+func TestRepairUnderAPendingCorrectionPermitsItsRevert(t *testing.T) {
+	f := newRerunFixture(t)
+	wrong := f.NewChunk(0, 10, 1)
+	f.requireAddition(f.uploadGeneration(wrong, 1))
+	correctionID := f.Put(f.NewChunk(0, 10, 1)).ID
+	restoreAt(f.Fixture, encodeBackup(t, f.State), 0)
+	f.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: 1, ObjectState: state.ObjectWrong})
+	repair := f.uploadGeneration(wrong, 2)
+	_, err := f.Submit(newAddition(repair))
+	require.NoError(t, err)
+	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+	f.workers = f.AddWorkers(3, 1000)
+	require.True(t, f.tryComplete(f.PendingChange(correctionID)))
+	f.reloadCheckpoint()
+	status, err := f.Submit(&pb.ChangeRequest{RevertChange: correctionID})
+	require.NoError(t, err)
+	assert.Equal(t, repair.GetUrl(), f.PendingChange(status.GetId()).Adds[0].URL)
+	assert.NoError(t, f.CheckInvariants())
+}

@@ -58,8 +58,9 @@ func (s *State) listLaterChanges(dataset *Dataset, id uint64, keys keySet) (chan
 	for _, laterID := range s.history.recentRanges.findChanges(keyRange{keys[0].start, keys[len(keys)-1].end}, id) {
 		if ending, _ := s.history.outcomes.Get(laterID); ending.dataset == dataset {
 			entry, _ := s.history.recent.Get(laterID)
-			details := entry.decode()
-			changes = append(changes, laterChange{laterID, details.GetStatus().GetReverts(), getPublishedKeys(details)})
+			if details := entry.decode(); !s.isEarlierRepair(dataset, details.GetStatus(), id) {
+				changes = append(changes, laterChange{laterID, details.GetStatus().GetReverts(), getPublishedKeys(details)})
+			}
 		}
 	}
 	isVisited := map[*Change]bool{}

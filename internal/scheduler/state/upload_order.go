@@ -74,16 +74,29 @@ func getImportKey(dataset *Dataset, importHash uint64) contentKey {
 	return hashContents("import beginning", dataset, binary.BigEndian.AppendUint64(nil, importHash))
 }
 
-// recordImportBeginning precedes the assignment of the change's IDs.
+// getVersionBeginningKey has an entry if the upload key of the version has the beginning of another command.
+func getVersionBeginningKey(dataset *Dataset, versionID uint64) contentKey {
+	return hashContents("version beginning", dataset, binary.BigEndian.AppendUint64(nil, versionID))
+}
+
+// recordImportBeginning precedes the assignment of the change's IDs. An import without an import hash begins at its commit.
 func (s *State) recordImportBeginning(change *Change) {
-	if change.request.GetImportHash() == 0 {
-		return
+	importHash, beginning := change.request.GetImportHash(), s.getCommandPosition().toTombstone(contentKey{})
+	if importHash != 0 {
+		beginning.key = getImportKey(change.Dataset, importHash)
+		beginning = s.addFirstTombstone(beginning)
 	}
-	key := getImportKey(change.Dataset, change.request.GetImportHash())
-	beginning := s.addFirstTombstone(s.getCommandPosition().toTombstone(key))
-	for _, version := range change.Adds {
+	for index, version := range change.Adds {
 		beginning.key = version.getUploadKey()
-		s.addFirstTombstone(beginning)
+		if importHash != 0 {
+			s.addFirstTombstone(beginning)
+		} else if !s.HasVersion3() || s.isUpload(version.URL) {
+			continue
+		}
+		if stored, found := s.history.tombstones.Get(beginning); found && stored != beginning {
+			beginning.key = getVersionBeginningKey(change.Dataset, s.lastVersion+1+uint64(index))
+			s.history.tombstones.Set(beginning)
+		}
 	}
 }
 
@@ -179,6 +192,9 @@ func (s *State) explainChangeSince(version *Version, action string, key contentK
 // isFromEarlierUpload reports whether version is the first submission of an upload that began
 // before beginning. Contents that have returned, as by a revert or after an abort, are a later change.
 func (s *State) isFromEarlierUpload(version *Version, beginning tombstone) bool {
+	if own, found := s.history.tombstones.Get(tombstone{key: getVersionBeginningKey(version.Dataset, version.ID)}); found && !own.beganBefore(beginning) {
+		return false
+	}
 	other, found := s.history.tombstones.Get(tombstone{key: version.getUploadKey()})
 	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
 	return found && other.beganBefore(beginning) && !wasSubmitted

@@ -34,7 +34,7 @@ func TestPutKeepsAChangeThatBeganAfterItsFirstUpload(t *testing.T) {
 
 func TestPutReplacesAnEarlierPutButNoRevert(t *testing.T) {
 	f := newRerunFixture(t)
-	first, second, third := f.beginUpload(f.NewChunk(0, 10, 1)), f.beginUpload(f.NewChunk(0, 10, 1)), f.beginUpload(f.NewChunk(0, 10, 1))
+	first, second, third := f.uploadGeneration(f.NewChunk(0, 10, 1), 1), f.uploadGeneration(f.NewChunk(0, 10, 1), 1), f.uploadGeneration(f.NewChunk(0, 10, 1), 1)
 	f.reloadCheckpoint()
 	f.requireAddition(first)
 	f.publishRequest(newRevert(f.publishRequest(newAddition(second))))
@@ -91,7 +91,7 @@ func TestStalledPutsAreOrderedByTheirBeginnings(t *testing.T) {
 		chunk := f.NewChunk(0, 10, 1)
 		target := &pb.UploadTarget{Dataset: statetest.DatasetName, Sha256: chunk.GetSha256(), Keys: &pb.KeyRange{End: 10}, Beginning: position.AddDelay(delay).ToProto()}
 		f.MustRun(&pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{Target: target}}})
-		return chunk
+		return f.uploadGeneration(chunk, 1)
 	}
 	f.requireAddition(beginUploadAfter(2 * time.Second))
 	f.requireRefusal(newAddition(beginUploadAfter(time.Second)), "outdated")
