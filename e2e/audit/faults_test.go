@@ -72,12 +72,12 @@ func (c *cluster) replaceDisk(n *node, kind string) {
 	n.diskMutex.Lock()
 	defer n.diskMutex.Unlock()
 	n.generation++
-	before := listFiles(n, "chunks")
+	before := c.listFiles(n, "chunks")
 	c.checkError(os.RemoveAll(n.DataDirectory))
 	if kind == faultOldDisk {
 		c.checkError(os.CopyFS(n.DataDirectory, os.DirFS(n.DataDirectory+".old")))
 	}
-	after := listFiles(n, "chunks")
+	after := c.listFiles(n, "chunks")
 	for version := range before {
 		if _, isKept := after[version]; !isKept {
 			c.updateHistory(func(h *history) { h.Damaged = append(h.Damaged, replica{n.Name, version}) })
@@ -87,7 +87,7 @@ func (c *cluster) replaceDisk(n *node, kind string) {
 
 // flipBits damages the bytes or the metadata of a few of the worker's newest copies.
 func (c *cluster) flipBits(worker *node, random *rand.Rand) {
-	versions := slices.Sorted(maps.Keys(listFiles(worker, "chunks")))
+	versions := slices.Sorted(maps.Keys(c.listFiles(worker, "chunks")))
 	for _, version := range versions[max(0, len(versions)-6):] {
 		file, err := os.OpenFile(getVersionPath(worker, []string{"chunks", "chunks", "metadata"}[random.IntN(3)], version), os.O_RDWR, 0)
 		if errors.Is(err, fs.ErrNotExist) {

@@ -51,7 +51,7 @@ func (c *cluster) countDownloads() (count int) {
 				count++
 			}
 		}
-		count += len(listFiles(worker, "partial"))
+		count += len(c.listFiles(worker, "partial"))
 	}
 	return count
 }
@@ -115,7 +115,7 @@ func (c *cluster) forbidDownloadsAndDeletions(ctx context.Context) {
 			c.checkError(fmt.Errorf("%d copies were downloaded during the migration", count))
 		}
 		for _, worker := range c.workers {
-			current := listFiles(worker, "chunks")
+			current := c.listFiles(worker, "chunks")
 			for version := range previous[worker] {
 				if _, isKept := current[version]; !isKept {
 					c.checkError(fmt.Errorf("%s deleted version %d during the migration", worker.Name, version))
@@ -172,7 +172,7 @@ func (c *cluster) leaveUnderLoad(worker *node, retention time.Duration) {
 			}
 		})
 	}
-	start, heldCount := c.getTime(), len(listFiles(worker, "chunks"))
+	start, heldCount := c.getTime(), len(c.listFiles(worker, "chunks"))
 	leave := c.newCommand(c.ctx, "worker leave --data-dir "+worker.DataDirectory)
 	timer := time.AfterFunc(waitTimeout, c.abort)
 	output, err := leave.CombinedOutput()

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -77,9 +78,12 @@ func getVersionPath(worker *node, subdirectory string, version uint64) string {
 }
 
 // listFiles returns the size of each version's file. A missing directory is empty.
-func listFiles(worker *node, subdirectory string) map[uint64]int64 {
+func (c *cluster) listFiles(worker *node, subdirectory string) map[uint64]int64 {
 	sizes := map[uint64]int64{}
-	entries, _ := os.ReadDir(filepath.Join(worker.DataDirectory, subdirectory))
+	entries, err := os.ReadDir(filepath.Join(worker.DataDirectory, subdirectory))
+	if !errors.Is(err, os.ErrNotExist) {
+		c.checkError(err)
+	}
 	for _, entry := range entries {
 		version, parseErr := strconv.ParseUint(entry.Name(), 10, 64)
 		if info, err := entry.Info(); err == nil && parseErr == nil {
@@ -95,8 +99,8 @@ func (c *cluster) runDiskScanner(ctx context.Context, worker *node) {
 		worker.diskMutex.Lock()
 		scan := &diskScan{interval: interval{Start: c.getTime()}, Generation: worker.generation, Digests: map[uint64]uint64{}}
 		// In this order, a file that is renamed meanwhile appears at least once.
-		scan.Partial = listFiles(worker, "partial")
-		scan.Complete = listFiles(worker, "chunks")
+		scan.Partial = c.listFiles(worker, "partial")
+		scan.Complete = c.listFiles(worker, "chunks")
 		scan.End = c.getTime()
 		for version := range scan.Complete {
 			if _, isKnown := previous.Complete[version]; isKnown {
@@ -121,7 +125,7 @@ func (c *cluster) waitUntilConverged() {
 		}
 		surplusCount := 0
 		for _, worker := range c.workers {
-			surplusCount += len(listFiles(worker, "chunks")) + len(listFiles(worker, "partial"))
+			surplusCount += len(c.listFiles(worker, "chunks")) + len(c.listFiles(worker, "partial"))
 		}
 		for _, listed := range s.Chunks {
 			surplusCount -= len(listed.Replicas)
