@@ -2,7 +2,7 @@
 
 These runs found [the causes](bug-gateway-short-of-cpu.md) of failures on saturated cores. No rule, workload or seed was changed.
 The 32-core VM was shared, at load averages of 35 to 540, and a core's speed varied by about a factor of two. So only large effects show, and no run is from an idle machine.
-No run violated a rule other than the four that depend on speed.
+Except for [one](#at-58e39e3-with-less-other-load), no run violated a rule other than the four that depend on speed.
 
 | build | change | conclusion |
 | --- | --- | --- |
@@ -94,3 +94,25 @@ Each run is "seed: violations (mean cores that other processes took)". Some buil
 `.ci/open-loop` ran once at a load average of 230, where 12 of its 17 runs violated a speed rule. It therefore enforces them only on an otherwise idle machine.
 Its first eight runs were repeated twice on 12 cores in all: 15 had no violation, and `stalls` once had 17 avoidable failures and a late answer. That scenario now has its own cores.
 In two further repetitions, on disk and with the other seven on nine cores, 13 had none. `silences` had 5 and 7 late answers and one avoidable failure, and `pauses` one late answer, so both keep the rate of 100 in CI.
+
+## At 58e39e3, with less other load
+
+Up to six configurations ran side by side, each on its own cores.
+
+| scenario | rate | cores | runs |
+| --- | --- | --- | --- |
+| `downloads` | 700 | 5+1 | 9101: pass (2.5); 2: pass (2.8); 3: pass (1.5) |
+| `flood` | 300 | 5+1 | 9101: 202 avoidable failure (1.8); 2: pass (2.2); 3: failed, see below (2.5) |
+| `overload` | 5000 | 5+1 | 9101: pass (1.5); 2: 1 goodput (1.9); 3: pass (0.9) |
+| `partitions` | 1000 | 8 | 9101: pass (1.5); 2: pass (0.7); 3: pass (1.2) |
+| `pauses` | 1000 | 3 | 9101: pass (0.2); 2: 1 deadline (0.1); 3: pass (0.2) |
+| `pauses` | 1000 | 4 | 9101: pass (1.3); 2: pass (1.4); 3: pass (0.8) |
+| `restarts` | 1000 | 8 | 9101: pass (1.2); 2: pass (0.7); 3: pass (0.9) |
+| `silences` | 1000 | 3 | 9101: 18 deadline, 350 avoidable failure (0.2); 2: 2 deadline (0.1); 3: 179 avoidable failure (0.2) |
+| `silences` | 1000 | 4 | 9101: 1 deadline (1.4); 2: pass (1.3); 3: pass (0.7) |
+| `stalls` | 1000 | 8 | 9101: pass (0.0); 3: pass (0.0); 2: pass (0.0) |
+| `stalls` | 700 | 4 | 9101: pass (0.9); 2: pass (0.9); 3: pass (0.5) |
+| `surge` | 500 | 5+1 | 9101: pass (0.9); 2: pass (0.7); 3: pass (1.0) |
+
+In `flood` with seed 3, answers took up to 34 s, and the test's own process exceeded 20,000 open files. Besides the speed rules, it reported violations of P1, P5, responses and error codes.
+The first of those about files are from the same instant as the first request without a response: the disk scanner took a directory that it could not open for an empty one. It now ends the run with that error.
