@@ -1914,7 +1914,9 @@ type RestoreOptions struct {
 	// The visible versions whose objects the leader did not find.
 	MissingVersions []uint64 `protobuf:"varint,2,rep,packed,name=missing_versions,json=missingVersions,proto3" json:"missing_versions,omitempty"`
 	// The operator accepts chunks that cannot be placed.
-	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// The highest epoch of the nodes that the leader has refused for having the backup's cluster ID.
+	NodeEpoch     uint64 `protobuf:"varint,4,opt,name=node_epoch,json=nodeEpoch,proto3" json:"node_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1968,6 +1970,13 @@ func (x *RestoreOptions) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *RestoreOptions) GetNodeEpoch() uint64 {
+	if x != nil {
+		return x.NodeEpoch
+	}
+	return 0
 }
 
 type CommitCommandResponse struct {
@@ -2215,11 +2224,13 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12-\n" +
-	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\"~\n" +
+	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\"\x9d\x01\n" +
 	"\x0eRestoreOptions\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12)\n" +
 	"\x10missing_versions\x18\x02 \x03(\x04R\x0fmissingVersions\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"]\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12\x1d\n" +
+	"\n" +
+	"node_epoch\x18\x04 \x01(\x04R\tnodeEpoch\"]\n" +
 	"\x15CommitCommandResponse\x12D\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\".chunksched.v1.CommittedSubmissionR\vsubmissions\"z\n" +
 	"\x13CommittedSubmission\x12-\n" +

@@ -361,6 +361,8 @@ type Heartbeat struct {
 	ReportNow bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
 	// Workers only: a restore is in progress, so gateways get no heartbeats either.
 	Restoring bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// Workers only: as in CheckpointHeader.
+	RevocationsUnknown bool `protobuf:"varint,31,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
 	// Gateways only: as in Barrier. A gateway probes those that it has not tried recently.
 	DisputedWorkers []uint32 `protobuf:"varint,40,rep,packed,name=disputed_workers,json=disputedWorkers,proto3" json:"disputed_workers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -421,6 +423,13 @@ func (x *Heartbeat) GetReportNow() bool {
 func (x *Heartbeat) GetRestoring() bool {
 	if x != nil {
 		return x.Restoring
+	}
+	return false
+}
+
+func (x *Heartbeat) GetRevocationsUnknown() bool {
+	if x != nil {
+		return x.RevocationsUnknown
 	}
 	return false
 }
@@ -708,9 +717,11 @@ type Assignment struct {
 	// A restore is in progress, so no gateway gets this number.
 	Restoring bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Samples of the commits within the retention. Set in the last page of a full assignment.
-	CommitAges    []*CommitAge `protobuf:"bytes,13,rep,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitAges []*CommitAge `protobuf:"bytes,13,rep,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
+	// As in CheckpointHeader.
+	RevocationsUnknown bool `protobuf:"varint,31,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -832,6 +843,13 @@ func (x *Assignment) GetCommitAges() []*CommitAge {
 		return x.CommitAges
 	}
 	return nil
+}
+
+func (x *Assignment) GetRevocationsUnknown() bool {
+	if x != nil {
+		return x.RevocationsUnknown
+	}
+	return false
 }
 
 // CommitAge says that number was committed at least age_nanoseconds ago.
@@ -2362,8 +2380,10 @@ func (x *GatewayReport) GetFormerChangeAge() *durationpb.Duration {
 }
 
 type RevokedNames struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// The last revocations_unknown that the node got outside a restore.
+	Incomplete    bool `protobuf:"varint,2,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2403,6 +2423,13 @@ func (x *RevokedNames) GetNames() []string {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *RevokedNames) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 // ServingWorkers have admitted a read of the gateway, or sent it bytes, since its previous list.
@@ -2540,8 +2567,10 @@ type SnapshotDelta struct {
 	// Pairs of exclusive bounds of all the numbers in this epoch that only lost commits can
 	// have had. Set in a full snapshot, and when they change. No checksum covers them.
 	SkippedRanges []uint64 `protobuf:"varint,30,rep,packed,name=skipped_ranges,json=skippedRanges,proto3" json:"skipped_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in CheckpointHeader. Set in every delta and page. No checksum covers it.
+	RevocationsUnknown bool `protobuf:"varint,31,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SnapshotDelta) Reset() {
@@ -2698,6 +2727,13 @@ func (x *SnapshotDelta) GetSkippedRanges() []uint64 {
 		return x.SkippedRanges
 	}
 	return nil
+}
+
+func (x *SnapshotDelta) GetRevocationsUnknown() bool {
+	if x != nil {
+		return x.RevocationsUnknown
+	}
+	return false
 }
 
 // ChunkColumns holds RoutingChunks of one dataset in fewer bytes. Each
@@ -3728,13 +3764,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\bR\rawaitsRestore\x12'\n" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xc0\x01\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xf1\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
 	"\n" +
 	"report_now\x18\x03 \x01(\bR\treportNow\x12\x1c\n" +
-	"\trestoring\x18\x04 \x01(\bR\trestoring\x12)\n" +
+	"\trestoring\x18\x04 \x01(\bR\trestoring\x12/\n" +
+	"\x13revocations_unknown\x18\x1f \x01(\bR\x12revocationsUnknown\x12)\n" +
 	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\"\x7f\n" +
 	"\rWorkerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x125\n" +
@@ -3751,7 +3788,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"schedulers\x18\x05 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
 	"\x06update\"\x0e\n" +
-	"\fUnregistered\"\xfa\x03\n" +
+	"\fUnregistered\"\xab\x04\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -3769,7 +3806,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\v \x01(\rR\x0ecommandVersion\x12\x1c\n" +
 	"\trestoring\x18\f \x01(\bR\trestoring\x129\n" +
 	"\vcommit_ages\x18\r \x03(\v2\x18.chunksched.v1.CommitAgeR\n" +
-	"commitAges\"L\n" +
+	"commitAges\x12/\n" +
+	"\x13revocations_unknown\x18\x1f \x01(\bR\x12revocationsUnknown\"L\n" +
 	"\tCommitAge\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12'\n" +
 	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\"\xd3\x01\n" +
@@ -3895,15 +3933,18 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x10applied_checksum\x18\x14 \x01(\x06R\x0fappliedChecksum\x125\n" +
 	"\x14former_history_start\x18\x1e \x01(\x04H\x00R\x12formerHistoryStart\x88\x01\x01\x12E\n" +
 	"\x11former_change_age\x18( \x01(\v2\x19.google.protobuf.DurationR\x0fformerChangeAgeB\x17\n" +
-	"\x15_former_history_start\"$\n" +
+	"\x15_former_history_start\"D\n" +
 	"\fRevokedNames\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"*\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x02 \x01(\bR\n" +
+	"incomplete\"*\n" +
 	"\x0eServingWorkers\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\rR\aworkers\"G\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x02 \x01(\rR\treadCount\"\xfb\x05\n" +
+	"read_count\x18\x02 \x01(\rR\treadCount\"\xac\x06\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -3924,7 +3965,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rchunk_columns\x18\x0f \x03(\v2\x1b.chunksched.v1.ChunkColumnsR\fchunkColumns\x12'\n" +
 	"\x0fproofs_required\x18\x10 \x01(\bR\x0eproofsRequired\x120\n" +
 	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01\x12%\n" +
-	"\x0eskipped_ranges\x18\x1e \x03(\x04R\rskippedRangesB\x14\n" +
+	"\x0eskipped_ranges\x18\x1e \x03(\x04R\rskippedRanges\x12/\n" +
+	"\x13revocations_unknown\x18\x1f \x01(\bR\x12revocationsUnknownB\x14\n" +
 	"\x12_extended_checksum\"\xa0\x03\n" +
 	"\fChunkColumns\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12/\n" +
