@@ -42,8 +42,12 @@ func newLimiter(perSecond float64) *rate.Limiter {
 }
 
 // admitQuery waits for the query's turn, or refuses it at once if that is more
-// than maxQueueDelay away.
-func (s *Server) admitQuery(ctx context.Context) error {
+// than maxQueueDelay away. If isExempt, it takes that turn without waiting.
+func (s *Server) admitQuery(ctx context.Context, isExempt bool) error {
+	if isExempt {
+		s.queryLimiter.Reserve()
+		return nil
+	}
 	if s.queryLimiter.Allow() {
 		return nil
 	}

@@ -47,6 +47,8 @@ type memoryUse struct {
 // listScopes is empty for a scheduler: an audit is never refused, and the leader limits their number.
 func (r *response) listScopes() []memorybudget.Scope {
 	switch {
+	case r.isExempt:
+		return nil
 	case r.isGateway():
 		return gatewayScopes
 	case r.isPeer():

@@ -23,6 +23,8 @@ type response struct {
 	status     int
 	headerSent bool
 	caller     pki.Identity
+	// isExempt is the result of starvationGuard.startRead.
+	isExempt bool
 	// remainingSize is the unsent part of the Content-Length, or zero if there is none.
 	remainingSize int64
 	// deadline is zero if there is none.

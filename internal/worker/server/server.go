@@ -57,6 +57,7 @@ type Server struct {
 	engine        *engine
 	counters      counters
 	responses     responseTable
+	starvation    starvationGuard
 	startedAt     time.Time
 }
 
@@ -113,7 +114,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	response.sendError(err)
 }
 
-func (s *Server) serveVersion(response *response) (uint64, error) {
+func (s *Server) serveVersion(response *response) (version uint64, err error) {
 	request := response.request
 	version, suffix, err := parseRoute(request)
 	if err != nil {
@@ -135,8 +136,16 @@ func (s *Server) serveVersion(response *response) (uint64, error) {
 	if response.caller.Role == pki.RoleScheduler && s.isLimitTooLow() {
 		return version, newStatusError(workerapi.StatusLimitTooLow, "the query capacity or the upload limit is too low to serve gateways")
 	}
+	if response.isGateway() && suffix != workerapi.QuerySuffix && !s.isLimitTooLow() {
+		startedAt := s.getUptime()
+		response.isExempt = s.starvation.startRead(response.caller.Name, startedAt)
+		defer func() {
+			refusal, hasStatus := errors.AsType[*statusError](err)
+			s.starvation.finishRead(response, hasStatus && refusal.status == workerapi.StatusOverloaded, startedAt)
+		}()
+	}
 	if s.queryLimiter != nil && response.isGateway() {
-		if err := s.admitQuery(request.Context()); err != nil {
+		if err := s.admitQuery(request.Context(), response.isExempt); err != nil {
 			return version, err
 		}
 	}

@@ -1,0 +1,60 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+)
+
+const (
+	// exemptionDelay keeps the exempt reads within workerapi.MinQueryCapacity.
+	exemptionDelay = time.Duration(float64(time.Second) / workerapi.MinQueryCapacity)
+	// exemptionLifetime ends the wait for a gateway that sends no further read.
+	exemptionLifetime = 3 * exemptionDelay
+	// maxTrackedGateways bounds starvationGuard.servedAt.
+	maxTrackedGateways = 4096
+)
+
+// starvationGuard exempts one read at a time from refusals for overload, exemptionDelay after a refusal.
+// It goes to the refused gateway that was served least recently. The leader quarantines a worker that serves
+// no reporting gateway, and engine queries or a partitioned gateway could otherwise take all its capacity.
+type starvationGuard struct {
+	mutex sync.Mutex
+	// servedAt holds the start of each gateway's last finished read that was not refused, by name.
+	servedAt map[string]time.Duration
+	// The next exemption is available from availableAt until expiresAt, to a gateway with a servedAt of at most maxServedAt.
+	availableAt, expiresAt, maxServedAt time.Duration
+	isExemptReadRunning                 bool
+}
+
+// startRead reports whether the read is exempt. finishRead must follow.
+func (g *starvationGuard) startRead(gatewayName string, now time.Duration) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isExemptReadRunning || now < g.availableAt || now >= g.expiresAt || g.servedAt[gatewayName] > g.maxServedAt {
+		return false
+	}
+	g.isExemptReadRunning, g.expiresAt = true, 0
+	return true
+}
+
+// finishRead takes the now of startRead as startedAt.
+func (g *starvationGuard) finishRead(r *response, isRefused bool, startedAt time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isExemptReadRunning = g.isExemptReadRunning && !r.isExempt
+	name := r.caller.Name
+	switch {
+	case !isRefused:
+		if g.servedAt == nil || len(g.servedAt) > maxTrackedGateways {
+			g.servedAt = map[string]time.Duration{}
+		}
+		g.servedAt[name] = max(g.servedAt[name], startedAt)
+	case startedAt >= g.expiresAt:
+		g.availableAt, g.maxServedAt = startedAt+exemptionDelay, g.servedAt[name]
+		g.expiresAt = g.availableAt + exemptionLifetime
+	default:
+		g.maxServedAt = min(g.maxServedAt, g.servedAt[name])
+	}
+}

@@ -1,0 +1,40 @@
+package server_test
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	queryserver "github.com/fathom-archive/chunksched/internal/worker/server"
+)
+
+func TestSaturatedWorkerServesAStarvedGatewayWithinItsCapacity(t *testing.T) {
+	for name, flood := range map[string]struct{ method, path, gatewayName string }{
+		"reads of another gateway": {http.MethodGet, "1", "partitioned"},
+		"engine queries":           {http.MethodPost, "1/query?from=0&to=1", "starved"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, capacity := range []float64{workerapi.MinQueryCapacity, 1} {
+				synctest.Test(t, func(t *testing.T) {
+					const secondCount = 300
+					f := newFixture(t, queryserver.Config{QueryCapacity: capacity, GetCaller: getCaller}, "data")
+					servedCount := 0
+					for range secondCount {
+						f.sendRequest(flood.method, flood.path, "", "Name", flood.gatewayName)
+						if f.sendRequest(http.MethodGet, "1", "", "Name", "starved").Code == http.StatusOK {
+							servedCount++
+						}
+						time.Sleep(time.Second)
+					}
+					statistics := f.GetStatistics()
+					assert.GreaterOrEqual(t, servedCount, secondCount/30, "capacity %g", capacity)
+					assert.LessOrEqual(t, float64(statistics.Requests-statistics.Overloads), capacity*secondCount+1)
+				})
+			}
+		})
+	}
+}
