@@ -29,8 +29,8 @@ type reachability struct {
 	confirmedUntil time.Duration
 	// gatewayFailures holds when each gateway process last failed to reach the worker.
 	gatewayFailures map[*gatewayTracker]time.Duration
-	// probeRequestedUntil is when the latest request of a gateway for a probe expires.
-	probeRequestedUntil time.Duration
+	// probeRequests also holds the processes whose own network may be at fault.
+	probeRequests map[*gatewayTracker]time.Duration
 	// deferredSource forwarded the latest report, at deferredAt, if the worker was then unreachable.
 	deferredSource *batchSource
 	deferredAt     time.Duration
@@ -54,7 +54,8 @@ func (l *leader) acceptDeferredReport(tracker *workerTracker, now time.Duration)
 func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
 	r, worker := &tracker.reachability, tracker.worker
 	isProbeUnresolved := r.isProbing || r.probeResult != nil
-	if (!worker.Reachable || now < r.probeRequestedUntil) && !isProbeUnresolved && now >= r.nextProbeAt {
+	expireGatewayReports(r.probeRequests, l.settings.HeartbeatInterval, now)
+	if (!worker.Reachable || len(r.probeRequests) > 0) && !isProbeUnresolved && now >= r.nextProbeAt {
 		r.isProbing = true
 		l.core.output.Probe(worker.Name, worker.Spec.GetAddress(), worker.Session)
 	}
@@ -117,7 +118,11 @@ func (l *leader) findAccusedWorker(id uint32, applied uint64) *workerTracker {
 func (l *leader) requestProbes(gateway *gatewayTracker, workerIDs []uint32, now time.Duration) {
 	for _, id := range workerIDs {
 		if tracker := l.findAccusedWorker(id, gateway.applied); tracker != nil {
-			tracker.reachability.probeRequestedUntil = now + 2*l.settings.HeartbeatInterval
+			r := &tracker.reachability
+			if r.probeRequests == nil {
+				r.probeRequests = map[*gatewayTracker]time.Duration{}
+			}
+			r.probeRequests[gateway] = now
 		}
 	}
 }
@@ -157,9 +162,12 @@ func (l *leader) recordGatewayFailures(gateway *gatewayTracker, workerIDs []uint
 }
 
 // countGatewayFailures returns the number of gateways that currently cannot reach the worker.
-// A name is one gateway, which counts if most of its processes report the worker.
-func (l *leader) countGatewayFailures(tracker *workerTracker, now time.Duration) (gatewayCount int) {
-	failures := tracker.reachability.gatewayFailures
+func (l *leader) countGatewayFailures(tracker *workerTracker, now time.Duration) int {
+	return l.countReportingGateways(tracker.reachability.gatewayFailures, now)
+}
+
+// countReportingGateways takes a name as one gateway, which counts if failures has most of its processes.
+func (l *leader) countReportingGateways(failures map[*gatewayTracker]time.Duration, now time.Duration) (gatewayCount int) {
 	expireGatewayReports(failures, l.settings.HeartbeatInterval, now)
 	reporterCounts := map[string]int{}
 	for process := range failures {
@@ -209,12 +217,17 @@ func (l *leader) detectGatewayPartition(now time.Duration) {
 }
 
 // explainReachability returns "" unless gateways report a worker that a scheduler reaches.
+// Requests for probes count only from most gateways.
 func (l *leader) explainReachability(worker *state.Worker, now time.Duration) string {
 	tracker := l.workers.byName[worker.Name]
-	if !l.isDisputed(tracker, now) || !l.isReportedByGateways(tracker, now) {
+	if now >= tracker.reachability.confirmedUntil || !worker.Reachable {
 		return ""
 	}
-	return fmt.Sprintf("%d of %d gateways cannot reach it, although a scheduler can", l.countGatewayFailures(tracker, now), l.gateways.byName.Len())
+	reporterCount, gatewayCount := l.countReportingGateways(tracker.reachability.probeRequests, now), l.gateways.byName.Len()
+	if 2*reporterCount <= gatewayCount && !l.isReportedByGateways(tracker, now) {
+		return ""
+	}
+	return fmt.Sprintf("%d of %d gateways cannot reach it, although a scheduler can", reporterCount, gatewayCount)
 }
 
 // isUnreachable reports whether the last probe failed, or whether gateways report the worker.

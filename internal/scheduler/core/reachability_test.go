@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -173,9 +172,30 @@ func TestGatewayNameReportsAWorkerOnlyIfMostOfItsProcessesDo(t *testing.T) {
 }
 
 func TestStatusNamesAMajorityOfWorkersThatNoGatewayReaches(t *testing.T) {
-	testenv.ExpectFailure(t, "status shows every worker as healthy")
 	h := newHarness(t, 12)
 	h.reportFromGateways(4, 4, 7, 2*h.machine.State().Settings().RepairDelay)
 	status := h.getStatus()
 	assert.True(t, status.GetAliveWorkers() == 5 || len(status.GetFaultyWorkers()) == 7, "status shows every worker as healthy")
+}
+
+func TestStatusNamesAWorkerForWhichMostGatewaysRequestProbes(t *testing.T) {
+	for reporterCount, expectedCount := range map[int]int{2: 0, 3: 1} {
+		h := newHarness(t, 12)
+		for range 10 {
+			batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+			for index := range 4 {
+				report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Applied: h.machine.State().Number()}
+				if index < reporterCount {
+					report.ProbeRequests = []uint32{h.getRecord(0).ID}
+				}
+				batch.Gateways = append(batch.Gateways, report)
+			}
+			h.core.ReceiveBatch(batch, h.now)
+			h.runFor(time.Second)
+		}
+		assert.Len(t, h.getStatus().GetFaultyWorkers(), expectedCount)
+		assert.EqualValues(t, 12, h.getStatus().GetAliveWorkers())
+		h.reportFromGateways(0, 4, 0, 5*time.Second)
+		assert.Empty(t, h.getStatus().GetFaultyWorkers())
+	}
 }
