@@ -14,6 +14,8 @@ type request struct {
 	reason            pb.Reason
 	excludedWorkers   []*state.Worker
 	excludedOperators []string
+	// partition, if not nil, excludes the workers that its gateways cannot reach.
+	partition *sitePartition
 	// needsOtherOperator means that a replica at one of excludedOperators would be useless.
 	needsOtherOperator bool
 	// Preferences, which hold while some worker meets them: the replica goes to
@@ -56,6 +58,13 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 	if !r.isExtra || r.isSpare {
 		r.excludedOperators = operators
 	}
+	if partition := &p.hotspots.unlabelledPartition; r.isExtra && reason == hot && partition.countNeededExtras(version) > 0 {
+		// The other extras may be needed for the read load, so only the last is restricted.
+		workers := slices.Concat(c.holders, c.incoming)
+		if len(workers)+1 >= getTarget(version) && !slices.ContainsFunc(workers, partition.isReachable) {
+			r.partition = partition
+		}
+	}
 	if version.Phase == state.Pending && !r.isExtra {
 		r.requiredOperator = p.findRequiredOperator(&r)
 	}
@@ -79,6 +88,9 @@ func (r *request) allows(candidate *node) bool {
 // allowsWorker checks all of them but the disk space.
 func (r *request) allowsWorker(candidate *node) bool {
 	worker := candidate.worker
+	if r.partition != nil && !r.partition.isReachable(worker) {
+		return false
+	}
 	// A flapping worker's copy counts only until its change is visible.
 	if slices.Contains(r.excludedOperators, worker.Operator) || candidate.connection.isFlapping && r.version.Phase != state.Pending {
 		return false

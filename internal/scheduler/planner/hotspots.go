@@ -43,6 +43,8 @@ type hotspots struct {
 	readReplacedIDs map[uint64]bool
 	// hasGatewayPartition is that of the step at evaluatedAt.
 	hasGatewayPartition bool
+	// unlabelledPartition is shared by the gateways that have no site with workers.
+	unlabelledPartition sitePartition
 	// spaceAboveFloors is as of evaluatedAt, and unusedBytes the part of it into which extras may still grow.
 	spaceAboveFloors, unusedBytes int64
 	claim                         spaceClaim

@@ -24,10 +24,14 @@ func (s *site) isCutOffFrom(version *state.Version) bool {
 
 func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) {
 	current := p.fleet.sites.byName[report.GetSite()]
-	if !p.hotspots.hasGatewayPartition || !slices.Contains(p.fleet.sites.labelled, current) {
+	if !p.hotspots.hasGatewayPartition {
 		return
 	}
-	partition := &current.reads.partition
+	partition := &p.hotspots.unlabelledPartition
+	isCutOff := partition.reachesNoHolder
+	if slices.Contains(p.fleet.sites.labelled, current) {
+		partition, isCutOff = &current.reads.partition, current.reachesNoRemoteHolder
+	}
 	if partition.unserved == nil {
 		*partition = sitePartition{map[uint32]time.Duration{}, map[chunkKey]*state.Version{}}
 	}
@@ -38,7 +42,7 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 	}
 	versionIDs := report.GetUnservedVersions()
 	for _, id := range versionIDs[:min(len(versionIDs), nodeprotocol.MaxReportEntries)] {
-		if version := p.state.Version(id); version != nil && current.reachesNoRemoteHolder(version) {
+		if version := p.state.Version(id); version != nil && isCutOff(version) {
 			partition.unserved[getChunkKey(version)] = version
 			if version.ExtraReplicas > 0 {
 				p.siteMover.addCandidate(version)
@@ -49,27 +53,48 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 
 func (s *site) reachesNoRemoteHolder(version *state.Version) bool {
 	remote := slices.DeleteFunc(listHolders(version), func(worker *state.Worker) bool { return worker.Spec.GetSite() == s.name })
-	return version.Phase == state.Visible && len(remote) > 0 && !slices.ContainsFunc(remote, func(worker *state.Worker) bool {
-		_, isUnreachable := s.reads.partition.unreachableAt[worker.ID]
-		return !isUnreachable
-	})
+	return version.Phase == state.Visible && len(remote) > 0 && !slices.ContainsFunc(remote, s.reads.partition.isReachable)
 }
 
 // updatePartitions returns the IDs of the versions that some site is still cut off from, in any order.
 func (p *Planner) updatePartitions() (versionIDs []uint64) {
 	p.hotspots.hasGatewayPartition = p.step.HasGatewayPartition
 	for _, current := range p.fleet.sites.labelled {
-		partition := &current.reads.partition
-		maps.DeleteFunc(partition.unreachableAt, func(_ uint32, reportedAt time.Duration) bool {
-			return p.now-reportedAt > 2*p.settings.SilenceTimeout()
-		})
-		for key, version := range partition.unserved {
-			if current.reachesNoRemoteHolder(version) {
-				versionIDs = append(versionIDs, version.ID)
-			} else {
-				delete(partition.unserved, key)
-			}
+		versionIDs = append(versionIDs, p.updatePartition(&current.reads.partition, current.reachesNoRemoteHolder)...)
+	}
+	unlabelled := &p.hotspots.unlabelledPartition
+	return append(versionIDs, p.updatePartition(unlabelled, func(version *state.Version) bool { return unlabelled.countNeededExtras(version) > 0 })...)
+}
+
+func (p *Planner) updatePartition(partition *sitePartition, isCutOff func(*state.Version) bool) (versionIDs []uint64) {
+	maps.DeleteFunc(partition.unreachableAt, func(_ uint32, reportedAt time.Duration) bool {
+		return p.now-reportedAt > 2*p.settings.SilenceTimeout()
+	})
+	for key, version := range partition.unserved {
+		if isCutOff(version) {
+			versionIDs = append(versionIDs, version.ID)
+		} else {
+			delete(partition.unserved, key)
 		}
 	}
 	return versionIDs
+}
+
+func (s *sitePartition) isReachable(worker *state.Worker) bool {
+	_, isUnreachable := s.unreachableAt[worker.ID]
+	return !isUnreachable
+}
+
+func (s *sitePartition) reachesNoHolder(version *state.Version) bool {
+	return version.Phase == state.Visible && !slices.ContainsFunc(listHolders(version), s.isReachable)
+}
+
+// countNeededExtras is for gateways without a site. They report only the workers that they have tried, so an
+// extra replica can prove unreachable too. Each such one adds another, up to the floor.
+func (s *sitePartition) countNeededExtras(version *state.Version) int {
+	if s.unserved[getChunkKey(version)] != version || version.Phase != state.Visible {
+		return 0
+	}
+	unreachableCount := len(slices.DeleteFunc(listHolders(version), s.isReachable))
+	return min(max(unreachableCount+1-version.Floor(), 0), version.Floor())
 }

@@ -186,7 +186,7 @@ func (p *Planner) updateHotQuota(current *site, version *state.Version, needed f
 
 // sumHotQuotas returns the replicas that the sites' reads of the version need together.
 func (p *Planner) sumHotQuotas(version *state.Version) int {
-	f, sum, cutOffCount, isHot := &p.fleet, 0, 0, false
+	f, sum, cutOffCount, isHot := &p.fleet, 0, p.hotspots.unlabelledPartition.countNeededExtras(version), false
 	for _, current := range f.sites.labelled {
 		sum += f.getQuota(current, version)
 		isHot = isHot || current.reads.hotQuotas[getChunkKey(version)].count > 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
@@ -160,12 +161,59 @@ func TestChunkBeyondAFailedSiteLinkGetsAnExtraReplicaUntilTheLinkReturns(t *test
 }
 
 func TestChunkBeyondAFailedLinkGetsAReplicaForGatewaysWithoutASite(t *testing.T) {
-	testenv.ExpectFailure(t, "the gateway reaches no replica")
 	h := newHarness(t)
 	workers := h.addCurrentWorkers(9, "", 40*chunkSize, 100)
 	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
 	report := &pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{version.ID}, UnreachableWorkers: []uint32{workers[0].ID, workers[1].ID, workers[2].ID}}
 	h.hasGatewayPartition = true
+	for range 60 {
+		h.planner.ObserveReads(report, h.now)
+		h.runCycles(1)
+	}
+	assert.Len(t, listSites(version), 4, "the gateway reaches no replica")
+}
+
+func TestExtraReplicaForGatewaysWithoutASiteIsReachableAndTemporary(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("repair_delay", "10s")
+	workers := h.addCurrentWorkers(12, "", 40*chunkSize, 100)
+	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
+	report := &pb.GatewayReport{Name: "gateway", Site: "without-workers", UnservedVersions: []uint64{version.ID}}
+	runWithUnreachable := func(unreachable []*state.Worker, cycleCount int) {
+		report.UnreachableWorkers, h.hasGatewayPartition = nil, len(unreachable) > 0
+		for _, worker := range unreachable {
+			report.UnreachableWorkers = append(report.UnreachableWorkers, worker.ID)
+		}
+		for range cycleCount {
+			h.planner.ObserveReads(report, h.now)
+			h.runCycles(1)
+		}
+	}
+	runWithUnreachable(workers[:10], 30)
+	require.Len(t, listSites(version), 4)
+	first, second := workers[10], workers[11]
+	if version.FindReplica(first) == nil {
+		first, second = second, first
+	}
+	require.NotNil(t, version.FindReplica(first))
+
+	report.UnservedVersions = nil
+	runWithUnreachable(append(workers[:10:10], first), 300)
+	require.Len(t, listSites(version), 5)
+	assert.NotNil(t, version.FindReplica(second))
+	runWithUnreachable(nil, 300)
+	assert.Len(t, listSites(version), 3)
+}
+
+func TestChunkGetsAReplicaForGatewaysThatReachAMinorityOfWorkers(t *testing.T) {
+	testenv.ExpectFailure(t, "the gateway reaches no replica")
+	h := newHarness(t)
+	workers := h.addCurrentWorkers(9, "", 40*chunkSize, 100)
+	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
+	report := &pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{version.ID}}
+	for _, worker := range workers[:6] {
+		report.ProbeRequests = append(report.ProbeRequests, worker.ID)
+	}
 	for range 60 {
 		h.planner.ObserveReads(report, h.now)
 		h.runCycles(1)
