@@ -13,7 +13,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -227,15 +226,31 @@ func TestWorkerThatLacksEveryCopyIsReportedAndNeverListedAsServing(t *testing.T)
 	assert.True(t, isReported)
 }
 
-func TestWorkerThatIgnoresEngineQueriesIsNotListedAsServing(t *testing.T) {
-	testenv.ExpectFailure(t, "a cancelled engine attempt counts as serving")
-	h := newServingHarness(buildFleet(t, 3, 1))
+// listServingAfterCancelledQuery returns the serving workers of the reports that follow a cancelled engine query.
+func listServingAfterCancelledQuery(t *testing.T, featureLevel uint32) (workerIDs []uint32) {
+	delta := &pb.SnapshotDelta{}
+	for id := range uint32(3) {
+		worker := newWorker(id+1, pb.Liveness_LIVENESS_ALIVE)
+		worker.FeatureLevel = featureLevel
+		delta.Workers = append(delta.Workers, worker)
+	}
+	fleet, _ := advanceSnapshot(t, buildFleet(t, 3, 1), delta)
+	h := newServingHarness(fleet)
 	request := newRequest(h.Snapshot(), 1)
 	request.Engine = true
 	h.Selector().StartRead(request, &readHarness{now: h.now}, h.now).Cancel()
 	for range nodeprotocol.ServingReportHeartbeats {
-		h.acknowledge(h.getLastReport().Sequence, 1)
+		h.acknowledge(h.getLastReport().Sequence, fleet.Number())
 		h.advanceTime(heartbeatInterval)
-		require.Empty(t, h.getLastReport().GetServingWorkers().GetWorkers(), "a cancelled engine attempt counts as serving")
+		workerIDs = append(workerIDs, h.getLastReport().GetServingWorkers().GetWorkers()...)
 	}
+	return workerIDs
+}
+
+func TestWorkerThatIgnoresEngineQueriesIsNotListedAsServing(t *testing.T) {
+	require.Empty(t, listServingAfterCancelledQuery(t, nodeprotocol.FeatureLevel), "a cancelled engine attempt counts as serving")
+}
+
+func TestCancelledEngineQueryExcusesAWorkerOfAnEarlierRelease(t *testing.T) {
+	require.Len(t, listServingAfterCancelledQuery(t, 1), 1)
 }

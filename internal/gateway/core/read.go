@@ -204,8 +204,7 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 		r.selector.addPending(entry.worker.ID, -1)
 		r.selector.RecordOutcome(entry.worker.ID, outcome)
 		if r.request.Engine && outcome == Missing {
-			// A query that the engine fails or rejects has used the worker's capacity.
-			r.selector.recordServingWorker(entry.worker.ID)
+			r.selector.recordUnansweredEngineQuery(entry.worker)
 		}
 		if outcome == Succeeded {
 			r.acceptWinner(index, now)
@@ -292,8 +291,7 @@ func (r *Read) cancelAttempt(entry *candidate) {
 	entry.state = candidateReady
 	r.selector.addPending(entry.worker.ID, -1)
 	if r.request.Engine {
-		// Its engine may have been computing.
-		r.selector.recordServingWorker(entry.worker.ID)
+		r.selector.recordUnansweredEngineQuery(entry.worker)
 	}
 	r.output.CancelAttempt(entry.attempt)
 }

@@ -5,11 +5,15 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file collects the workers that spend capacity on this gateway. From the lists
 // of all gateways, the leader tells a busy worker from one that serves only audits.
+
+// From starvationGuardFeatureLevel on, a worker admits some other reads under any load of engine queries.
+const starvationGuardFeatureLevel = 2
 
 // RecordOutcome takes the outcome of an attempt, which may have been cancelled.
 func (s *Selector) RecordOutcome(id uint32, outcome Outcome) {
@@ -25,6 +29,14 @@ func (s *Selector) recordServingWorker(id uint32) {
 		health.hasServed = true
 		return health
 	})
+}
+
+// recordUnansweredEngineQuery follows a failed, rejected or cancelled query. Any client
+// can use up the capacity of a worker of an earlier release with those.
+func (s *Selector) recordUnansweredEngineQuery(worker *snapshot.Worker) {
+	if worker.FeatureLevel < starvationGuardFeatureLevel {
+		s.recordServingWorker(worker.ID)
+	}
 }
 
 // RecordReceivedBytes covers a long transfer, which can take its worker's whole upload limit.

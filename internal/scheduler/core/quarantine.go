@@ -115,8 +115,9 @@ func (l *leader) receiveGatewayFaults(gateway *gatewayTracker, report *pb.Gatewa
 		}
 	}
 	for _, read := range report.GetUnansweredReads() {
-		if record := l.requestAudit(read, report.GetApplied()); record != nil {
-			l.countUnansweredRead(record, gateway, now)
+		l.requestAudit(read, report.GetApplied())
+		if tracker := l.findAccusedWorker(read.GetWorker(), report.GetApplied()); tracker != nil {
+			l.countUnansweredRead(l.faults.getRecord(tracker.worker), gateway, now)
 		}
 	}
 	l.receiveServingWorkers(report, now)
@@ -231,6 +232,7 @@ func (l *leader) addVerdict(step *planner.Step, record *faultRecord) {
 		count++
 	}
 	clear(record.gatewayReports)
+	record.unanswered = unansweredReads{}
 	record.isAuditRequested, record.auditCount, record.nextAuditAt = false, 0, step.Now
 	step.Add(&pb.Operation{Kind: state.OpSetQuarantine, Worker: worker.ID, Message: *record.verdict, Amount: count})
 }

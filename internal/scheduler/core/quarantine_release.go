@@ -26,6 +26,9 @@ func isDiskError(reason string) bool { return strings.HasPrefix(reason, diskErro
 
 // canRelease reports whether a passed audit would end the worker's quarantine.
 func (l *leader) canRelease(worker *state.Worker, now time.Duration) bool {
+	if !isDiskError(worker.QuarantineReason) && l.isStillRefusing(worker, now) {
+		return false
+	}
 	return l.workers.byName[worker.Name].hasWorkingDisk && l.state.Elapsed()-worker.QuarantineChangedAt >= l.getMinQuarantine(worker, now)
 }
 

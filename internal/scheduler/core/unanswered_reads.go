@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"time"
@@ -25,28 +26,47 @@ const (
 	incompleteListsFactor = 10
 	// maxServingReportGap is in heartbeat intervals. A longer gap means a lost list.
 	maxServingReportGap = 3 * nodeprotocol.ServingReportHeartbeats
+	// A list excuses its workers' refusals for a third of the shortest span, before and after it:
+	// two lists, and two reads at workerapi.MinQueryCapacity.
+	excusedDurationDivisor = 3
 )
 
 // servingReports describes the lists GatewayReport.serving_workers.
 type servingReports struct {
-	byGateway map[string]servingReport
+	byGateway map[string]*servingReport
 	// Until incompleteUntil, a gateway may read without sending a list: one of an earlier
 	// release, or one that has lost contact.
 	incompleteUntil time.Duration
 }
 
 type servingReport struct {
-	receivedAt time.Duration
+	gatewayName string
+	receivedAt  time.Duration
 	// servedAt is the time of the last list that was not empty, or zero.
 	servedAt time.Duration
 }
 
-// unansweredReads is the evidence since a worker last served any gateway.
+// servingEntry describes the last list that named a worker. gateway is nil if none has.
+type servingEntry struct {
+	gateway    *servingReport
+	receivedAt time.Duration
+}
+
+// unansweredReads is the evidence that no list has excused.
 type unansweredReads struct {
 	firstReportedAt, lastReportedAt time.Duration
 	reportCount                     int
 	firstGateway                    *gatewayTracker
 	hasSecondGateway                bool
+}
+
+// deductServingReport keeps the rest of the evidence, so that a rare read does not excuse continuous refusals.
+func (u *unansweredReads) deductServingReport(excusedDuration time.Duration) {
+	u.firstReportedAt += excusedDuration
+	u.reportCount -= minUnansweredReports
+	if u.firstReportedAt >= u.lastReportedAt || u.reportCount <= 0 {
+		*u = unansweredReads{}
+	}
 }
 
 func (l *leader) receiveServingWorkers(report *pb.GatewayReport, now time.Duration) {
@@ -59,17 +79,23 @@ func (l *leader) receiveServingWorkers(report *pb.GatewayReport, now time.Durati
 		}
 		return
 	}
+	if !found {
+		latest = &servingReport{gatewayName: report.GetName()}
+	}
 	latest.receivedAt = now
 	if len(workerIDs) > 0 {
 		latest.servedAt = now
 	}
 	if reports.byGateway == nil {
-		reports.byGateway = map[string]servingReport{}
+		reports.byGateway = map[string]*servingReport{}
 	}
 	reports.byGateway[report.GetName()] = latest
 	for _, id := range workerIDs {
+		if worker := l.state.Worker(id); worker != nil {
+			l.workers.byName[worker.Name].lastServing = servingEntry{latest, now}
+		}
 		if record, found := l.faults.Get(id); found {
-			record.unanswered = unansweredReads{}
+			record.unanswered.deductServingReport(l.getExcusedDuration())
 		}
 	}
 }
@@ -77,7 +103,7 @@ func (l *leader) receiveServingWorkers(report *pb.GatewayReport, now time.Durati
 func (l *leader) expireServingReports(now time.Duration) {
 	reports := &l.faults.servingReports
 	gatewayCount := len(reports.byGateway)
-	maps.DeleteFunc(reports.byGateway, func(_ string, latest servingReport) bool {
+	maps.DeleteFunc(reports.byGateway, func(_ string, latest *servingReport) bool {
 		return now-latest.receivedAt > maxServingReportGap*l.settings.HeartbeatInterval
 	})
 	if len(reports.byGateway) < gatewayCount {
@@ -87,8 +113,8 @@ func (l *leader) expireServingReports(now time.Duration) {
 
 // countUnansweredRead ignores a gateway that no worker serves, whose own network may be at fault.
 func (l *leader) countUnansweredRead(record *faultRecord, gateway *gatewayTracker, now time.Duration) {
-	servedAt, evidence := l.faults.servingReports.byGateway[gateway.name].servedAt, &record.unanswered
-	if servedAt == 0 || now-servedAt > l.getMinUnansweredDuration() {
+	latest, evidence := l.faults.servingReports.byGateway[gateway.name], &record.unanswered
+	if latest == nil || latest.servedAt == 0 || now-latest.servedAt > l.getMinUnansweredDuration() || l.mayBeServing(record.worker) {
 		return
 	}
 	if evidence.reportCount == 0 {
@@ -98,6 +124,28 @@ func (l *leader) countUnansweredRead(record *faultRecord, gateway *gatewayTracke
 	evidence.reportCount++
 	isSecondProcessOfSoleName := gateway != evidence.firstGateway && l.gateways.byName.Len() == 1
 	evidence.hasSecondGateway = evidence.hasSecondGateway || gateway.name != evidence.firstGateway.name || isSecondProcessOfSoleName
+}
+
+// mayBeServing measures the age of the worker's last list by its gateway's later lists. So that
+// list stays valid while the gateway is cut off from the schedulers.
+func (l *leader) mayBeServing(worker *state.Worker) bool {
+	last := l.workers.byName[worker.Name].lastServing
+	if last.gateway == nil {
+		return false
+	}
+	// A gateway that returns has a new entry.
+	latest := cmp.Or(l.faults.servingReports.byGateway[last.gateway.gatewayName], last.gateway)
+	return latest.receivedAt-last.receivedAt < l.getExcusedDuration()
+}
+
+// isStillRefusing reports whether a quarantined worker has recently left a read unanswered without an excuse.
+func (l *leader) isStillRefusing(worker *state.Worker, now time.Duration) bool {
+	record, found := l.faults.Get(worker.ID)
+	return found && record.unanswered.reportCount > 0 && now-record.unanswered.lastReportedAt < l.getExcusedDuration()
+}
+
+func (l *leader) getExcusedDuration() time.Duration {
+	return max(minUnansweredHeartbeats*l.settings.HeartbeatInterval, minUnansweredDuration) / excusedDurationDivisor
 }
 
 func (l *leader) getMinUnansweredDuration() time.Duration {
@@ -118,7 +166,7 @@ func (l *leader) isOnlyActiveGateway(gateway *gatewayTracker, since time.Duratio
 // reviewUnansweredReads discards inconclusive evidence, and returns a reason for a quarantine, or "".
 func (l *leader) reviewUnansweredReads(record *faultRecord) string {
 	evidence := &record.unanswered
-	if record.worker.Liveness != state.Alive || record.worker.IsQuarantined() {
+	if record.worker.Liveness != state.Alive {
 		*evidence = unansweredReads{}
 	}
 	duration := evidence.lastReportedAt - evidence.firstReportedAt
@@ -126,7 +174,7 @@ func (l *leader) reviewUnansweredReads(record *faultRecord) string {
 	hasCompleteLists := min(duration, evidence.lastReportedAt-reports.incompleteUntil) >= minDuration
 	isConfirmed := hasCompleteLists && (evidence.hasSecondGateway || l.isOnlyActiveGateway(evidence.firstGateway, evidence.firstReportedAt)) ||
 		(hasCompleteLists || evidence.hasSecondGateway) && duration >= incompleteListsFactor*minDuration
-	if !isConfirmed || evidence.reportCount < minUnansweredReports {
+	if !isConfirmed || evidence.reportCount < minUnansweredReports || record.worker.IsQuarantined() {
 		return ""
 	}
 	return fmt.Sprintf("it has refused or ignored every read of every gateway for %s, last for version %d", duration.Round(time.Second), record.accusedVersion)

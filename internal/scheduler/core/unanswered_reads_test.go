@@ -110,12 +110,10 @@ func TestPartitionedGatewayDelaysTheQuarantineOfItsWorker(t *testing.T) {
 }
 
 func TestWorkerThatServesAPartitionedGatewayIsNeverQuarantined(t *testing.T) {
-	testenv.ExpectFailure(t, "the busy worker is quarantined")
 	require.False(t, newBusyWorkerHarness(t).runWithRefusingWorker(12), "the busy worker is quarantined")
 }
 
 func TestWorkerThatServesOneReadInEachRepairDelayIsQuarantined(t *testing.T) {
-	testenv.ExpectFailure(t, "the worker still counts toward floors")
 	h := newServingHarness(t)
 	for range 12 {
 		if h.runWithRefusingWorker(1) {
@@ -162,11 +160,50 @@ func TestOtherActiveGatewayOnlyDelaysTheQuarantineOfARefusingWorker(t *testing.T
 }
 
 func TestWorkerThatServesOnlyAuditsStaysQuarantined(t *testing.T) {
-	testenv.ExpectFailure(t, "a passed audit ended the quarantine")
 	h := newServingHarness(t)
 	require.True(t, h.runWithRefusingWorker(2))
 	for end := h.now + 2*h.machine.State().Settings().RepairDelay; h.now < end; {
 		h.reportRefusingWorker()
 		require.True(t, h.getRecord(0).IsQuarantined(), "a passed audit ended the quarantine")
+	}
+}
+
+func TestWorkerThatGetsNoReadInItsQuarantineStaysQuarantined(t *testing.T) {
+	testenv.ExpectFailure(t, "a passed audit ended the quarantine")
+	h := newServingHarness(t)
+	require.True(t, h.runWithRefusingWorker(2))
+	h.answerAudits(schedulercore.AuditPassed, 2*h.machine.State().Settings().RepairDelay)
+	require.True(t, h.getRecord(0).IsQuarantined(), "a passed audit ended the quarantine")
+}
+
+func TestWorkerThatLastServedAStoppedGatewayIsQuarantined(t *testing.T) {
+	testenv.ExpectFailure(t, "the worker still counts toward floors")
+	require.True(t, newBusyWorkerHarness(t).runWithRefusingWorker(12), "the worker still counts toward floors")
+}
+
+func TestReturningGatewayNoLongerExcusesAWorker(t *testing.T) {
+	h := newBusyWorkerHarness(t)
+	require.False(t, h.runWithRefusingWorker(12))
+	require.True(t, h.runWithRefusingWorker(2, &pb.GatewayReport{Name: "served", ServingWorkers: &pb.ServingWorkers{}}))
+}
+
+func TestQuarantinedWorkerThatIsBusyWithAGatewayIsReleased(t *testing.T) {
+	h := newServingHarness(t)
+	require.True(t, h.runWithRefusingWorker(2))
+	for range 20 {
+		h.reportRefusingWorker(&pb.GatewayReport{Name: "served", ServingWorkers: &pb.ServingWorkers{Workers: []uint32{h.getRecord(0).ID}}})
+	}
+	require.False(t, h.getRecord(0).IsQuarantined())
+}
+
+func TestWorkerThatIsOnEveryThirdListIsNotQuarantined(t *testing.T) {
+	h := newServingHarness(t)
+	for index := range 900 {
+		report := &pb.GatewayReport{Name: "served", ServingWorkers: &pb.ServingWorkers{}}
+		if index%15 == 0 {
+			report.ServingWorkers.Workers = []uint32{h.getRecord(0).ID}
+		}
+		h.reportRefusingWorker(report)
+		require.False(t, h.getRecord(0).IsQuarantined())
 	}
 }
