@@ -12,6 +12,6 @@ Always requiring a majority was rejected: reads stay within a site, so a worker 
 
 During such a partition, a chunk whose holders are all beyond the failed link gets an extra replica at each site that fails to read it. Copying the unread ones too would fill the disks again.
 
-**Cost.** Its reads fail explicitly until that download ends, or while the space for extra replicas is full. Gateways without a site get no copy. A link that separates at most a twentieth of the fleet still causes repairs.
+**Cost.** Its reads fail explicitly until that download ends, or while the space for extra replicas is full. A link that separates at most a twentieth of the fleet still causes repairs.
 
-**Tests.** `TestPartitionOfAMinorityOfGatewaysLeavesWorkersAlive`, `TestChunkBeyondAFailedSiteLinkGetsAnExtraReplicaUntilTheLinkReturns`. `TestChunkBeyondAFailedLinkGetsAReplicaForGatewaysWithoutASite` is expected to fail.
+**Tests.** `TestPartitionOfAMinorityOfGatewaysLeavesWorkersAlive`, `TestChunkBeyondAFailedSiteLinkGetsAnExtraReplicaUntilTheLinkReturns`. Gateways without a site needed [another fix](bug-no-replica-for-gateways-without-site.md).

@@ -5,5 +5,5 @@
 - **Cause:** Neither an audit nor one gateway can tell that worker from one that is busy with other gateways.
 - **Fix:** Every five heartbeat intervals, each gateway lists the workers that have admitted one of its reads or sent it bytes, including lost hedges, and tries again those that have only claimed overload. The leader quarantines a live worker that is on no list, while gateways that others serve keep reporting its unanswered reads for `repair_delay`, and at least a minute. That takes two gateways, unless there is only one. It takes ten times as long, and always two gateways, if a gateway sends no lists because it runs an earlier release or has recently lost contact. Gateways' reports still quarantine at most a third of the fleet.
 - **Cost:** About two bytes for each serving worker in a list, and one cancelled attempt for each silent worker stays open for 30 s. After a gateway stops for good, a refusing worker counts for up to ten repair delays.
-- **Open:** A modified worker that admits one read in each period, or trickles its answers, produces the same lists as a busy one (`TestWorkerThatServesOneReadInEachRepairDelayIsQuarantined`). Telling them apart needs each worker's bytes in every list, which was not tried. A gateway that stays cut off looks like a stopped one, so a worker that is busy only with it is quarantined in the end, until its next audit (`TestWorkerThatServesAPartitionedGatewayIsNeverQuarantined`). A passed audit also ends the quarantine of a worker that still serves only audits, so it counts until its next, longer quarantine (`TestWorkerThatServesOnlyAuditsStaysQuarantined`). No fix was tried.
+- **Open:** See [the later fix](bug-one-read-excuses-all-refusals.md).
 - **Test:** `TestWorkerThatServesNoGatewayIsQuarantinedWithoutAFailedAudit`, `TestOutdatedGatewayOnlyDelaysTheQuarantineOfARefusingWorker`, `TestPartitionedGatewayDelaysTheQuarantineOfItsWorker`, `TestReportsListASlowWorkerAsServingButNotARefusingOne`, `TestWorkerIsListedAsServingWhileItsTransferAdvances`.

@@ -1,0 +1,9 @@
+# One read in each repair delay excused all of a worker's refusals
+
+- **Found by:** a developer (a model), as the remainder of [an earlier fix](bug-worker-serves-only-audits.md).
+- **Symptom:** A modified worker counted toward floors if it served one read in two minutes, or let engine queries time out. A passed audit ended its quarantine while it still refused reads.
+- **Cause:** Any list of serving workers erased all evidence, a cancelled engine query counted as served, and the leader ignored reports about a quarantined worker.
+- **Fix:** A list excuses 20 s of refusals before and after it, and the rest accumulates. The same evidence postpones a release. An engine query without an answer counts as served only on a worker of an earlier release, since a current one [admits other reads under any load](bug-busy-worker-starves-gateway.md).
+- **Cost:** The quarantine of a worker that stops serving begins up to 20 s later.
+- **Open:** A worker that sends some bytes about every 40 s is too close to an honest one at the lowest limits. A worker knows when it is quarantined, so no test during that time tells a repaired one from one that will refuse again. Gateways also try it last, so it usually gets no read. Only the growing quarantine limits it (`TestWorkerThatGetsNoReadInItsQuarantineStaysQuarantined`, expected to fail).
+- **Test:** `TestWorkerThatServesOneReadInEachRepairDelayIsQuarantined`, `TestWorkerThatServesOnlyAuditsStaysQuarantined`, `TestWorkerThatIgnoresEngineQueriesIsNotListedAsServing`, `TestWorkerThatIsOnEveryThirdListIsNotQuarantined`.
