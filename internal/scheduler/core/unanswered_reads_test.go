@@ -207,3 +207,13 @@ func TestWorkerThatIsOnEveryThirdListIsNotQuarantined(t *testing.T) {
 		require.False(t, h.getRecord(0).IsQuarantined())
 	}
 }
+
+func TestReleasedWorkerThatAPartitionedGatewaySaturatesLaterIsNeverQuarantined(t *testing.T) {
+	testenv.ExpectFailure(t, "the busy worker is quarantined")
+	h := newServingHarness(t)
+	h.workers[0].findings.Spec, h.workers[0].incarnation = &pb.WorkerSpec{FeatureLevel: 1}, 0
+	h.workers[0].session++
+	h.runFor(5 * time.Second)
+	h.reportRefusingWorker(&pb.GatewayReport{Name: "partitioned", ServingWorkers: &pb.ServingWorkers{}})
+	require.False(t, h.runWithRefusingWorker(12), "the busy worker is quarantined")
+}
