@@ -8,6 +8,6 @@
 
 **Fix.** A version with a link record needs no download, because its object was verified or due for a check when the link was assigned. The simulator counts two files once only if they share an inode, and an order only if it allows a link.
 
-**Cost.** None. If a link fails on the disk, the download that replaces it is uncharged until the base is dropped; the worker still enforces its capacity.
+**Cost.** None.
 
 **Tests.** `TestLinkIsNotOrderedAsADownloadAfterTheObjectIsHashed`, `TestP7DiscountsOnlyHardLinks`.

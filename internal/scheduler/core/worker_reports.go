@@ -193,6 +193,12 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 			add(state.OpRecordAbsent, id, 0)
 		}
 	}
+	for _, failure := range report.GetFailures() {
+		version := l.state.Version(failure.GetVersion())
+		if failure.GetKind() == pb.FailureKind_FAILURE_KIND_LINK && version != nil && version.CanChargeLink(worker) {
+			add(state.OpChargeLink, version.ID, 0)
+		}
+	}
 	matchesRecords := len(report.GetUnknown())+len(report.GetAbsent()) == 0 && !report.GetTruncated() && applied >= worker.LastRemoval
 	if !worker.Reconciled && matchesRecords && !isDead {
 		add(state.OpReconcileWorker, 0, 0)

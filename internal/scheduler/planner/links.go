@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // A worker that holds a version's bytes links them, which moves none. So such a change,
@@ -29,6 +30,14 @@ func (p *Planner) fitsWithoutRetiredCopies(change *state.Change) bool {
 		growth -= removed.Size
 	}
 	return getFootprint(change) <= space && growth*int64(change.Dataset.Replicas) <= max(space-p.getHeadroom(change.IsBulk()), 0)
+}
+
+// awaitsCharge reports whether failure is that of a link which gets, or has got, a charge of its own.
+// An absent copy may be its base, or free the space, so a later report decides.
+func awaitsCharge(entry *download, failure *pb.DownloadFailure, report *pb.WorkerReport) bool {
+	version, worker := entry.version, entry.destination.worker
+	return failure.GetKind() == pb.FailureKind_FAILURE_KIND_LINK &&
+		(!version.IsAssignedLink(worker) || version.CanChargeLink(worker) || len(report.GetAbsent()) > 0)
 }
 
 // serveLinks replaces serveDemands while downloads are paused.

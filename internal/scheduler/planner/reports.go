@@ -78,7 +78,7 @@ func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, l
 		}
 	}
 	for _, failure := range report.GetFailures() {
-		if entry := p.findReported(current, failure.GetVersion(), report); entry != nil && !entry.hasFailed {
+		if entry := p.findReported(current, failure.GetVersion(), report); entry != nil && !entry.hasFailed && !awaitsCharge(entry, failure, report) {
 			p.observeFailure(entry, failure)
 		}
 	}

@@ -19,6 +19,7 @@ const (
 	OpRecordAbsent     = pb.OperationKind_OPERATION_KIND_RECORD_ABSENT
 	OpRecordUnknown    = pb.OperationKind_OPERATION_KIND_RECORD_UNKNOWN
 	OpAssign           = pb.OperationKind_OPERATION_KIND_ASSIGN
+	OpChargeLink       = pb.OperationKind_OPERATION_KIND_CHARGE_LINK
 	OpCancel           = pb.OperationKind_OPERATION_KIND_CANCEL
 	OpList             = pb.OperationKind_OPERATION_KIND_LIST
 	OpRetire           = pb.OperationKind_OPERATION_KIND_RETIRE

@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// This file charges a worker once for copies that are hard links to one file. If a link fails
-// and the worker downloads the copy instead, its own check of the capacity still applies.
+// This file charges a worker once for copies that are hard links to one file. If a link fails,
+// the worker downloads the copy only after OpChargeLink.
 
 // From linkFeatureLevel on, a worker makes a link without free space.
 const linkFeatureLevel = 2
@@ -58,10 +58,25 @@ func (s *State) transferCharge(version *Version, replica *Replica) {
 		return
 	}
 	oldest := slices.MinFunc(links, func(a, b *Version) int { return cmp.Compare(a.ID, b.ID) })
-	worker.removeLink(oldest)
-	s.touchVersion(oldest)
-	link := oldest.FindReplica(worker)
-	s.accountRecord(oldest, link, -1)
+	s.chargeLink(oldest, worker)
+}
+
+// IsAssignedLink reports whether the worker's order for v has needs_link.
+func (v *Version) IsAssignedLink(worker *Worker) bool {
+	replica := v.FindReplica(worker)
+	return replica != nil && replica.isLink && replica.State == Assigned
+}
+
+// CanChargeLink is the precondition of OpChargeLink.
+func (v *Version) CanChargeLink(worker *Worker) bool {
+	return v.IsAssignedLink(worker) && v.Size <= worker.Spec.GetCapacity()-worker.Usage.UsedBytes
+}
+
+func (s *State) chargeLink(version *Version, worker *Worker) {
+	worker.removeLink(version)
+	s.touchEntry(version, worker)
+	link := version.FindReplica(worker)
+	s.accountRecord(version, link, -1)
 	link.isLink = false
-	s.accountRecord(oldest, link, +1)
+	s.accountRecord(version, link, +1)
 }

@@ -67,3 +67,19 @@ func TestEachLiveVersionOfAFileHasItsOwnCharge(t *testing.T) {
 	chunk = replacement.ToSpec()
 	assert.EqualValues(t, 100, placeCopy(0, workers[0]), "the base is visible")
 }
+
+func TestFailedLinkIsChargedOnlyWithinCapacity(t *testing.T) {
+	for capacity, isCharged := range map[int64]bool{200: false, 300: true} {
+		f := statetest.New(t, nil)
+		workers := f.AddWorkers(3, capacity)
+		moved := f.AddVisible(0, 10, 100, workers...).ToSpec()
+		f.AddVisible(0, 10, 100, workers...)
+		moved.Start, moved.End, moved.Url = 10, 20, moved.GetUrl()+"-moved"
+		change := f.Put(moved)
+		f.Start(change)
+		f.RunCycle(f.NewOperation(state.OpAssign, change.Adds[0], workers[0]))
+		assert.Equal(t, isCharged, f.TryCycle(f.NewOperation(state.OpChargeLink, change.Adds[0], workers[0])))
+		assert.Equal(t, !isCharged, f.BuildAssignment(workers[0], change.Adds).GetEntries()[0].GetDownload().GetNeedsLink())
+		assert.Equal(t, capacity, workers[0].Usage.UsedBytes)
+	}
+}

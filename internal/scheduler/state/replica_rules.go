@@ -28,6 +28,9 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 		next = Retired
 	case kind == OpRecordAbsent && isCurrentReport && current != Assigned:
 		next = Gone
+	case kind == OpChargeLink && version.CanChargeLink(worker):
+		s.chargeLink(version, worker)
+		return true
 	case kind == OpCancel && current == Assigned:
 		next = Cancelling
 	case kind == OpList && version.Phase == Visible && worker.IsEligible() && (current == Confirmed || current == Retired):

@@ -160,6 +160,7 @@ func (s *State) BuildAssignment(worker *Worker, versions []*Version) *pb.Assignm
 			if replica.State == Assigned {
 				entry.Download = version.ToDownloadOrder(replica.Reason, replica.Since)
 				entry.Download.NeedsObjectRead = s.needsObjectRead(version)
+				entry.Download.NeedsLink = replica.isLink
 				entry.Download.NeedsRows = version.NeedsRows()
 				if source := s.Worker(replica.Source); source != nil {
 					entry.Download.Source = source.ToRouting()

@@ -156,6 +156,9 @@ func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
 		d.isOrderedDuringPause = c.settings.PauseDownloads
 		d.failure, d.hasFailedVerification, d.objectError, d.failedMethods = nil, false, "", [methodCount]bool{}
 	}
+	if !order.NeedsLink && d.failure.GetKind() == pb.FailureKind_FAILURE_KIND_LINK {
+		d.failure = nil
+	}
 	if isNewOrder || previous.GetSource().GetId() != order.Source.GetId() {
 		d.selectPlannedSource()
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -159,11 +158,18 @@ func TestFailedLinkDownloadsNothingWhileDownloadsArePaused(t *testing.T) {
 	assert.ElementsMatch(t, []uint64{2, 3}, h.report.Complete)
 }
 
-// The scheduler charges baseSize for both versions, and no report corrects that.
+// The scheduler charges baseSize for both versions while the order has needs_link.
 func TestFailedLinkStaysWithinItsCharge(t *testing.T) {
-	testenv.ExpectFailure(t, "the download that replaces a link is uncharged")
 	h := startHolder(t, 3*baseSize)
 	h.getVerifyFault = func(request VerifyRequest) Fault { return map[Method]Fault{VerifyLink: FaultDisk}[request.Method] }
-	h.measureDownload(2, newOrder(1, baseSize, reasonChange))
+	linkOrder, chargedOrder := newOrder(1, baseSize, reasonChange), newOrder(1, baseSize, reasonChange)
+	linkOrder.NeedsLink = true
+	h.assignOrder(2, linkOrder)
+	h.advanceTime(time.Minute)
 	assert.EqualValues(t, baseSize, h.core.GetStatus().UsedBytes, "the download that replaces a link is uncharged")
+	if assert.Len(t, h.report.Failures, 1) {
+		assert.Equal(t, pb.FailureKind_FAILURE_KIND_LINK, h.report.Failures[0].Kind)
+	}
+	h.measureDownload(2, chargedOrder)
+	assert.EqualValues(t, 2*baseSize, h.core.GetStatus().UsedBytes)
 }

@@ -130,6 +130,8 @@ func (c *Core) reserveCapacity(d *download, now time.Duration) bool {
 		held.file = filePartial
 		c.setCharge(&held, size)
 		c.joinLinkGroup(&held, d.bases[0])
+	case d.order.NeedsLink:
+		d.fail(pb.FailureKind_FAILURE_KIND_LINK, fmt.Sprintf("the hard link failed, and the scheduler has not reserved %d bytes for a download", size))
 	case excess > c.transientBytes:
 		d.fail(pb.FailureKind_FAILURE_KIND_DISK,
 			fmt.Sprintf("a chunk of %d bytes does not fit: %d bytes of capacity %d are in use", size, c.usedBytes-held.charge, c.spec.Capacity))

@@ -85,6 +85,8 @@ const (
 	OperationKind_OPERATION_KIND_REQUIRE_PROOFS OperationKind = 29
 	// version, root: a scheduler has computed another root from bytes with the version's SHA-256.
 	OperationKind_OPERATION_KIND_REPLACE_ROOT OperationKind = 30
+	// version, worker: an assigned replica whose link has failed gets a charge of its own.
+	OperationKind_OPERATION_KIND_CHARGE_LINK OperationKind = 31
 )
 
 // Enum value maps for OperationKind.
@@ -121,6 +123,7 @@ var (
 		28: "OPERATION_KIND_SET_QUARANTINE",
 		29: "OPERATION_KIND_REQUIRE_PROOFS",
 		30: "OPERATION_KIND_REPLACE_ROOT",
+		31: "OPERATION_KIND_CHARGE_LINK",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":        0,
@@ -154,6 +157,7 @@ var (
 		"OPERATION_KIND_SET_QUARANTINE":     28,
 		"OPERATION_KIND_REQUIRE_PROOFS":     29,
 		"OPERATION_KIND_REPLACE_ROOT":       30,
+		"OPERATION_KIND_CHARGE_LINK":        31,
 	}
 )
 
@@ -2235,7 +2239,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\vsubmissions\x18\x01 \x03(\v2\".chunksched.v1.CommittedSubmissionR\vsubmissions\"z\n" +
 	"\x13CommittedSubmission\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xa6\b\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xcc\b\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -2268,7 +2272,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x1fOPERATION_KIND_SET_OBJECT_STATE\x10\x1b\x1a\x04\x88\xb5\x18\x02\x12'\n" +
 	"\x1dOPERATION_KIND_SET_QUARANTINE\x10\x1c\x1a\x04\x88\xb5\x18\x02\x12'\n" +
 	"\x1dOPERATION_KIND_REQUIRE_PROOFS\x10\x1d\x1a\x04\x88\xb5\x18\x02\x12%\n" +
-	"\x1bOPERATION_KIND_REPLACE_ROOT\x10\x1e\x1a\x04\x88\xb5\x18\x032_\n" +
+	"\x1bOPERATION_KIND_REPLACE_ROOT\x10\x1e\x1a\x04\x88\xb5\x18\x03\x12$\n" +
+	"\x1aOPERATION_KIND_CHARGE_LINK\x10\x1f\x1a\x04\x88\xb5\x18\x032_\n" +
 	"\x0eCommandService\x12M\n" +
 	"\rCommitCommand\x12\x16.chunksched.v1.Command\x1a$.chunksched.v1.CommitCommandResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 

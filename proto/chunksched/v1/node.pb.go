@@ -85,6 +85,8 @@ const (
 	FailureKind_FAILURE_KIND_DISK FailureKind = 2
 	// This worker cannot get the object, which says nothing about the object.
 	FailureKind_FAILURE_KIND_ACCESS FailureKind = 3
+	// The order has needs_link, and the worker cannot link. The failure ends with that flag.
+	FailureKind_FAILURE_KIND_LINK FailureKind = 4
 )
 
 // Enum value maps for FailureKind.
@@ -94,12 +96,14 @@ var (
 		1: "FAILURE_KIND_OBJECT",
 		2: "FAILURE_KIND_DISK",
 		3: "FAILURE_KIND_ACCESS",
+		4: "FAILURE_KIND_LINK",
 	}
 	FailureKind_value = map[string]int32{
 		"FAILURE_KIND_UNSPECIFIED": 0,
 		"FAILURE_KIND_OBJECT":      1,
 		"FAILURE_KIND_DISK":        2,
 		"FAILURE_KIND_ACCESS":      3,
+		"FAILURE_KIND_LINK":        4,
 	}
 )
 
@@ -1004,7 +1008,9 @@ type DownloadOrder struct {
 	// No scheduler checks that the object exists, so the worker must not link another copy.
 	NeedsObjectRead bool `protobuf:"varint,9,opt,name=needs_object_read,json=needsObjectRead,proto3" json:"needs_object_read,omitempty"`
 	// The publisher has not allowed an empty chunk, so JSON Lines or Parquet without a row is invalid.
-	NeedsRows     bool `protobuf:"varint,10,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
+	NeedsRows bool `protobuf:"varint,10,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
+	// The replica shares the charge of another copy, so the worker must not store a second file.
+	NeedsLink     bool `protobuf:"varint,11,opt,name=needs_link,json=needsLink,proto3" json:"needs_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1111,13 @@ func (x *DownloadOrder) GetNeedsObjectRead() bool {
 func (x *DownloadOrder) GetNeedsRows() bool {
 	if x != nil {
 		return x.NeedsRows
+	}
+	return false
+}
+
+func (x *DownloadOrder) GetNeedsLink() bool {
+	if x != nil {
+		return x.NeedsLink
 	}
 	return false
 }
@@ -3817,7 +3830,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\breplaced\x18\x03 \x01(\bR\breplaced\x128\n" +
 	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownload\x12\x1d\n" +
 	"\n" +
-	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\x9e\x03\n" +
+	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\xbd\x03\n" +
 	"\rDownloadOrder\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12.\n" +
@@ -3830,7 +3843,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11needs_object_read\x18\t \x01(\bR\x0fneedsObjectRead\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\n" +
-	" \x01(\bR\tneedsRows\"\xf1\x06\n" +
+	" \x01(\bR\tneedsRows\x12\x1d\n" +
+	"\n" +
+	"needs_link\x18\v \x01(\bR\tneedsLink\"\xf1\x06\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -4062,12 +4077,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0fWorkerFaultKind\x12!\n" +
 	"\x1dWORKER_FAULT_KIND_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fWORKER_FAULT_KIND_INVALID_PROOF\x10\x01\x12\x1d\n" +
-	"\x19WORKER_FAULT_KIND_REFUSAL\x10\x02*t\n" +
+	"\x19WORKER_FAULT_KIND_REFUSAL\x10\x02*\x8b\x01\n" +
 	"\vFailureKind\x12\x1c\n" +
 	"\x18FAILURE_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13FAILURE_KIND_OBJECT\x10\x01\x12\x15\n" +
 	"\x11FAILURE_KIND_DISK\x10\x02\x12\x17\n" +
-	"\x13FAILURE_KIND_ACCESS\x10\x032\xe9\x02\n" +
+	"\x13FAILURE_KIND_ACCESS\x10\x03\x12\x15\n" +
+	"\x11FAILURE_KIND_LINK\x10\x042\xe9\x02\n" +
 	"\vNodeService\x12M\n" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
