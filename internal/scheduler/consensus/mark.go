@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -60,6 +62,8 @@ type markFile struct {
 	// path is empty until activate.
 	path     string
 	isStored bool
+	// abandonedPaths holds the files that this process does not update, until they are invalidated.
+	abandonedPaths []string
 	// storedUpdateCount follows content once the file has it, and content follows observations at each update.
 	storedUpdateCount uint64
 	observations      map[string]observation
@@ -160,13 +164,45 @@ func (f *markFile) activate(historyID, incarnation string) error {
 	})
 }
 
-// deactivate stops the updates. The file stays, but no peer confirms its incarnation again.
-func (f *markFile) deactivate() {
-	f.writeMutex.Lock()
-	defer f.writeMutex.Unlock()
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.path, f.isStored = "", false
+// listPaths returns the marks of the data directory. An empty disk has no historyID, so any of them may be its own.
+func (f *markFile) listPaths(historyID string) []string {
+	if f.directory == "" {
+		return nil
+	}
+	if historyID != "" {
+		return []string{f.getPath(historyID)}
+	}
+	paths, _ := filepath.Glob(filepath.Join(f.directory, "*"+markExtension))
+	return slices.DeleteFunc(paths, func(path string) bool {
+		stored, _ := readMark(path)
+		return stored.Directory != f.content.Directory
+	})
+}
+
+// deactivate stops the updates, and invalidates the file and those of otherPaths.
+func (f *markFile) deactivate(otherPaths ...string) {
+	// After an error, the update that precedes the next promise tries again.
+	_ = f.update(func(*mark) {
+		f.abandonedPaths = append(append(f.abandonedPaths, f.path), otherPaths...)
+		f.path, f.isStored = "", false
+	})
+}
+
+// invalidateAbandonedMarks requires writeMutex. Such a mark can neither be confirmed nor
+// confirm a peer's, but its term and position still reveal an older disk.
+func (f *markFile) invalidateAbandonedMarks() error {
+	for ; len(f.abandonedPaths) > 0; f.abandonedPaths = f.abandonedPaths[1:] {
+		path := f.abandonedPaths[0]
+		stored, err := readMark(path)
+		stored.Incarnation, stored.PeerIncarnations = rand.Text(), nil
+		if err == nil && f.writeMark(path, stored) == nil {
+			continue
+		}
+		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // update changes the mark. It fails only if an outdated file remains.
@@ -188,10 +224,10 @@ func (f *markFile) update(change func(*mark)) error {
 
 // storeContent requires writeMutex, and removes a file that it cannot write.
 func (f *markFile) storeContent() error {
-	if f.path == "" {
-		return nil
+	if err := f.invalidateAbandonedMarks(); err != nil || f.path == "" {
+		return err
 	}
-	writeErr := f.writeContent()
+	writeErr := f.writeMark(f.path, f.content)
 	if writeErr != nil && f.isStored {
 		f.logger.Warn("cannot update the recovery mark, so a restart will need both other schedulers", "error", writeErr)
 	}
@@ -207,17 +243,17 @@ func (f *markFile) storeContent() error {
 	return os.Remove(f.path)
 }
 
-func (f *markFile) writeContent() error {
-	encoded, err := json.Marshal(f.content)
+func (f *markFile) writeMark(path string, content mark) error {
+	encoded, err := json.Marshal(content)
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(f.path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
 	if errors.Is(err, os.ErrNotExist) {
 		// systemd-logind also removes the directory, when its user logs out.
 		err = createPrivateDirectory(f.directory)
 		if err == nil {
-			file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
+			file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 		}
 	}
 	if err != nil {

@@ -89,10 +89,11 @@ func newRecovery(name, historyID string, s *store) (*recovery, error) {
 		highestTerm: max(term, last.Term),
 		readyAfter:  last,
 	}
-	if r.evidence.showsLostData() && !isIncomplete {
-		return r, s.recordDataLoss()
-	}
 	if r.evidence != evidenceMark {
+		s.mark.deactivate(s.mark.listPaths(historyID)...)
+		if r.evidence.showsLostData() && !isIncomplete {
+			return r, s.recordDataLoss()
+		}
 		return r, nil
 	}
 	r.incarnation = incarnation{ID: stored.Incarnation, IsUnconfirmed: true}

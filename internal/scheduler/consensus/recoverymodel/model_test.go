@@ -25,8 +25,8 @@ var smallModels = []model{
 var largeModels = []model{
 	{maxTerm: 4, maxLogLength: 1, budget: budget{diskFaults: 1, diskCopies: 1}},
 	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 3, diskFaults: 1}},
-	// With marks, this one needs over 30 GB, and over an hour of CPU time.
-	{maxTerm: 2, maxLogLength: 2, budget: budget{restarts: 3, diskFaults: 2}, omission: omitMarks},
+	{maxTerm: 2, maxLogLength: 2, budget: budget{restarts: 3, diskFaults: 2}},
+	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 2, diskFaults: 2}},
 	{maxTerm: 3, maxLogLength: 2, budget: budget{restarts: 1, diskFaults: 2}},
 	{maxTerm: 4, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1}},
 	{maxTerm: 3, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1, delayedRequests: 1}},

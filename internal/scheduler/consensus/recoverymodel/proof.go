@@ -37,6 +37,7 @@ func (n *node) beginIncarnation() {
 	n.lastIncarnation++
 	n.incarnation, n.isUnconfirmed, n.isMarkActive = n.lastIncarnation, false, false
 	n.reported = [nodeCount]uint8{}
+	n.mark = mark{} // A later process must not inherit a mark that has missed updates.
 }
 
 // exchangeIncarnations is the part of a query and its answer that concerns marks.
