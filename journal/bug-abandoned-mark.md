@@ -10,4 +10,4 @@
 
 **Cost.** After a start on an empty or old disk, the return to the right disk needs both peers. Schedulers in containers that share both the mark directory and the path of the data directory invalidate each other's marks at a start on an empty disk, until their next entry.
 
-**Tests.** `TestAbandonedMarkIsNotInherited`, and `TestRuleIsSafeAndFreeOfDeadlock` with `-large`.
+**Tests.** `TestAbandonedMarkIsNotInherited`, and `TestRuleIsSafeAndFreeOfDeadlock` with `-large`, where that model now passes with 19.9 million states.

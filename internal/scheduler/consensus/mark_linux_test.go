@@ -201,31 +201,33 @@ func TestDamagedLogIsWholeOrUnprovenOrNamesTheRecoveryStep(t *testing.T) {
 
 // The first start stops updating the mark, so the mark lacks every later promise and peer incarnation.
 func TestAbandonedMarkIsNotInherited(t *testing.T) {
-	for _, isDiskEmpty := range []bool{false, true} {
-		runCluster(t, func(t *testing.T, c *testCluster) {
-			leader, name, other := c.startAllWithMarks()
-			abandoned := c.processes[name].recovery.getIncarnation().ID
-			c.stop(leader.name)
-			c.stop(other)
-			c.stop(name)
-			disk := c.copyDisk(name)
-			if isDiskEmpty {
-				require.NoError(t, os.RemoveAll(c.directories[name]))
-			}
-			c.start(name)
-			if !isDiskEmpty {
-				c.processes[name].recovery.recordVouch()
-			}
-			time.Sleep(time.Second)
-			c.stop(name)
-			c.restoreDisk(name, disk)
-			c.start(name)
-			own, peers := c.processes[name].store.mark.getIncarnations()
-			require.NotEqual(t, abandoned, own)
-			require.Empty(t, peers)
-			c.start(leader.name)
-			c.start(other)
-			c.requireCommands("first")
+	for trigger, isDiskEmpty := range map[string]bool{"vouch": false, "empty disk": true} {
+		t.Run(trigger, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				leader, name, other := c.startAllWithMarks()
+				abandoned := c.processes[name].recovery.getIncarnation().ID
+				c.stop(leader.name)
+				c.stop(other)
+				c.stop(name)
+				disk := c.copyDisk(name)
+				if isDiskEmpty {
+					require.NoError(t, os.RemoveAll(c.directories[name]))
+				}
+				c.start(name)
+				if !isDiskEmpty {
+					c.processes[name].recovery.recordVouch()
+				}
+				time.Sleep(time.Second)
+				c.stop(name)
+				c.restoreDisk(name, disk)
+				c.start(name)
+				own, peers := c.processes[name].store.mark.getIncarnations()
+				require.NotEqual(t, abandoned, own)
+				require.Empty(t, peers)
+				c.start(leader.name)
+				c.start(other)
+				c.requireCommands("first")
+			})
 		})
 	}
 }

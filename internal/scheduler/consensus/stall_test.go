@@ -78,6 +78,7 @@ func TestLeaderThatCannotCommitGivesWay(t *testing.T) {
 					require.NotEmpty(t, leader.DescribeProblem())
 				}()
 				c.requireCommands(c.findLeader(first, second).machine.getCommands()...)
+				synctest.Wait() // The released call must return; no simulated time passes.
 				require.Empty(t, leader.DescribeProblem())
 			})
 		})

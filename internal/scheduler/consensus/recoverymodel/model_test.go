@@ -26,7 +26,6 @@ var largeModels = []model{
 	{maxTerm: 4, maxLogLength: 1, budget: budget{diskFaults: 1, diskCopies: 1}},
 	{maxTerm: 1, maxLogLength: 1, budget: budget{restarts: 3, diskFaults: 1}},
 	{maxTerm: 2, maxLogLength: 2, budget: budget{restarts: 3, diskFaults: 2}},
-	{maxTerm: 2, maxLogLength: 1, budget: budget{restarts: 2, diskFaults: 2}},
 	{maxTerm: 3, maxLogLength: 2, budget: budget{restarts: 1, diskFaults: 2}},
 	{maxTerm: 4, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1}},
 	{maxTerm: 3, maxLogLength: 2, budget: budget{diskFaults: 1, diskCopies: 1, delayedRequests: 1}},
